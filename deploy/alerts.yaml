@@ -15,7 +15,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No node has a lease, so no client is served
-          advice: Start the key nodes. Most of them must be up.
+          advice: Start the key nodes. Most of them must be up, and `keyfall status` says whom they wait for.
       # A balancer then sends no requests, so none fails. Only storage nodes have the second metric.
       - alert: KeyfallNoStorageNodeReady
         expr: absent(keyfall_ready == 1 and keyfall_s3_certificate_seconds_left)
@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} placement groups lack a copy"
           advice: "`keyfall node list` says what holds up the rebuild."
+      - alert: KeyfallNoQuorum
+        expr: max(keyfall_cluster_problems{kind="no-quorum"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Catalog ranges or key voters wait for nodes that are down
+          advice: "`keyfall status` names the nodes to start, or else the command that abandons them."
       - alert: KeyfallRepairWaits
         expr: max(keyfall_cluster_problems{kind="repair-waits"}) > 0
         for: 2m

@@ -340,6 +340,35 @@ paths:
       responses:
         "200": { description: The node, content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/abandon:
+    post:
+      summary: Give up dead nodes for good. This can lose writes. Answers 409 if one is up, or if most key voters are not
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                nodes: { type: array, items: { type: string } }
+                zones: { type: array, items: { type: string } }
+                dry_run: { type: boolean }
+      responses:
+        "200":
+          description: Without a leader only key voters are given up. Send `nodes_left` as a new order once there is one
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes: { type: array, items: { type: string } }
+                  nodes_left: { type: array, items: { type: string } }
+                  has_leader: { type: boolean }
+                  may_be_lost: { type: array, items: { type: string } }
+                  groups_with_one_copy: { type: integer }
+                  groups_with_no_copy: { type: integer }
+                  ranges: { $ref: "#/components/schemas/LostRanges" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/nodes/{node}/skip-recovery:
     parameters: [{ $ref: "#/components/parameters/Node" }]
     post:
@@ -356,15 +385,7 @@ paths:
           description: The ranges, and what each may lose
           content:
             application/json:
-              schema:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    from: { type: [string, "null"] }
-                    to: { type: [string, "null"] }
-                    rebuilt_from: { type: [string, "null"] }
-                    lost_disks: { type: array, items: { type: string } }
+              schema: { $ref: "#/components/schemas/LostRanges" }
         default: { $ref: "#/components/responses/Error" }
   /v1/rotate-root-keys:
     post:
@@ -534,6 +555,16 @@ components:
         code: { enum: [invalid, unauthorized, not-found, not-safe-yet, unavailable] }
         message: { type: string }
         blockers: { $ref: "#/components/schemas/Blockers" }
+    LostRanges:
+      type: array
+      items:
+        type: object
+        properties:
+          from: { type: [string, "null"] }
+          to: { type: [string, "null"] }
+          rebuilt_from: { type: [string, "null"] }
+          lost_disks: { type: array, items: { type: string } }
+          tenants: { type: array, items: { type: string } }
     Settings:
       type: object
       description: Times are such as `90s`, `30m` or `7days`

@@ -179,7 +179,7 @@ async fn a_crashed_storage_node_skips_recovery_when_another_is_lost() {
     cluster.dev("stop storage-2 --kill");
     cluster.dev("stop storage-3 --kill");
     cluster.dev("start storage-2");
-    let advises = || cluster.run("status").contains("keyfall node skip-recovery storage-2");
+    let advises = || cluster.run("status").contains("keyfall node abandon storage-3");
     eventually("the advice", || advises().then_some(()));
     cluster.run("node skip-recovery storage-2 --yes");
     let listing =

@@ -78,6 +78,11 @@ impl Group {
         self.0.log.read().last().map_or((0, 0), |last| (last.leader_id.term, last.index))
     }
 
+    /// The commands that follow `applied` in its log. The last few may never be committed.
+    pub fn entries_after(&self, applied: &crate::Applied) -> Vec<crate::Entry> {
+        applied.entries_after(&self.0.log.read())
+    }
+
     /// On the leader: commits the command, and returns the machine's reply.
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, RaftError> {
         if command.len() > MAX_COMMAND_BYTES {

@@ -145,20 +145,20 @@ impl Applied {
         config: &HostConfig,
         group: GroupKey,
     ) -> Result<Vec<Entry>, OpenError> {
-        let mut commands = Vec::new();
-        if let Some(log) = read_log(config, group).await? {
-            // Otherwise the machine has had a snapshot since, and is ahead of the log.
-            let entries =
-                log.range(self.index() + 1, u64::MAX).filter(|_| log.contains(self.log_id()));
-            commands.extend(entries.filter_map(|entry| match &entry.payload {
-                openraft::EntryPayload::Normal(command) => {
-                    let Position { term, index } = engine::position(entry.log_id);
-                    Some(Entry { index, term, command: command.0.clone() })
-                }
-                _ => None,
-            }));
-        }
-        Ok(commands)
+        Ok(read_log(config, group).await?.map(|log| self.entries_after(&log)).unwrap_or_default())
+    }
+
+    pub(crate) fn entries_after(&self, log: &crate::wal::GroupLog) -> Vec<Entry> {
+        // Otherwise the machine has had a snapshot since, and is ahead of the log.
+        let entries = log.range(self.index() + 1, u64::MAX).filter(|_| log.contains(self.log_id()));
+        let commands = entries.filter_map(|entry| match &entry.payload {
+            openraft::EntryPayload::Normal(command) => {
+                let Position { term, index } = engine::position(entry.log_id);
+                Some(Entry { index, term, command: command.0.clone() })
+            }
+            _ => None,
+        });
+        commands.collect()
     }
 
     pub(crate) fn new(last: Option<LogId>, membership: &StoredMembership) -> Self {

@@ -25,7 +25,8 @@ use crate::Node;
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 /// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 4] = ["repair-waits", "eviction-waits", "job-waits", "zones-shared"];
+const ALERTED_PROBLEMS: [&str; 5] =
+    ["no-quorum", "repair-waits", "eviction-waits", "job-waits", "zones-shared"];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {

@@ -11,7 +11,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use keyfall_member::Member;
 use keyfall_net::pki::Trust;
-use keyfall_proto::operator::{NoVote, WhyNoVote, quoted};
+use keyfall_proto::operator::{NoVote, WhyNoVote, abandon_command, quoted};
 use keyfall_proto::standing::Work;
 use keyfall_types::{FormatVersion, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -66,9 +66,18 @@ impl Node {
         let wait = self.net.call(self.net.me(), WhyNoVote, OWN_CALL_TIMEOUT).await;
         let skip = format!("`keyfall node skip-recovery {}`", quoted(&self.name));
         Some(match wait {
-            Ok(Some(NoVote::Restarted)) => format!(
+            Ok(Some(NoVote::Restarted)) => String::from(
                 "it was restarted, and cannot vote until it hears from the other voting key nodes. Start \
-                 them. If one is lost, and this node's disk is not an old copy, run {skip}"
+                 them. A lost one can be given up once most of them run",
+            ),
+            Ok(Some(NoVote::Awaits { names, can_abandon })) => format!(
+                "it was restarted, and cannot vote until it hears from {}. Start what is down, even \
+                 on an empty disk. If that cannot be done, {}",
+                names.join(", "),
+                match can_abandon {
+                    true => format!("run `{}`", abandon_command(names.iter().map(String::as_str))),
+                    false => format!("and this node's disk is not an old copy, run {skip}"),
+                }
             ),
             Ok(Some(NoVote::Unfounded { awaited, is_restored: false })) => {
                 format!(

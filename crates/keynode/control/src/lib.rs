@@ -8,6 +8,8 @@
 //! The first three have no sockets and no clock.
 
 mod driver;
+mod losses;
+pub mod overrides;
 pub mod planner;
 pub mod rebuilds;
 pub mod report;

@@ -7,6 +7,7 @@
 //! | `cluster` | The machines, their disks, and what control has decided so far |
 //! | `clients` | S3 requests, and what their answers must be |
 //! | `operator` | Rotations, revocations, destructions, drains and evictions |
+//! | `runbook` | Following `status` when voters wait for a dead node |
 //! | `nemesis` | Faults, within what the promises allow |
 //! | `oracle` | What the disks must hold: after a write, a move and a destruction, and at the end |
 //!
@@ -18,6 +19,7 @@ mod nemesis;
 pub mod operator;
 pub mod oracle;
 mod run;
+pub mod runbook;
 mod scenario;
 pub mod trace;
 pub mod world;

@@ -114,6 +114,23 @@ impl Api {
             .is_ok()
     }
 
+    /// For an order that a key node without a lease takes too, though it may only be cut off.
+    pub async fn prefer_ready(&self) {
+        let ask = async |address: String| {
+            self.https
+                .health(&address)
+                .await
+                .filter(|health| health.ready)
+                .map(|_| address)
+                .ok_or(())
+        };
+        let addresses = self.addresses.lock().clone();
+        let found = timeout(LIVENESS_INTERVAL, first_success(addresses, Duration::ZERO, ask)).await;
+        if let Ok(Ok(ready)) = found {
+            self.addresses.lock().sort_by_key(|known| *known != ready);
+        }
+    }
+
     /// What each key node says of itself, by address. This needs no leader.
     pub async fn survey(&self) -> Vec<(String, Option<Health>)> {
         let addresses = self.addresses.lock().clone();

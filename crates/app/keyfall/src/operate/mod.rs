@@ -1,5 +1,6 @@
 //! Commands that go through the admin API.
 
+mod abandon;
 pub mod audit;
 mod audit_archive;
 pub mod backup;

@@ -28,6 +28,8 @@ pub enum Command {
     Drain(Change),
     /// Rebuild a lost node's data elsewhere and go on without it. Refused while that would lose data
     Evict(Change),
+    /// Give up dead nodes for good, so that nothing waits for them. Says first what may be lost
+    Abandon(super::abandon::Args),
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins
     Resume { name: String },
     /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
@@ -90,6 +92,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             )?;
             change(name, NodeAction::Evict, args.wait, session).await
         }
+        Command::Abandon(args) => super::abandon::run(args, session).await,
         Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
         Command::RebuildRanges { dry_run, yes } => rebuild_ranges(dry_run, yes, session).await,
         Command::SkipRecovery { name, yes } => {
@@ -104,7 +107,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let skipped: Skipped =
                 api.post(&format!("/nodes/{}/skip-recovery", escaped(&name)), &Done {}).await?;
             out.report(&skipped, || match skipped.replicas {
-                0 => format!("{name} was not waiting, so nothing was changed."),
+                0 => format!(
+                    "{name} was not waiting, or has had this order, so nothing was changed."
+                ),
                 count => format!("{name} votes again, in {count} Raft group(s)."),
             })
         }

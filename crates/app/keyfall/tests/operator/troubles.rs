@@ -23,7 +23,7 @@ async fn status_needs_no_leader_and_names_the_way_out() {
     cluster.dev("stop key-1 --kill");
     cluster.dev("stop key-2 --kill");
     cluster.dev("start key-2");
-    let step = "keyfall node skip-recovery key-2";
+    let step = "keyfall node abandon key-1";
     assert_says(cluster.try_run("status"), 1, &["does not answer. Start it", step]);
     assert_says(cluster.try_run("status acme --json"), 1, &["\"leader\":null", step]);
     let (code, said) = Http::to(&cluster, "key-2", false).send("GET", "/readyz", "");

@@ -77,6 +77,8 @@ pub enum NoVote {
     Restarted,
     /// Control is founded, afresh or from a backup, once the founders of these names answer.
     Unfounded { awaited: Vec<String>, is_restored: bool },
+    /// As `Restarted`, but most voters have answered, and only those of these names are silent.
+    Awaits { names: Vec<String>, can_abandon: bool },
 }
 
 requests! {

@@ -6,7 +6,7 @@ use keyfall_net::requests;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Blocker, Order};
+use super::{Blocker, Order, OverrideError};
 use crate::control::ControlResult;
 use crate::standing::Work;
 use crate::view::NodeKind;
@@ -81,8 +81,16 @@ pub struct OverrideRecovery {
     pub node: String,
 }
 
-/// Sent straight to a node, whose waiting Raft replicas then vote at once. Replies with how many
-/// waited. A key node audits it as soon as control works again, since it cannot before.
+/// A key voter asks itself this, since control is down while its voters wait. Replies with how many
+/// replicas waited. The order is audited as soon as control works again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipOwnRecovery {
+    pub order: Order,
+    /// The voter's own name.
+    pub node: String,
+}
+
+/// From control to a node, whose waiting Raft replicas then vote at once. Replies with how many waited.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipRecovery {
     pub order: Order,
@@ -97,5 +105,6 @@ requests! {
     ListNodes => ControlResult<Vec<NodeInfo>>, "operator.nodes", Background, [Key];
     ChangeNode => ControlResult<NodeInfo>, "operator.change-node", Background, [Key];
     OverrideRecovery => ControlResult<u32>, "operator.override-recovery", Background, [Key];
+    SkipOwnRecovery => Result<u32, OverrideError>, "operator.skip-own-recovery", Consensus, [Key];
     SkipRecovery => u32, "operator.skip-recovery", Background, [Key];
 }

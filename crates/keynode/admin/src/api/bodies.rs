@@ -246,6 +246,14 @@ pub struct PkiStep {
     pub trust: String,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct AbandonNodes {
+    pub nodes: Vec<String>,
+    pub zones: Vec<String>,
+    pub dry_run: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RebuildRanges {

@@ -28,6 +28,8 @@ pub(super) struct Caller {
     pub order: Order,
     /// All whose tokens this node accepts.
     pub admins: Arc<Admins>,
+    /// The token was checked under no lease, so the order counts only once most voters accept it.
+    pub is_way_out: bool,
 }
 
 /// Such as the creation of thousands of tenants.
@@ -47,8 +49,10 @@ pub(super) async fn authenticate(
         ApiError::new(ErrorCode::Unauthorized, why)
     })?;
     let path = head.uri.path();
-    // Only under a lease does a node know of every withdrawal. This one order is for getting one.
-    let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery");
+    // Only under a lease does a node know of every withdrawal. These orders are for getting one, so
+    // the other voters are asked instead.
+    let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery")
+        || path == "/nodes/abandon" && !node.member.get().is_some_and(Member::has_lease);
     let check = async || {
         let admins = load_admins(tokens.clone()).await?;
         let admins =
@@ -74,7 +78,7 @@ pub(super) async fn authenticate(
         refuse_ignored_input(&head, &body)?;
     }
     let order = Order { token_hash: admins.hash_of(&actor).map(String::from), ..Order::by(&actor) };
-    let mut caller = Caller { order, admins: Arc::new(admins), node };
+    let mut caller = Caller { order, admins: Arc::new(admins), node, is_way_out };
     if !is_way_out {
         caller.have_token_adopted().await?;
     }
@@ -153,7 +157,7 @@ async fn leased(node: &Node, admins: Admins, token: &str) -> Result<Admins, ApiE
     Err(ApiError::new(ErrorCode::Unavailable, format!("{}: {why}", node.name)))
 }
 
-fn unknown_token() -> ApiError {
+pub(super) fn unknown_token() -> ApiError {
     tracing::warn!("refused an unknown admin token");
     let why = "the admin token is unknown; get one with `keyfall admin-token add`";
     ApiError::new(ErrorCode::Unauthorized, why)

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use keyfall_net::RpcError;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::KeyError;
-use keyfall_proto::operator::{Blocker, KeyChange, quoted};
+use keyfall_proto::operator::{Blocker, KeyChange, OverrideError, quoted};
 
 use super::bodies::{ApiError, ErrorCode};
 
@@ -70,6 +70,15 @@ impl From<ControlError> for ApiError {
             ControlError::NotLeader(_)
             | ControlError::Unavailable(_)
             | ControlError::StartedSince(_) => Self::new(ErrorCode::Unavailable, message),
+        }
+    }
+}
+
+impl From<OverrideError> for ApiError {
+    fn from(error: OverrideError) -> Self {
+        match error {
+            OverrideError::TokenWithdrawn => super::caller::unknown_token(),
+            OverrideError::Control(error) => error.into(),
         }
     }
 }

@@ -51,6 +51,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/exposure", get(evidence::exposure))
         .route("/audit/verify", post(evidence::verify_audit))
         .route("/nodes", get(nodes::list))
+        .route("/nodes/abandon", post(nodes::abandon))
         .route("/nodes/{node}/change", post(nodes::change))
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
         .route("/rebuild-ranges", post(nodes::rebuild_ranges))

@@ -5,8 +5,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::operator::{
-    Blocker, ChangeNode, ClusterStatus, GetClusterStatus, ListNodes, LostRange, NodeChange,
-    NodeInfo, OverrideRecovery, RebuildRanges, SkipRecovery,
+    Abandon, AbandonWithoutLeader, Abandonment, Blocker, ChangeNode, ClusterStatus,
+    GetClusterStatus, ListNodes, LostRange, NodeChange, NodeInfo, OverrideRecovery, RebuildRanges,
+    SkipOwnRecovery,
 };
 use keyfall_types::Timestamp;
 
@@ -15,7 +16,7 @@ use super::caller::Caller;
 use super::error::Answer;
 
 const EXPIRY_WARNING: Duration = Duration::from_hours(30 * 24);
-const SKIP_TIMEOUT: Duration = Duration::from_secs(15);
+const OVERRIDE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn cluster_status(caller: Caller) -> Answer<ClusterStatus> {
     let Json(mut status) = caller.control(GetClusterStatus).await?;
@@ -68,11 +69,23 @@ pub async fn change(
 pub async fn skip_recovery(caller: Caller, Path(node): Path<String>) -> Answer<Skipped> {
     let (order, net) = (caller.order(), &caller.node.net);
     let replicas = if node == caller.node.name {
-        net.call(net.me(), SkipRecovery { order }, SKIP_TIMEOUT).await?
+        net.call(net.me(), SkipOwnRecovery { order, node }, OVERRIDE_TIMEOUT).await??
     } else {
         caller.control(OverrideRecovery { order, node }).await?.0
     };
     Ok(Json(Skipped { replicas }))
+}
+
+pub async fn abandon(
+    caller: Caller,
+    Json(bodies::AbandonNodes { nodes, zones, dry_run }): Json<bodies::AbandonNodes>,
+) -> Answer<Abandonment> {
+    let (request, net) =
+        (Abandon { order: caller.order(), nodes, zones, dry_run }, &caller.node.net);
+    if !caller.is_way_out {
+        return caller.control(request).await;
+    }
+    Ok(Json(net.call(net.me(), AbandonWithoutLeader(request), OVERRIDE_TIMEOUT).await??))
 }
 
 pub async fn rebuild_ranges(

@@ -4,6 +4,7 @@
 //! replica starts from whatever is on the disk, under rule 11's recovery, and the node registers
 //! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
 
+mod abandon;
 mod chores;
 mod clocks;
 mod cluster_check;
@@ -20,6 +21,7 @@ mod large_updates;
 mod leases;
 mod node_calls;
 mod orders;
+mod overrides;
 mod placements;
 mod questions;
 mod quotas;
@@ -109,6 +111,7 @@ impl Control {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
+        overrides::refuse_until_open(&net);
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);
@@ -270,8 +273,8 @@ async fn warn_while_recovering<Never>(service: &Service) -> Never {
             tracing::warn!(?wait, "waiting for the founding key nodes; see `keyfall status`");
         } else if service.group().is_ok_and(|group| group.status().recovering) {
             tracing::warn!(
-                "this key node cannot vote until it hears from the others; start them, or if one \
-                 is lost and this disk is not an old copy, run `keyfall node skip-recovery`"
+                "this key node cannot vote until it hears from the others; start them, or see \
+                 `keyfall status`"
             );
         }
     }

@@ -80,10 +80,6 @@ pub(super) fn audit_entry(
     Command::Audit(OperatorAction { time, actor, action, tenant, version: None, detail })
 }
 
-pub(super) fn override_action(Order { actor, .. }: Order, detail: String) -> Command {
-    audit_entry(actor, "skip-recovery", None, detail)
-}
-
 impl Service {
     pub fn serve_orders(self: &Arc<Self>) {
         self.handle(Self::create_tenants);
@@ -425,8 +421,16 @@ impl Service {
         request: OverrideRecovery,
     ) -> ControlResult<u32> {
         let OverrideRecovery { order, node: name } = request;
-        let node = self.read().await?.node_named(&name)?;
-        self.commit(override_action(order.clone(), name.clone())).await?;
+        let state = self.read().await?;
+        let node = state.node_named(&name)?;
+        let record = crate::overrides::skip_record(&state, order.clone(), name.clone());
+        let record = Command::Administer(record);
+        // The node may have crashed again since, with a disk that has gone back.
+        let is_repeat = state.has_obeyed(&record);
+        self.commit(record).await?;
+        if is_repeat {
+            return Ok(0);
+        }
         let reply = self.net.call(node, SkipRecovery { order }, OVERRIDE_TIMEOUT).await;
         reply.map_err(|error| {
             ControlError::Invalid(format!("{name}: {error}; start that node first"))

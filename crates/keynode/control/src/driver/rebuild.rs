@@ -8,7 +8,9 @@ use futures::future::join_all;
 use keyfall_net::Peer;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{Administer, Administration, ListReplicas, LostRange, RebuildRanges};
+use keyfall_proto::operator::{
+    Administer, Administration, ListReplicas, LostRange, Order, RebuildRanges,
+};
 use keyfall_types::NodeId;
 
 use super::service::Service;
@@ -23,11 +25,24 @@ impl Service {
         _: Peer,
         RebuildRanges { order, dry_run }: RebuildRanges,
     ) -> ControlResult<Vec<LostRange>> {
-        let (state, planned) = self.plan_rebuilds().await?;
+        if dry_run {
+            let (state, planned) = self.plan_chosen(&|_, _| true).await?;
+            return Ok(planned.iter().map(|one| describe(&state, one)).collect());
+        }
+        self.rebuild(order, |_, _| true).await
+    }
+
+    /// Rebuilds those of the ranges without a majority that are `chosen`.
+    pub(super) async fn rebuild(
+        &self,
+        order: Order,
+        chosen: impl Fn(&State, &Rebuild) -> bool,
+    ) -> ControlResult<Vec<LostRange>> {
+        let (state, planned) = self.plan_chosen(&chosen).await?;
         let report: Vec<_> = planned.iter().map(|one| describe(&state, one)).collect();
         let possible = planned.iter().filter(|one| one.survivor.is_some());
         let nodes: BTreeSet<_> = possible.flat_map(|one| one.lost.iter().copied()).collect();
-        if dry_run || nodes.is_empty() {
+        if nodes.is_empty() {
             return Ok(report);
         }
         let detail = report.iter().map(LostRange::to_string).collect::<Vec<_>>().join("; ");
@@ -39,8 +54,10 @@ impl Service {
             ));
         }
         self.commit(give_up).await?;
+        // An abandoned majority may only be cut off, so no gateway must still be asking it.
+        self.fence().await;
         // A disk may have come back just before it was given up.
-        if self.plan_rebuilds().await?.1 != planned {
+        if self.plan_chosen(&chosen).await?.1 != planned {
             return Err(ControlError::Invalid(
                 "the nodes changed meanwhile; give the order again".into(),
             ));
@@ -59,25 +76,37 @@ impl Service {
         Ok(report)
     }
 
-    async fn plan_rebuilds(&self) -> ControlResult<(State, Vec<Rebuild>)> {
+    async fn plan_chosen(
+        &self,
+        chosen: &impl Fn(&State, &Rebuild) -> bool,
+    ) -> ControlResult<(State, Vec<Rebuild>)> {
         let state = self.read().await?;
+        let planned = self.plan_rebuilds(&state).await;
+        let mut planned = planned.map_err(|node| ControlError::Invalid(unheard(&state, node)))?;
+        planned.retain(|one| chosen(&state, one));
+        Ok((state, planned))
+    }
+
+    /// Fails with a node whose answer is needed.
+    pub(super) async fn plan_rebuilds(&self, state: &State) -> Result<Vec<Rebuild>, NodeId> {
         let ask = async |node: NodeId| {
             Some((node, self.net.call(node, ListReplicas, CALL_TIMEOUT).await.ok()??))
         };
         let up: Vec<_> =
             state.storage_members().map(|(id, _)| id).filter(|id| state.is_up(*id)).collect();
         let replicas = join_all(up.into_iter().map(ask)).await.into_iter().flatten().collect();
-        let planned = rebuilds::plan(&state, &replicas).map_err(|node| {
-            let name = &state.view.nodes[&node].name;
-            ControlError::Invalid(format!(
-                "{name} does not answer, and may have the best replica; start it, on an empty disk if its own is gone"
-            ))
-        })?;
-        Ok((state, planned))
+        rebuilds::plan(state, &replicas)
     }
 }
 
-fn describe(state: &State, rebuild: &Rebuild) -> LostRange {
+pub(super) fn unheard(state: &State, node: NodeId) -> String {
+    let name = &state.view.nodes[&node].name;
+    format!(
+        "{name} does not answer, and may have the best replica; start it, on an empty disk if its own is gone"
+    )
+}
+
+pub(super) fn describe(state: &State, rebuild: &Rebuild) -> LostRange {
     let name_at = |position: &Position| {
         let (ObjectName { tenant, bucket, key }, _) = ObjectName::from_row(&position.0)?;
         let name = state.view.tenants.get(&tenant).map_or(tenant.to_string(), |it| it.name.clone());

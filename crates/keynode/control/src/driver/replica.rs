@@ -253,6 +253,20 @@ impl Replica {
         self.with(State::clone)
     }
 
+    /// What the state would be once the entries that follow it had been applied.
+    pub async fn state_after(&self, log: impl FnOnce(&Applied) -> Vec<Entry>) -> io::Result<State> {
+        let checkpoint = self.inner.lock().checkpoint.clone();
+        let entries = log(&checkpoint.applied);
+        let mut copy = Inner::new(checkpoint);
+        let replay = move || {
+            for entry in entries {
+                _ = copy.apply(entry.term, Logged::decode(&entry.command)?);
+            }
+            Ok(copy.checkpoint.state)
+        };
+        self.compute(replay).await
+    }
+
     pub fn state_and_renewals(&self) -> (State, Renewals) {
         let inner = self.inner.lock();
         (inner.checkpoint.state.clone(), inner.renewals.clone())

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
 use super::leases::{QUEUED_RENEWALS, QueuedRenewal};
+use super::overrides::Overrides;
 use super::placements::Placements;
 use super::replica::{Logged, Replica};
 use crate::report::Reporter;
@@ -42,6 +43,7 @@ pub(super) struct Service {
     pub founding_wait: watch::Sender<Option<keyfall_proto::operator::NoVote>>,
     /// An operator has ordered this node not to wait for the other voters of its backup.
     pub founds_alone: CancellationToken,
+    pub overrides: Arc<Overrides>,
 
     // What only the leader hears. A new leader learns it again within one renewal.
     pub renewals: mpsc::Sender<QueuedRenewal>,
@@ -138,6 +140,10 @@ impl Service {
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
         let mut host_config = HostConfig::new(log, incarnation, Role::Key);
         host_config.log_must_exist = !replica.applied().is_empty();
+        let configured = config.member.key_nodes.iter().map(|(id, _)| *id).collect();
+        let overrides = Arc::new(Overrides::new(configured, views.subscribe()));
+        let absences = overrides.clone();
+        host_config.absence = Arc::new(move |id| absences.absence(id));
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host =
             Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())
@@ -154,6 +160,7 @@ impl Service {
             stopped,
             founding_wait: Default::default(),
             founds_alone: Default::default(),
+            overrides,
             renewals,
             fences_stored,
             view_stored: Default::default(),
@@ -173,6 +180,7 @@ impl Service {
         service.serve_voter_list();
         service.serve_questions();
         service.serve_peers();
+        service.serve_overrides();
         service.spawn(service.replica.clone().mend_checkpoint());
         service.spawn(checkpoint_milestones(service.replica.clone(), checkpointed));
         service.spawn(service.clone().commit_renewals(queue));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_net::requests;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{NoVote, NodeChange, Order, SkipRecovery, WhyNoVote};
+use keyfall_proto::operator::{NoVote, NodeChange, Order};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 
 use super::eras::{WhichEra, era_of};
 use super::founding::{Candidate, Offer, Step, WhichBackup, next_step};
-use super::orders::override_action;
 use super::restore::Staged;
 use super::service::{GROUP, Service, redirect};
 use crate::state::{CLUSTER_ACTOR, Command, Era, Without};
@@ -46,22 +45,17 @@ struct FoundsAs;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct IsVoter(pub Incarnation);
 
-/// Audits an override of rule 11 that a key node obeyed while control was down.
-#[derive(Clone, Serialize, Deserialize)]
-struct RecordOverride(Order);
-
 requests! {
     // A voter that joined after a restored backup is not in the view.
     IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_EVICTED;
     FoundsAlone => bool, "control.founds-alone", Consensus, [Key], OPEN_TO_EVICTED;
     FoundsAs => Incarnation, "control.founds-as", Consensus, [Key], OPEN_TO_EVICTED;
     IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
-    RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
 }
 
 fn is_wanted(view: &ClusterView, replica: &ReplicaId) -> bool {
-    view.key_voters()
-        .any(|id| id == replica.node && view.nodes[&id].incarnation == replica.incarnation)
+    let mut voters = view.key_voters().filter(|id| !view.is_abandoned(*id));
+    voters.any(|id| id == replica.node && view.nodes[&id].incarnation == replica.incarnation)
 }
 
 impl Service {
@@ -82,48 +76,6 @@ impl Service {
                 .iter()
                 .any(|voter| (voter.node, voter.incarnation) == (peer.node, incarnation)))
         });
-        self.handle(|service, peer, RecordOverride(order)| async move {
-            let name =
-                service.read().await?.view.nodes.get(&peer.node).map(|node| node.name.clone());
-            service.commit(override_action(order, name.unwrap_or_default())).await
-        });
-        self.handle(|service, _, WhyNoVote| async move {
-            let status = service.group().map(|group| group.status());
-            let is_recovering = status.is_ok_and(|it| it.recovering || !it.waiting_for.is_empty());
-            service.founding_wait.borrow().clone().or(is_recovering.then_some(NoVote::Restarted))
-        });
-        self.handle(|service, _, SkipRecovery { order }| async move {
-            let founds = matches!(
-                *service.founding_wait.borrow(),
-                Some(NoVote::Unfounded { is_restored: true, .. })
-            );
-            if founds {
-                service.founds_alone.cancel();
-                // So that a voter which gets the same order next finds control running.
-                _ = service.founding_wait.subscribe().wait_for(Option::is_none).await;
-            }
-            let waited = service.host.skip_recovery().len() as u32 + u32::from(founds);
-            if waited > 0 {
-                tracing::warn!(
-                    actor = order.actor,
-                    "an operator let this node vote without recovery"
-                );
-                service.spawn(service.clone().record_override(order));
-            }
-            waited
-        });
-    }
-
-    async fn record_override(self: Arc<Self>, order: Order) {
-        loop {
-            if let Some(leader) = self.group().ok().and_then(|group| group.status().leader)
-                && let Ok(Ok(())) =
-                    self.net.call(leader.node, RecordOverride(order.clone()), ASK_TIMEOUT).await
-            {
-                return;
-            }
-            sleep(CHECK_EVERY).await;
-        }
     }
 
     /// Founds control, but only if every other founder says that it has never run. An empty disk
@@ -245,8 +197,8 @@ impl Service {
         sleep(CHECK_EVERY).await;
         let _turn = self.changing_voters.lock().await;
         let state = self.replica.state();
-        let returned = state.returned_voters().find(|id| state.is_safe(Without::Member(*id)));
-        if let Some(node) = returned
+        let mut sent_away = state.returned_voters().chain(state.abandoned_voters());
+        if let Some(node) = sent_away.find(|id| state.is_safe(Without::Member(*id)))
             && self.take_vote(node).await.is_ok_and(|is_taken| is_taken)
         {
             let (order, change) = (Order::by(CLUSTER_ACTOR), NodeChange::Evict);
@@ -259,7 +211,8 @@ impl Service {
         }
         let replicas: BTreeSet<_> =
             status.voters.iter().chain(&status.learners).map(|r| r.node).collect();
-        let newcomer = view.key_voters().find(|id| state.is_up(*id) && !replicas.contains(id));
+        let is_new = |id: &NodeId| !replicas.contains(id) && !view.is_abandoned(*id);
+        let newcomer = view.key_voters().find(|id| state.is_up(*id) && is_new(id));
         if let Some(id) = newcomer {
             return group
                 .add_learner(id, view.nodes[&id].incarnation)

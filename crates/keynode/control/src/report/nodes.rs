@@ -138,7 +138,7 @@ impl Reporter {
             lost.iter().flat_map(|(_, nodes)| nodes).collect();
         let names: Vec<_> = nodes.into_iter().map(|node| self.name(*node)).collect();
         let advice = format!(
-            "{} catalog range(s) cannot serve, since {} have other disks than when those ranges last ran. \
+            "{} catalog range(s) cannot serve, since {} are abandoned, or have other disks than when those ranges last ran. \
              Start the nodes on the disks that they had then. If those are gone for good, see what may be \
              lost with `keyfall node rebuild-ranges --dry-run`.",
             lost.len(),

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
-use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::operator::{Blocker, abandon_command, quoted};
 use keyfall_proto::view::Membership;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 
 use super::Reporter;
 
@@ -33,16 +33,34 @@ impl Reporter {
             .collect()
     }
 
+    /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
     fn ranges_without_quorum(&self) -> Option<Blocker> {
-        let is_up = |node: &&NodeId| self.state.is_up(**node);
-        let ranges = self.state.directory.onward_from(&Position::default());
-        let lacking = ranges
-            .filter(|range| range.voters.iter().filter(is_up).count() * 2 <= range.voters.len());
-        let count = Some(lacking.count()).filter(|count| *count > 0)?;
-        let advice = format!(
-            "{count} catalog range(s) have no majority of their nodes, so requests for their objects fail. \
-             Start the nodes that `keyfall node list` shows as down, on empty disks if their own are gone."
+        let (state, view) = (&self.state, &self.state.view);
+        let is_up = |node: &&NodeId| state.is_up(**node);
+        let ranges = state.directory.onward_from(&Position::default());
+        let lacking: Vec<_> = ranges
+            .filter(|range| range.voters.iter().filter(is_up).count() * 2 <= range.voters.len())
+            .collect();
+        let is_missed = |node: &NodeId| {
+            view.nodes.contains_key(node) && !state.is_up(*node) && !view.is_abandoned(*node)
+        };
+        let standings = state.nodes.values().filter_map(|record| record.standing.as_ref());
+        let awaited = standings.flat_map(|standing| &standing.awaited);
+        let voters = lacking.iter().flat_map(|range| &range.voters);
+        let missed: BTreeSet<_> = awaited.chain(voters).copied().filter(is_missed).collect();
+        let names = Vec::from_iter(missed.iter().map(|node| self.name(*node)));
+        let why = match lacking.len() {
+            _ if missed.is_empty() => return None,
+            0 => "Restarted nodes cannot vote in some catalog ranges before they hear from all others".into(),
+            count => format!("{count} catalog range(s) have no majority of their nodes"),
+        };
+        let mut advice = format!(
+            "{why}, so requests for their objects fail. Start {}, on an empty disk where its own is gone.",
+            names.join(", ")
         );
+        if state.format() >= FormatVersion::V5 {
+            advice += &format!(" If that cannot be done, run `{}`.", abandon_command(names));
+        }
         Some(Blocker::new("no-quorum", advice))
     }
 
@@ -60,7 +78,11 @@ impl Reporter {
     }
 
     /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.
+    /// Only during an upgrade, while nodes cannot say whom they wait for, and none can be abandoned.
     fn waiting_voters(&self) -> Vec<Blocker> {
+        if self.state.format() >= FormatVersion::V5 {
+            return Vec::new();
+        }
         let waits = |node: &NodeId| {
             self.state.nodes[node].standing.as_ref().is_some_and(|it| it.replicas_waiting)
         };
@@ -76,7 +98,7 @@ impl Reporter {
         let advice = |node| {
             format!(
                 "It was restarted, and cannot vote in its ranges until it hears from the nodes that are down, so \
-                 requests fail. Start them, even on an empty disk, or evict one that is lost. If it still waits, and \
+                 requests fail. Start them, even on an empty disk. If one is lost, and \
                  this node's disk is not an old copy, run \
                  `keyfall node skip-recovery {}`.",
                 quoted(self.name(node))

@@ -223,8 +223,8 @@ async fn rule_11_two_restarted_voters_wait_for_the_third_or_an_audited_override(
     sleep(LEASE * 4).await;
     assert!(!cluster.has_joined(1));
     for id in [1, 2] {
-        let skip = cluster.nodes[&1].net.call(NodeId(id), SkipRecovery { order: order() }, LEASE);
-        assert_eq!(skip.await, Ok(1));
+        let skip = SkipOwnRecovery { order: order(), node: format!("node-{id}") };
+        assert_eq!(cluster.nodes[&1].net.call(NodeId(id), skip, LEASE).await, Ok(Ok(1)));
     }
     cluster.settle().await;
     let overrides =

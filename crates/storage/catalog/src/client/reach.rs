@@ -157,6 +157,10 @@ impl Client {
                     route.note_trouble(node, cause);
                     Miss::Elsewhere(())
                 };
+                // Abandoned voters may run on as a majority, beside the range that was rebuilt without them.
+                if self.member.view().is_abandoned(node) {
+                    return Err(missed(&"it is abandoned"));
+                }
                 unsettled_sends.fetch_add(1, Ordering::Relaxed);
                 let reply = self.net.call(node, request, left).await;
                 let RangeReply { result, hint } = reply.map_err(|cause| missed(&cause))?;

@@ -96,6 +96,7 @@ pub async fn run_shared_duties(server: Arc<Server>) {
 async fn report_waiting_replicas(server: &Server) {
     loop {
         server.member.report_replicas_waiting(server.has_waiting_replica());
+        server.member.report_awaited(server.awaited_nodes());
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
 }

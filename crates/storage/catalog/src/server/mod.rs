@@ -129,11 +129,8 @@ impl Ranges {
         config.format = member.view().format;
         config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
         config.starts.insert(member.me(), member.start());
-        let absences = absences::Absences::watch(&member);
-        config.absence = Arc::new(move |id| match absences.is_given_up(id) {
-            true => keyfall_raft::Absence::Excused,
-            false => keyfall_raft::Absence::Awaited,
-        });
+        let viewer = member.clone();
+        config.absence = Arc::new(move |id| absences::absence(&viewer.view(), id));
         let viewer = member.clone();
         config.is_barred = Arc::new(move |id| viewer.view().condition(id).barred);
         config.clean_stop = member.stopped_cleanly();

@@ -8,7 +8,7 @@ use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::catalog::{NO_REPLICA, Position, Span};
 use keyfall_proto::operator::Destruction;
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET};
+use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET, Shape};
 use keyfall_sim::{operator, simulate};
 use keyfall_types::{Incarnation, KeyVersion, Revision, Start};
 use tokio::time::sleep;
@@ -205,10 +205,16 @@ fn the_device_that_an_emptied_folder_of_segments_replaced_stays_on_record() {
     replace_folder("segments", true);
 }
 
+async fn trusting_syncs(storage_nodes: u32) -> Scene {
+    let mut shape = Shape::of(storage_nodes);
+    shape.settings.trust_syncs = true;
+    Scene::shaped(shape).await
+}
+
 #[test]
 fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
     simulate(async {
-        let scene = Scene::of(5).await;
+        let scene = trusting_syncs(5).await;
         let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
         let chunk = scene.put(&object).await;
         scene.come_to_rest().await;
@@ -222,7 +228,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
 #[test]
 fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evicted() {
     simulate(async {
-        let scene = Scene::of(6).await;
+        let scene = trusting_syncs(6).await;
         let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
         let chunk = scene.put(&object).await;
         scene.come_to_rest().await;

@@ -1,0 +1,105 @@
+//! `keyfall node abandon`: giving up dead nodes for good.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use keyfall_admin::bodies::AbandonNodes;
+use keyfall_proto::operator::Abandonment;
+use tokio::time::{Instant, sleep};
+
+use super::Session;
+use crate::client::Api;
+use crate::output;
+
+/// The voters elect a leader within seconds of the order.
+const LEADER_PATIENCE: Duration = Duration::from_mins(1);
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Storage nodes or key nodes that are down
+    #[arg(value_name = "NAME", required_unless_present = "zones")]
+    names: Vec<String>,
+    /// Every node of this zone
+    #[arg(long = "zone", value_name = "ZONE")]
+    zones: Vec<String>,
+    /// Only say what may be lost
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run(args: Args, session: &Session) -> Result<()> {
+    let api = session.api()?;
+    api.prefer_ready().await;
+    let done = if args.dry_run { args.send(&api, true).await } else { args.order(&api).await };
+    let done = session.naming_blockers("abandoning those nodes", done)?;
+    session.out.report(&done, || {
+        if args.dry_run {
+            return consequences(&done);
+        }
+        format!(
+            "Abandoned: {}. `keyfall node list` shows what is left to move.",
+            output::plain(&done.nodes.join(", "))
+        )
+    })
+}
+
+impl Args {
+    async fn send(&self, api: &Api, dry_run: bool) -> Result<Abandonment> {
+        let (nodes, zones) = (self.names.clone(), self.zones.clone());
+        api.post("/nodes/abandon", &AbandonNodes { nodes, zones, dry_run }).await
+    }
+
+    /// Without a leader only key voters can be given up, so the rest take a second order.
+    async fn order(&self, api: &Api) -> Result<Abandonment> {
+        let mut plan = self.send(api, true).await?;
+        self.confirm(&plan)?;
+        if !plan.has_leader {
+            self.send(api, false).await?;
+            eprintln!("The other voting key nodes wait no longer, and are electing a leader.");
+            let told = std::mem::replace(&mut plan, self.plan_under_leader(api).await?);
+            if plan.nodes != told.nodes {
+                self.confirm(&plan)?;
+            }
+        }
+        let done = self.send(api, false).await?;
+        if !done.has_leader || !done.nodes_left.is_empty() {
+            bail!("control lost its leader before the order was complete; give it again");
+        }
+        Ok(done)
+    }
+
+    async fn plan_under_leader(&self, api: &Api) -> Result<Abandonment> {
+        let give_up_at = Instant::now() + LEADER_PATIENCE;
+        while Instant::now() < give_up_at {
+            let plan = self.send(api, true).await?;
+            if plan.has_leader {
+                return Ok(plan);
+            }
+            sleep(ASK_EVERY).await;
+        }
+        bail!("control still has no leader; see `keyfall status`")
+    }
+
+    fn confirm(&self, plan: &Abandonment) -> Result<()> {
+        eprintln!("{}", consequences(plan));
+        output::confirm(
+            self.yes,
+            "If any of them can be started, do that instead: it loses nothing.",
+        )
+    }
+}
+
+fn consequences(plan: &Abandonment) -> String {
+    let mut lines = vec![format!("This gives up {} for good.", plan.nodes.join(", "))];
+    lines.extend((!plan.may_be_lost.is_empty()).then(|| "What may be lost:".into()));
+    lines.extend(plan.may_be_lost.iter().map(|loss| format!("  {loss}")));
+    if !plan.nodes_left.is_empty() {
+        let left = plan.nodes_left.join(", ");
+        lines.push(format!("Only once control has a leader can it say what is lost with {left}."));
+    }
+    Vec::from_iter(lines.iter().map(|line| output::plain(line))).join("\n")
+}

@@ -1,0 +1,357 @@
+//! Ending a restarted key voter's wait (rule 11), which takes place while control has no leader.
+//!
+//! An order that is obeyed so cannot be committed first. Every voter that answers holds it in memory
+//! instead, and hands it to the next leader.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::{join_all, ready};
+use keyfall_net::{Net, Peer, Request, RpcError, requests};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{
+    Abandon, AbandonWithoutLeader, AbandonedNodes, Abandonment, Administer, Administration, NoVote,
+    Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
+};
+use keyfall_proto::view::ClusterView;
+use keyfall_raft::Absence;
+use keyfall_types::{FormatVersion, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::service::Service;
+use crate::overrides::{self, Poll, VoterState, skip_record, too_few_voters};
+use crate::state::{CLUSTER_ACTOR, Command, State};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// The voters have asked each other for their logs all along, so their links are open.
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The judge may have to replay its log.
+const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct AskVoterState;
+
+/// See [`overrides::judge_skip`].
+#[derive(Serialize, Deserialize)]
+struct JudgeSkip(SkipOwnRecovery);
+
+/// See [`overrides::judge_abandonment`].
+#[derive(Serialize, Deserialize)]
+struct JudgeAbandonment {
+    request: Abandon,
+    running: BTreeSet<NodeId>,
+    silent_voters: BTreeSet<NodeId>,
+}
+
+/// The voter obeys this order until control has committed it.
+#[derive(Clone, Serialize, Deserialize)]
+struct Hold(Administer);
+
+/// A voter of the release before has skipped its recovery.
+#[derive(Serialize, Deserialize)]
+struct RecordOverride(Order);
+
+type Judgement<T> = Result<T, OverrideError>;
+
+requests! {
+    AskVoterState => VoterState, "control.voter-state", Consensus, [Key];
+    JudgeSkip => Judgement<bool>, "control.judge-skip", Consensus, [Key];
+    JudgeAbandonment => Judgement<(Option<Administer>, Abandonment)>, "control.judge-abandonment", Consensus, [Key];
+    Hold => (), "control.hold-order", Consensus, [Key];
+    RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
+}
+
+pub(super) struct Overrides {
+    /// The key nodes of the config, for a voter whose own log names none.
+    configured: Vec<NodeId>,
+    views: watch::Receiver<Arc<ClusterView>>,
+    /// Obeyed, and not yet known to be committed.
+    held: Mutex<Vec<Administer>>,
+    /// `trust_syncs` is on, and this voter has waited for a lease's length.
+    excuses_absences: AtomicBool,
+    /// The state at the end of the log, with that place.
+    logged: tokio::sync::Mutex<Option<((u64, u64), State)>>,
+    /// So that a copy of an order is judged only once the first is held.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Overrides {
+    pub fn new(configured: Vec<NodeId>, views: watch::Receiver<Arc<ClusterView>>) -> Self {
+        let (held, excuses_absences, logged, turn) = Default::default();
+        Self { configured, views, held, excuses_absences, logged, turn }
+    }
+
+    pub fn absence(&self, node: NodeId) -> Absence {
+        let names_it = |it: &Administer| abandoned_by(it).contains(&node);
+        if self.held.lock().iter().any(names_it) || self.views.borrow().is_abandoned(node) {
+            Absence::Abandoned
+        } else if self.excuses_absences.load(Ordering::Relaxed) {
+            Absence::Excused
+        } else {
+            Absence::Awaited
+        }
+    }
+}
+
+fn abandoned_by(order: &Administer) -> &[NodeId] {
+    match &order.change {
+        Administration::Abandon(abandoned) => &abandoned.nodes,
+        _ => &[],
+    }
+}
+
+/// A voter opens its replica only once it has heard from another.
+pub(super) fn refuse_until_open(net: &Net) {
+    net.handle(|_, _: AbandonWithoutLeader| ready(Err(too_few_voters().into())));
+    net.handle(|_, _: SkipOwnRecovery| ready(Err(too_few_voters().into())));
+}
+
+impl Service {
+    pub fn serve_overrides(self: &Arc<Self>) {
+        self.handle(Self::abandon);
+        self.handle(Self::skip_own_recovery);
+        self.handle(Self::abandon_without_leader);
+        self.handle(|service, _, AskVoterState| async move { service.voter_state() });
+        self.handle(|service, _, WhyNoVote| async move { service.why_no_vote().await });
+        self.handle(|service, _, JudgeSkip(SkipOwnRecovery { order, node })| async move {
+            overrides::judge_skip(&service.logged_state().await?, order, node)
+        });
+        self.handle(|service, _, it: JudgeAbandonment| async move {
+            let logged = service.logged_state().await?;
+            overrides::judge_abandonment(&logged, &it.request, &it.running, &it.silent_voters)
+        });
+        self.handle(|service, _, Hold(order)| async move { service.hold(order) });
+        // The leader has committed this one.
+        self.handle(|service, _, _: SkipRecovery| async move {
+            service.host.skip_recovery().len() as u32
+        });
+        self.handle(|service, peer, RecordOverride(order)| async move {
+            let state = service.read().await?;
+            let name = state.view.nodes.get(&peer.node).map(|node| node.name.clone());
+            let record = skip_record(&state, order, name.unwrap_or_default());
+            service.commit(Command::Administer(record)).await
+        });
+        self.spawn(self.clone().follow_log_while_waiting());
+    }
+
+    fn awaited_voters(&self) -> BTreeSet<NodeId> {
+        let awaited = self.group().map(|group| group.status().waiting_for).unwrap_or_default();
+        awaited.into_iter().map(|voter| voter.node).collect()
+    }
+
+    fn voter_state(&self) -> VoterState {
+        let uncommitted = self.overrides.held.lock().iter().map(|it| it.order.id).collect();
+        let Ok(group) = self.group() else {
+            return VoterState { uncommitted, ..VoterState::default() };
+        };
+        let status = group.status();
+        VoterState {
+            log_end: group.log_end(),
+            voters: status.voters.iter().map(|voter| voter.node).collect(),
+            is_voter: status.voters.contains(&group.id()),
+            has_leader: status.leader.is_some(),
+            is_waiting: !status.waiting_for.is_empty(),
+            uncommitted,
+        }
+    }
+
+    /// Without a leader nothing is applied, and the checkpoint may be hours old.
+    async fn logged_state(&self) -> ControlResult<State> {
+        let (group, mut cached) = (self.group()?, self.overrides.logged.lock().await);
+        let end = group.log_end();
+        if let Some((_, state)) = cached.as_ref().filter(|(at, _)| *at == end) {
+            return Ok(state.clone());
+        }
+        let state = self.replica.state_after(|applied| group.entries_after(applied)).await;
+        let state = state.map_err(|error| ControlError::Unavailable(error.to_string()))?;
+        Ok(cached.insert((end, state)).1.clone())
+    }
+
+    async fn why_no_vote(&self) -> Option<NoVote> {
+        let founding = self.founding_wait.borrow().clone();
+        let awaited = self.awaited_voters();
+        if founding.is_some() || awaited.is_empty() {
+            let is_recovering = self.group().is_ok_and(|group| group.status().recovering);
+            return founding.or(is_recovering.then_some(NoVote::Restarted));
+        }
+        let Ok(State { view, .. }) = self.logged_state().await else {
+            return Some(NoVote::Restarted);
+        };
+        let voters = self.voter_state().voters.len();
+        let names = awaited.iter().map(|id| Some(view.nodes.get(id)?.name.clone()));
+        Some(match names.collect() {
+            Some(names) if awaited.len() * 2 < voters => {
+                NoVote::Awaits { names, can_abandon: view.format >= FormatVersion::V5 }
+            }
+            _ => NoVote::Restarted,
+        })
+    }
+
+    /// Acts on what the log says of `trust_syncs` and of abandoned voters, before that is applied.
+    async fn follow_log_while_waiting(self: Arc<Self>) {
+        let mut waits_since = None;
+        loop {
+            sleep(CHECK_EVERY).await;
+            if self.host.is_complete() {
+                self.overrides.excuses_absences.store(false, Ordering::Relaxed);
+                (waits_since, *self.overrides.logged.lock().await) = (None, None);
+                continue;
+            }
+            if self.awaited_voters().is_empty() {
+                continue;
+            }
+            let Ok(logged) = self.logged_state().await else { continue };
+            let nodes: Vec<_> = logged.abandoned_voters().collect();
+            if waits_since.is_none() && !nodes.is_empty() {
+                // The entry may never have been committed, and must be once this voter has acted on it.
+                let change = Administration::Abandon(AbandonedNodes { nodes, is_in_effect: true });
+                self.hold(Administer { order: Order::by(CLUSTER_ACTOR), change });
+            }
+            let settings = &logged.view.settings;
+            let has_waited =
+                waits_since.get_or_insert_with(Instant::now).elapsed() >= settings.lease;
+            let excuses = settings.trust_syncs && has_waited;
+            self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
+        }
+    }
+
+    async fn poll_voters(&self) -> Poll {
+        let ask = async |id: NodeId| match self.net.call(id, AskVoterState, POLL_TIMEOUT).await {
+            Ok(state) => Some((id, state)),
+            // It runs the release before, or has yet to open its replica.
+            Err(RpcError::NotServed) => {
+                let is_voter =
+                    self.logged_state().await.is_ok_and(|it| it.format() < FormatVersion::V5);
+                Some((id, VoterState { is_voter, ..VoterState::default() }))
+            }
+            Err(_) => None,
+        };
+        let (mut poll, mut asked) = (Poll(Default::default()), BTreeSet::new());
+        let mut next = self.voter_state().voters;
+        next.extend(self.overrides.configured.iter().copied().chain([self.net.me()]));
+        while !next.is_empty() {
+            poll.0.extend(join_all(next.iter().copied().map(ask)).await.into_iter().flatten());
+            asked.append(&mut next);
+            next.extend(poll.longest_log().iter().flat_map(|(_, it)| it.voters.difference(&asked)));
+        }
+        poll
+    }
+
+    async fn ask_judge<R, T>(&self, poll: &Poll, question: R) -> Judgement<T>
+    where
+        R: Request<Reply = Judgement<T>>,
+    {
+        let answer = self.net.call(poll.judge()?, question, JUDGE_TIMEOUT).await;
+        answer.map_err(|error| ControlError::Unavailable(error.to_string()))?
+    }
+
+    async fn have_all_hold(&self, poll: &Poll, order: Administer) {
+        let tell = |id: &NodeId| self.net.call(*id, Hold(order.clone()), RECORD_TIMEOUT);
+        join_all(poll.0.keys().map(tell)).await;
+    }
+
+    async fn abandon_without_leader(
+        self: Arc<Self>,
+        _: Peer,
+        AbandonWithoutLeader(request): AbandonWithoutLeader,
+    ) -> Judgement<Abandonment> {
+        let _turn = self.overrides.turn.lock().await;
+        let (poll, dry_run) = (self.poll_voters().await, request.dry_run);
+        poll.judge()?;
+        let (running, silent_voters) = (poll.0.keys().copied().collect(), poll.silent_voters()?);
+        let question = JudgeAbandonment { request, running, silent_voters };
+        let (order, report) = self.ask_judge(&poll, question).await?;
+        if let Some(order) = order.filter(|_| !dry_run) {
+            self.have_all_hold(&poll, order).await;
+        }
+        Ok(report)
+    }
+
+    async fn skip_own_recovery(
+        self: Arc<Self>,
+        _: Peer,
+        request: SkipOwnRecovery,
+    ) -> Judgement<u32> {
+        let _turn = self.overrides.turn.lock().await;
+        let SkipOwnRecovery { order, node } = request.clone();
+        let record = Administer { order, change: Administration::SkipRecovery(node) };
+        if matches!(*self.founding_wait.borrow(), Some(NoVote::Unfounded { is_restored: true, .. }))
+        {
+            self.founds_alone.cancel();
+            // So that a voter which gets the same order next finds control running.
+            _ = self.founding_wait.subscribe().wait_for(Option::is_none).await;
+            self.hold(record);
+            return Ok(1 + self.host.skip_recovery().len() as u32);
+        }
+        let poll = self.poll_voters().await;
+        if poll.judge().is_err() && self.host.is_complete() {
+            return Ok(0);
+        }
+        if !self.ask_judge(&poll, JudgeSkip(request)).await? || poll.has_obeyed(&record.order) {
+            return Ok(0);
+        }
+        // The others remember the order even if this node's disk goes back.
+        self.have_all_hold(&poll, record).await;
+        Ok(self.host.skip_recovery().len() as u32)
+    }
+
+    fn hold(self: &Arc<Self>, order: Administer) {
+        let mut held = self.overrides.held.lock();
+        if held.iter().all(|it| it.order.id != order.order.id) {
+            let (actor, change) = (&order.order.actor, &order.change);
+            tracing::warn!(actor, ?change, "obeying an order that control has yet to commit");
+            held.push(order.clone());
+            self.spawn(self.clone().have_committed(order));
+        }
+    }
+
+    async fn have_committed(self: Arc<Self>, held: Administer) {
+        let mut order = held.order.clone();
+        loop {
+            match self.offer_to_leader(order.clone(), &held.change).await {
+                Ok(()) => break,
+                // The token was removed meanwhile, but what has been done must still be recorded.
+                Err(ControlError::Invalid(_)) if order.actor != CLUSTER_ACTOR => {
+                    order = Order { id: order.id, ..Order::by(CLUSTER_ACTOR) };
+                }
+                Err(error @ (ControlError::Invalid(_) | ControlError::Blocked(_)))
+                    if !abandoned_by(&held).is_empty() =>
+                {
+                    tracing::error!(?error, "control refuses to abandon nodes that voters gave up");
+                    break;
+                }
+                Err(_) => sleep(CHECK_EVERY).await,
+            }
+        }
+        // Only then does this voter's own state show the order.
+        if let Ok(group) = self.group() {
+            _ = group.read_barrier().await;
+        }
+        self.overrides.held.lock().retain(|it| it.order.id != held.order.id);
+    }
+
+    /// Asks every voter, since this one hears nothing from a leader that it has abandoned.
+    async fn offer_to_leader(&self, order: Order, change: &Administration) -> ControlResult<()> {
+        let record = match change.clone() {
+            Administration::SkipRecovery(node) => {
+                self.replica.with(|state| skip_record(state, order, node))
+            }
+            change => Administer { order, change },
+        };
+        let status = self.group()?.status();
+        let voters = status.leader.map_or(status.voters, |leader| [leader].into());
+        let offers = voters.iter().map(|voter| {
+            let limit = if status.leader.is_some() { RECORD_TIMEOUT } else { CHECK_EVERY };
+            self.net.call(voter.node, record.clone(), limit)
+        });
+        let mut answers = join_all(offers).await.into_iter().flatten();
+        let answer = answers.find(|it| !matches!(it, Err(ControlError::NotLeader(_))));
+        answer.unwrap_or(Err(ControlError::NotLeader(None)))
+    }
+}

@@ -1,0 +1,141 @@
+//! Whether key voters obey an order that ends their wait (rule 11), when they have no leader to ask.
+//!
+//! One voter may have missed anything, such as the removal of a token. But the longest log among
+//! most voters has all that was committed, so the state at its end judges the order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{
+    Abandon, AbandonedNodes, Abandonment, Administer, Administration, Blocker, Order,
+    OverrideError, abandon_command,
+};
+use keyfall_types::{FormatVersion, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::losses;
+use crate::state::{Command, State, node_is_up};
+
+/// What one key node says of its replica of control.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VoterState {
+    pub log_end: (u64, u64),
+    /// The latest in its log.
+    pub voters: BTreeSet<NodeId>,
+    /// False on a new disk, which knows nothing.
+    pub is_voter: bool,
+    pub has_leader: bool,
+    pub is_waiting: bool,
+    /// The ids of the orders that it knows were obeyed, but not yet committed.
+    pub uncommitted: BTreeSet<u64>,
+}
+
+/// The key nodes that answered.
+pub struct Poll(pub BTreeMap<NodeId, VoterState>);
+
+impl Poll {
+    pub fn longest_log(&self) -> Option<(NodeId, &VoterState)> {
+        self.0.iter().max_by_key(|(_, it)| it.log_end).map(|(id, it)| (*id, it))
+    }
+
+    /// The voter that judges an order. Fails unless most voters have answered.
+    pub fn judge(&self) -> ControlResult<NodeId> {
+        let (judge, longest) = self.longest_log().ok_or_else(too_few_voters)?;
+        let heard = longest.voters.iter().filter(|id| self.0.get(id).is_some_and(|it| it.is_voter));
+        if heard.count() * 2 > longest.voters.len() { Ok(judge) } else { Err(too_few_voters()) }
+    }
+
+    pub fn has_obeyed(&self, order: &Order) -> bool {
+        self.0.values().any(|it| it.uncommitted.contains(&order.id))
+    }
+
+    /// Fails unless the voters are stuck, since a leader should get the order otherwise.
+    pub fn silent_voters(&self) -> ControlResult<BTreeSet<NodeId>> {
+        let any = |test: fn(&VoterState) -> bool| self.0.values().any(test);
+        if any(|it| it.has_leader) || !any(|it| it.is_waiting) {
+            return Err(ControlError::Unavailable("this key node has no lease yet".into()));
+        }
+        let voters = self.longest_log().into_iter().flat_map(|(_, it)| &it.voters);
+        Ok(voters.filter(|id| !self.0.contains_key(id)).copied().collect())
+    }
+}
+
+pub fn too_few_voters() -> ControlError {
+    let advice = "Most voting key nodes must run, on the disks that they had. Start them. If most \
+                  are lost, stop one that is left, run `keyfall backup create --offline` there, and \
+                  restore every voter from that.";
+    ControlError::Blocked(vec![Blocker::new("no-quorum", advice)])
+}
+
+pub fn check_format(state: &State) -> ControlResult<()> {
+    let advice = "Some nodes run a release that cannot abandon a node. Start those that are down, \
+                  even on empty disks, or run `keyfall node skip-recovery` for each node that waits.";
+    if state.format() < FormatVersion::V5 {
+        return Err(ControlError::Blocked(vec![Blocker::new("upgrading", advice)]));
+    }
+    Ok(())
+}
+
+/// What control's log holds of an order to skip the recovery of `node`.
+pub fn skip_record(state: &State, order: Order, node: String) -> Administer {
+    let change = if state.format() >= FormatVersion::V5 {
+        Administration::SkipRecovery(node)
+    } else {
+        Administration::Note { action: "skip-recovery".into(), detail: node }
+    };
+    Administer { order, change }
+}
+
+fn check_token(logged: &State, order: &Order) -> Result<(), OverrideError> {
+    match logged.view.admins.get(&order.actor) {
+        Some(current) if current.is_none() || *current != order.token_hash => {
+            Err(OverrideError::TokenWithdrawn)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a voter may skip its recovery. An order that was obeyed before skips no later one.
+pub fn judge_skip(logged: &State, order: Order, node: String) -> Result<bool, OverrideError> {
+    check_token(logged, &order)?;
+    Ok(!logged.has_obeyed(&Command::Administer(skip_record(logged, order, node))))
+}
+
+/// Returns the key voters to give up, if any, and the report. `running` are the key nodes that answer.
+pub fn judge_abandonment(
+    logged: &State,
+    request: &Abandon,
+    running: &BTreeSet<NodeId>,
+    silent_voters: &BTreeSet<NodeId>,
+) -> Result<(Option<Administer>, Abandonment), OverrideError> {
+    check_token(logged, &request.order)?;
+    check_format(logged)?;
+    let meant = logged.nodes_meant(&request.nodes, &request.zones)?;
+    let name = |id: &NodeId| logged.view.nodes.get(id).map_or("", |node| &node.name);
+    let mut blockers: Vec<_> = meant.intersection(running).map(name).map(node_is_up).collect();
+    let is_named = |id: &NodeId| meant.contains(id) || logged.view.is_abandoned(*id);
+    if !silent_voters.iter().all(is_named) {
+        let advice = format!(
+            "Control has no leader until this voting key node is started or abandoned too. To give \
+             up all that are silent, run `{}`.",
+            abandon_command(silent_voters.iter().map(name))
+        );
+        let unnamed = silent_voters.iter().filter(|id| !is_named(id));
+        blockers.extend(unnamed.map(|id| Blocker::new("no-leader", &advice).on(name(id))));
+    }
+    if !blockers.is_empty() {
+        return Err(ControlError::Blocked(blockers).into());
+    }
+    let nodes = AbandonedNodes {
+        nodes: meant.intersection(silent_voters).copied().collect(),
+        is_in_effect: true,
+    };
+    let record =
+        Administer { order: request.order.clone(), change: Administration::Abandon(nodes) };
+    let mut after = logged.clone();
+    after.apply(logged.now, Command::Administer(record.clone()))?;
+    let is_new = !logged.has_obeyed(&Command::Administer(record.clone()));
+    let report =
+        Abandonment { has_leader: false, ..losses::abandonment(&after, &meant, Vec::new()) };
+    Ok((is_new.then_some(record), report))
+}
