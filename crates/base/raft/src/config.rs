@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_disk::Disk;
 use keyfall_net::Role;
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
+use keyfall_types::{Incarnation, NodeId, Start};
 
 use crate::{Absence, GroupKey};
 
@@ -38,8 +38,10 @@ pub struct HostConfig {
     /// Whether a node must get no entries and no snapshot while its groups can commit without it.
     /// It must not block.
     pub is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
-    /// The cluster's. The log gets no record that a release of that format could not read.
-    pub format: FormatVersion,
+    /// For the restart proof: a folder of this host's alone, which outlives the process but not the
+    /// machine's boot, and does not go back with `disk`. It must never block. Without it, every crash
+    /// counts as a power cut.
+    pub memory: Option<Arc<dyn Disk>>,
     /// Some machine has state, so a missing log is damage.
     pub log_must_exist: bool,
     /// A sealed log does not open without it. See also [`crate::Host::seal_log`].
@@ -79,7 +81,7 @@ impl HostConfig {
             clean_stop: false,
             absence: Arc::new(|_| Absence::Awaited),
             is_barred: Arc::new(|_| false),
-            format: FormatVersion::V1,
+            memory: None,
             log_must_exist: false,
             log_key: None,
             vote_gate: None,

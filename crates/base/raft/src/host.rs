@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use keyfall_net::Net;
-use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use keyfall_types::{NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::core::checkpoint::LogLimits;
 use crate::core::starts::Starts;
 use crate::error::Failure;
+use crate::proof::Proof;
 use crate::replica::{Context, Past, Replica, Replicas};
 use crate::wal::{Change, GroupLog, Log, Wal};
 use crate::wire::PeerQueues;
@@ -57,6 +58,7 @@ impl Drop for Inner {
     fn drop(&mut self) {
         self.context.stopped.cancel();
         self.context.wal.close();
+        self.context.wal.proof.close();
     }
 }
 
@@ -67,8 +69,12 @@ impl Host {
         mut config: HostConfig,
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
-        let starts = Starts::new(net.me(), std::mem::take(&mut config.starts), None);
-        Self::open_with(net, config, factory, starts).await
+        let starts = Starts::numbered_by_control(net.me(), std::mem::take(&mut config.starts));
+        Self::open_with(net.clone(), config, factory, |proof| {
+            proof.change(|lineage| lineage.follow_with(starts.of(net.me())));
+            starts
+        })
+        .await
     }
 
     /// As [`Self::open`], for a key node, which numbers its own start. Whenever it hears of a later one
@@ -79,8 +85,9 @@ impl Host {
         factory: Arc<dyn Factory>,
         now: Timestamp,
     ) -> Result<Self, OpenError> {
-        let starts = Starts::new(net.me(), BTreeMap::new(), Some(now));
-        let host = Self::open_with(net, config, factory, starts).await?;
+        let me = net.me();
+        let host =
+            Self::open_with(net, config, factory, |proof| resume_starts(me, now, proof)).await?;
         let (inner, context) = (Arc::downgrade(&host.0), host.0.context.clone());
         tokio::spawn(outranked::recover_when_outranked(inner, context));
         Ok(host)
@@ -90,14 +97,14 @@ impl Host {
         net: Net,
         config: HostConfig,
         factory: Arc<dyn Factory>,
-        starts: Starts,
+        starts: impl FnOnce(&Arc<Proof>) -> Starts,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
         let (wal, mut stop) = Wal::open(&config, failure.clone()).await?;
         if !config.clean_stop {
             stop.complete.clear();
         }
-        let queues = PeerQueues::new(net.clone(), starts, config.absence.clone());
+        let queues = PeerQueues::new(net.clone(), starts(&wal.proof), config.absence.clone());
         let stopped = CancellationToken::new();
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {
@@ -169,7 +176,7 @@ impl Host {
         }
         // After a rollback, a split that is applied again founds a replica that has lived before.
         let is_first_life =
-            parent.as_ref().is_some_and(|(parent, at)| parent.standing().is_new(*at));
+            parent.as_ref().is_some_and(|(parent, at)| parent.standing_since_loss().is_new(*at));
         // The other founders must hear of the split's commit now.
         parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {
@@ -287,16 +294,33 @@ impl Host {
 
     /// Hands over every leadership, stops every replica and marks the log as cleanly stopped.
     pub async fn stop(&self) {
-        let context = &self.0.context;
         join_all(self.0.replicas().iter().map(Replica::hand_over)).await;
-        context.stopped.cancel();
+        self.stop_before(BTreeSet::new()).await;
+    }
+
+    /// As [`Self::stop`], for a key voter, whose stop control cannot vouch for. If the other voters will
+    /// need its word, it leaves a stop record, which stands in for its restart proof after a reboot.
+    pub async fn stop_on_record(&self) {
+        let [only] = &self.0.replicas()[..] else { return self.stop().await };
+        only.hand_over().await;
+        self.stop_before(only.find_witnesses().await).await;
+    }
+
+    async fn stop_before(&self, witnesses: BTreeSet<NodeId>) {
+        let Context { wal, stopped, .. } = &*self.0.context;
+        stopped.cancel();
         let replicas = self.0.replicas();
         join_all(replicas.iter().map(|replica| replica.stop())).await;
         let complete = replicas.iter().filter(|replica| replica.is_complete());
         let complete = complete.map(|replica| (replica.key, replica.uncleared_members())).collect();
         let floors = replicas.iter().filter_map(|replica| Some((replica.key, replica.floor()?)));
-        let floors = (context.config.format >= FormatVersion::V4).then(|| floors.collect());
-        if let Err(error) = context.wal.stop(complete, floors).await {
+        let mut result = wal.stop(complete, floors.collect()).await;
+        if result.is_ok() && !witnesses.is_empty() {
+            wal.proof.change(|lineage| lineage.witnesses = witnesses);
+            result = wal.write_stop_record().await;
+        }
+        wal.proof.close();
+        if let Err(error) = result {
             tracing::warn!(%error, "the Raft log did not stop cleanly");
         }
     }
@@ -351,6 +375,7 @@ impl Host {
         past: Past,
     ) -> io::Result<Arc<Replica>> {
         let context = &self.0.context;
+        context.wal.proof.forget(group);
         let log = context.wal.create(group, GroupLog::new(id, applied.log_id())).await?;
         let replica = Replica::start(context, log, machine, applied, past).await?;
         self.insert(replica.clone());
@@ -371,6 +396,7 @@ impl Host {
         replica.stop().await;
         self.0.replicas.write().remove(&key);
         replica.mark_removed();
+        self.0.context.wal.proof.forget(key);
         replica.log.change_durably(Change::Erase).await?;
         replica.machine.erase().await?;
         self.0.context.wal.destroy(key, replica.id.serial).await
@@ -381,6 +407,19 @@ impl Inner {
     fn replicas(&self) -> Vec<Arc<Replica>> {
         self.replicas.read().values().cloned().collect()
     }
+}
+
+/// A key voter's starts, which go on from its restart proof if that vouches for anything.
+fn resume_starts(me: NodeId, now: Timestamp, proof: &Arc<Proof>) -> Starts {
+    let (earlier, kept_in) = (proof.read(Clone::clone), proof.clone());
+    let keep = move |own, latest: &BTreeMap<_, _>| {
+        kept_in.change(|lineage| (lineage.start, lineage.starts) = (own, latest.clone()));
+    };
+    let starts = Starts::self_numbered(me, now, Box::new(keep));
+    if earlier.floors.is_empty() || !starts.resume(earlier.start, &earlier.starts) {
+        proof.change(|lineage| lineage.floors.clear());
+    }
+    starts
 }
 
 /// A doubtful log vouches for nobody, so the doubt must end once every replica has caught up.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `core` | Decisions with no clock or socket: when to campaign, and when a restarted voter may vote |
 //! | `wal` | The one log, and the one sync, that all groups share |
+//! | `proof` | What shows the next process that the log has not gone back |
 //! | `wire` | Messages, merged per peer |
 //! | `engine` | openraft's storage and network traits, over those two |
 //! | `replica` | One replica at work: its timers, elections, reads, recovery and snapshots |
@@ -19,6 +20,7 @@ mod group;
 mod host;
 mod ids;
 mod machine;
+mod proof;
 mod replica;
 mod wal;
 mod wire;
@@ -31,3 +33,4 @@ pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};
 pub use machine::{Applied, Entry, Factory, Machine, SnapshotStream};
+pub use proof::note_start;

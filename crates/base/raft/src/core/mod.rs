@@ -2,6 +2,7 @@
 
 pub mod barring;
 pub mod checkpoint;
+pub mod lineage;
 pub mod liveness;
 mod quorum;
 

@@ -3,6 +3,9 @@
 //! A replica that may have forgotten votes and entries asks the other voters for their state. Once
 //! it has *enough* answers, it adopts their highest term, and votes for no log behind their longest.
 //!
+//! A replica with a restart proof has forgotten nothing, unless a copy of it has run meanwhile. So it
+//! counts its own log, and needs only a majority. One of those would know of the copy's start.
+//!
 //! That covers all that was decided before. But a leader or candidate that did not answer may still
 //! hold a forgotten promise, and complete a quorum with it later. So a replica gives votes and
 //! acknowledgements only to peers that it has *cleared*: they have said that they wait for no
@@ -18,13 +21,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Lineage;
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
 
 /// How far a replica's log can be believed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogCondition {
-    /// The peer runs a release that does not say.
+    /// No release says this any more. It keeps the others' places on the wire.
     #[default]
     Unknown,
     /// The node has lost this replica, with its disk.
@@ -61,7 +65,7 @@ pub struct PeerState {
     pub term: u64,
     pub last: Option<Position>,
     pub members: Members,
-    /// Only for peers of format version 1, which clear everybody else.
+    /// Always empty. It keeps the layout of format 4.
     pub uncleared: BTreeSet<ReplicaId>,
     #[serde(with = "keyfall_types::since_v2")]
     pub condition: LogCondition,
@@ -82,11 +86,24 @@ pub struct Round {
     /// This replica's own state included.
     answers: BTreeMap<ReplicaId, PeerState>,
     absences: BTreeMap<ReplicaId, Absence>,
+    /// See [`Lineage::witnesses`].
+    witnesses: BTreeSet<NodeId>,
 }
 
 impl Round {
     pub fn new(me: ReplicaId, own: PeerState, kept: Option<BTreeSet<ReplicaId>>) -> Self {
-        Self { me, kept, answers: [(me, own)].into(), absences: BTreeMap::new() }
+        Self {
+            me,
+            kept,
+            answers: [(me, own)].into(),
+            absences: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
+        }
+    }
+
+    /// Unless there are none, this replica counts its own log only if one of these has answered.
+    pub fn require_one_of(&mut self, witnesses: BTreeSet<NodeId>) {
+        self.witnesses = witnesses;
     }
 
     pub fn handle_answer(&mut self, peer: ReplicaId, state: PeerState) {
@@ -128,14 +145,41 @@ impl Round {
 
     /// Whether, in every quorum, somebody has answered who has forgotten nothing.
     fn knows_all_that_was_decided(&self) -> bool {
-        use LogCondition::{Complete, Lost, Unknown};
-        // The release that does not say believes every answer, and an upgrade must not stop it.
-        let believed = self.peers(|_, state| matches!(state.condition, Complete | Unknown));
+        let believed = self.complete_logs();
         // Only a minority can have forgotten, so all the voters together know everything.
-        let (members, present) = (self.members(), self.peers(|_, state| state.condition != Lost));
+        let members = self.members();
+        let present = self.peers(|_, state| state.condition != LogCondition::Lost);
         let has_everybody = self.silent_voters().is_empty() && members.is_quorum(&present);
+        let is_witnessed = self.witnesses.is_empty()
+            || believed.iter().any(|peer| self.witnesses.contains(&peer.node));
+        let has_majority = is_witnessed && members.is_quorum(&believed);
         !members.configs.is_empty()
-            && (has_everybody || members.overlaps_every_quorum(self.me, &believed))
+            && (has_everybody || has_majority || members.overlaps_every_quorum(self.me, &believed))
+    }
+
+    fn complete_logs(&self) -> BTreeSet<ReplicaId> {
+        self.peers(|_, state| state.condition == LogCondition::Complete)
+    }
+
+    /// For a voter that is about to stop: the others that answered, if they are a majority only together
+    /// with it. Otherwise none, since they can do without its word, or it would not help.
+    pub fn witnesses_of_a_stop(&self) -> BTreeSet<NodeId> {
+        let (members, believed) = (self.members(), self.complete_logs());
+        let is_needed = believed.contains(&self.me)
+            && members.is_quorum(&believed)
+            && !members.overlaps_every_quorum(self.me, &believed);
+        let voters = members.voters();
+        let others = believed.intersection(&voters).filter(|it| is_needed && **it != self.me);
+        others.map(|witness| witness.node).collect()
+    }
+
+    /// Whether every witness of that stop has forgotten nothing, and knows of no start since.
+    pub fn confirms_stop(&self, record: &Lineage) -> bool {
+        let confirming = self.peers(|_, state| {
+            state.condition == LogCondition::Complete
+                && state.starts.contains(&(self.me.node, record.start))
+        });
+        record.witnesses.is_subset(&confirming.iter().map(|peer| peer.node).collect())
     }
 
     /// Two disks may both have lost synced writes with no trace, so this takes an operator's word.
@@ -161,9 +205,12 @@ impl Round {
             && self.has_enough_answers()
     }
 
-    pub fn term(&self) -> u64 {
+    /// The term to adopt. A replica that only asks again for a lower floor has left its gap already,
+    /// and another each time would outrun every campaign.
+    pub fn term(&self, own: Standing) -> u64 {
         let heard = self.answers.values().map(|state| state.term).max().unwrap_or(0);
-        if self.knows_all_that_was_decided() { heard } else { heard + TERMS_LEFT_TO_THE_ABSENT }
+        let leaves_gap = own == Standing::Recovering && !self.knows_all_that_was_decided();
+        if leaves_gap { heard + TERMS_LEFT_TO_THE_ABSENT } else { heard }
     }
 
     pub fn floor(&self) -> Option<Position> {
@@ -171,17 +218,6 @@ impl Round {
         let own =
             Some(&self.answers[&self.me]).filter(|own| own.members.voters().contains(&self.me));
         others.map(|peer| &self.answers[&peer]).chain(own).filter_map(|state| state.last).max()
-    }
-
-    /// A leader of format version 1 resigns whenever it is asked for clearance. So such peers are
-    /// cleared by their own release's rule: unless somebody objects.
-    pub fn cleared_old_peers(&self) -> BTreeSet<ReplicaId> {
-        self.peers(|peer, state| {
-            let objects = |other: &PeerState| {
-                other.condition == LogCondition::Unknown && other.uncleared.contains(&peer)
-            };
-            state.condition == LogCondition::Unknown && !self.answers.values().any(objects)
-        })
     }
 
     fn peers(&self, wanted: impl Fn(ReplicaId, &PeerState) -> bool) -> BTreeSet<ReplicaId> {
@@ -210,8 +246,13 @@ impl Standing {
         matches!(self, Self::Recovered { floor } if floor.is_none_or(|floor| index > floor.index))
     }
 
-    pub fn condition(self, last: Option<Position>, is_doubtful: bool) -> LogCondition {
-        match (self.may_vote_for(last), is_doubtful) {
+    pub fn condition(
+        self,
+        last: Option<Position>,
+        is_proven: bool,
+        is_doubtful: bool,
+    ) -> LogCondition {
+        match (is_proven || self.may_vote_for(last), is_doubtful) {
             (true, _) => LogCondition::Complete,
             (false, true) => LogCondition::Doubtful,
             (false, false) => LogCondition::Undamaged,
@@ -304,24 +345,6 @@ mod tests {
             assert!(has_enough([own; 5]) && has_enough([own, own, own, lost, lost]));
             assert!(!has_enough([own, None, None, sound, sound]), "that is a third failure");
         }
-    }
-
-    /// Of five voters, the first asks and the last is silent.
-    fn round_of(conditions: [LogCondition; 4]) -> Round {
-        let members = Members { configs: vec![ids(0..5)], ..Members::default() };
-        let state =
-            |condition| PeerState { condition, members: members.clone(), ..PeerState::default() };
-        let mut round = Round::new(id(0), state(conditions[0]), None);
-        (1..4).for_each(|node| round.handle_answer(id(node), state(conditions[node as usize])));
-        round
-    }
-
-    #[test]
-    fn an_upgraded_voter_recovers_among_the_first_release_beside_a_dead_one() {
-        use LogCondition::{Complete, Doubtful, Unknown};
-        assert!(round_of([Doubtful, Unknown, Unknown, Unknown]).has_enough_answers());
-        assert!(round_of([Doubtful, Complete, Complete, Unknown]).has_enough_answers());
-        assert!(!round_of([Doubtful, Doubtful, Unknown, Unknown]).has_enough_answers());
     }
 
     #[test]

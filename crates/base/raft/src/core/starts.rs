@@ -5,11 +5,14 @@
 //! theirs. Anybody else must be cleared again before they help it, and is then told of the later start.
 //!
 //! Control numbers a storage node's starts. A key node runs before control does, so it numbers its own,
-//! above all that its recovery has heard of. Those numbers are kept in memory alone, and each recovery
-//! learns them again. The later process may be gone by now, so one that hears of it recovers anew.
+//! above all that its recovery has heard of. Those numbers are kept with the restart proof, and each
+//! recovery learns them again. The later process may be gone by now, so one that hears of it recovers anew.
+//!
+//! A key node that has a restart proof *resumes* its number, as if it had only been paused, so that it
+//! hears of any later start. It then counts one up, which never passes the number of a copy.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use keyfall_types::{NodeId, Start, Timestamp};
 use parking_lot::RwLock;
@@ -27,8 +30,14 @@ pub struct Ends {
     to: Start,
 }
 
+/// Is given this host's own number and all that it knows, before it acts on a change of either.
+pub type Keep = Box<dyn Fn(Start, &BTreeMap<NodeId, Start>) + Send + Sync>;
+
 /// The latest start of each node that this host has heard of.
 pub struct Starts {
+    keep: Keep,
+    /// It still has the number of the process before it.
+    has_resumed: AtomicBool,
     me: NodeId,
     own: AtomicU64,
     /// Only if the host numbers its own start.
@@ -38,9 +47,44 @@ pub struct Starts {
 }
 
 impl Starts {
-    pub fn new(me: NodeId, latest: BTreeMap<NodeId, Start>, opened_at: Option<Timestamp>) -> Self {
-        let own = latest.get(&me).unwrap_or(&UNKNOWN).0.into();
-        Self { me, own, opened_at, latest: RwLock::new(latest), changes: AtomicU64::new(0) }
+    /// For a storage node. `latest` has its own start too.
+    pub fn numbered_by_control(me: NodeId, latest: BTreeMap<NodeId, Start>) -> Self {
+        Self {
+            keep: Box::new(|_, _| ()),
+            has_resumed: AtomicBool::new(false),
+            me,
+            own: latest.get(&me).unwrap_or(&UNKNOWN).0.into(),
+            opened_at: None,
+            latest: RwLock::new(latest),
+            changes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn self_numbered(me: NodeId, opened_at: Timestamp, keep: Keep) -> Self {
+        Self { keep, opened_at: Some(opened_at), ..Self::numbered_by_control(me, BTreeMap::new()) }
+    }
+
+    /// Goes on from an earlier process, with its number and what it knew. False if a later start is known.
+    pub fn resume(&self, own: Start, known: &BTreeMap<NodeId, Start>) -> bool {
+        let mut latest = self.latest.write();
+        let is_later = |starts: &BTreeMap<_, _>| starts.get(&self.me).is_some_and(|it| *it > own);
+        let can_count_up = own != UNKNOWN && own.0 & RANDOM_MASK != RANDOM_MASK;
+        if self.are_numbered() || !can_count_up || is_later(&latest) || is_later(known) {
+            return false;
+        }
+        for (node, start) in known {
+            latest.entry(*node).and_modify(|it| *it = (*it).max(*start)).or_insert(*start);
+        }
+        self.has_resumed.store(true, Ordering::SeqCst);
+        self.set_own(own, &mut latest);
+        true
+    }
+
+    fn set_own(&self, own: Start, latest: &mut BTreeMap<NodeId, Start>) {
+        latest.entry(self.me).and_modify(|it| *it = own.max(*it)).or_insert(own);
+        (self.keep)(own, latest);
+        self.own.store(own.0, Ordering::SeqCst);
+        self.changes.fetch_add(1, Ordering::SeqCst);
     }
 
     fn own(&self) -> Start {
@@ -77,6 +121,7 @@ impl Starts {
             let mut latest = self.latest.write();
             let known = latest.entry(node).or_default();
             *known = start.max(*known);
+            (self.keep)(self.own(), &latest);
             self.changes.fetch_add(1, Ordering::SeqCst);
         }
     }
@@ -101,10 +146,15 @@ impl Starts {
     /// earlier process gave its number to none of those that have answered.
     pub fn take_number(&self, random: u64) {
         let Some(opened_at) = self.opened_at else { return };
-        let above_all = (self.of(self.me).0 | RANDOM_MASK).saturating_add(1);
-        let number = above_all.max(opened_at.0 << RANDOM_BITS) | (random & RANDOM_MASK);
-        if self.own.compare_exchange(0, number, Ordering::SeqCst, Ordering::SeqCst).is_ok() {
-            self.learn(self.me, Start(number));
+        let mut latest = self.latest.write();
+        let highest = latest.get(&self.me).copied().unwrap_or_default();
+        if !self.are_numbered() {
+            let above_all = (highest.0 | RANDOM_MASK).saturating_add(1);
+            // The upper half is left for counting up.
+            let number = above_all.max(opened_at.0 << RANDOM_BITS) | (random & (RANDOM_MASK / 2));
+            self.set_own(Start(number), &mut latest);
+        } else if highest == self.own() && self.has_resumed.swap(false, Ordering::SeqCst) {
+            self.set_own(highest.next(), &mut latest);
         }
     }
 
@@ -115,7 +165,8 @@ impl Starts {
 
     /// Only while no replica runs.
     pub fn give_up_number(&self) {
-        self.own.store(0, Ordering::SeqCst);
+        self.has_resumed.store(false, Ordering::SeqCst);
+        self.set_own(UNKNOWN, &mut self.latest.write());
     }
 
     /// Answers from before a change may be those of a process that has been replaced.
@@ -127,6 +178,9 @@ impl Starts {
     /// answered. One that has started again since may have forgotten it.
     pub fn is_announced_since(&self, changes: u64) -> bool {
         !self.are_self_numbered()
-            || self.are_numbered() && !self.is_outranked() && self.changes() == changes
+            || self.are_numbered()
+                && !self.has_resumed.load(Ordering::SeqCst)
+                && !self.is_outranked()
+                && self.changes() == changes
     }
 }

@@ -36,6 +36,7 @@ impl Host {
                 stopped.push((replica, only));
             }
         }
+        self.0.context.wal.proof.change(|lineage| lineage.floors.clear());
         self.0.context.queues.starts.give_up_number();
         for (old, _only) in stopped {
             // A replica that starts takes its log and its machine for synced.

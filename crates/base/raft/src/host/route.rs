@@ -11,7 +11,7 @@ use super::{Host, Inner};
 use crate::core::recovery::{LogCondition, PeerState};
 use crate::core::starts::Ends;
 use crate::replica::{Context, Past, Replica};
-use crate::wire::{Answer, Batch, Bulk, Envelope, Keep, Message, Refusal, Reply};
+use crate::wire::{Answer, Batch, Bulk, Envelope, Message, Refusal, Reply};
 use crate::{GroupKey, ReplicaId};
 
 /// How long a founder has to make its own replica, before its peers' calls make an empty one that
@@ -132,8 +132,8 @@ async fn route(inner: Weak<Inner>, peer: Peer, ends: Ends, envelope: Envelope) -
     };
     check_ends()?;
     let replica = match (host.find(peer, &envelope).await, &envelope.message) {
-        (Err(Refusal::UnknownReplica), Message::Recover { keep, .. })
-            if *keep != Keep::AllButSilent && host.has_lost(envelope.group, envelope.to) =>
+        (Err(Refusal::UnknownReplica), Message::Recover { .. })
+            if host.has_lost(envelope.group, envelope.to) =>
         {
             return Ok(Reply::State(PeerState {
                 condition: LogCondition::Lost,

@@ -25,6 +25,7 @@ use crate::core::recovery::{Cleared, Standing};
 use crate::engine::{self, Followers, MachineAdapter, MachineIndexes, Network, Raft, Vote};
 use crate::error::Failure;
 use crate::machine::{Members, Position};
+use crate::proof::Proof;
 use crate::wal::{Change, Log, Wal};
 use crate::wire::{Answer, Link, Message, PeerQueues};
 use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status};
@@ -49,7 +50,7 @@ pub struct Context {
 pub enum Past {
     /// It has forgotten nothing. `floor` is that of its last recovery, if that is on record.
     Intact { uncleared: BTreeSet<ReplicaId>, floor: Option<Position> },
-    /// It may have. An empty replica knows no one but the peer that called it.
+    /// It may have, unless the restart proof says otherwise. An empty replica knows no one but the peer that called it.
     Unknown { contact: Option<ReplicaId> },
 }
 
@@ -93,7 +94,7 @@ impl Replica {
     ) -> io::Result<Arc<Self>> {
         let (key, id, timing) = (log.group, log.read().id, context.config.timing);
         let last_before = log.read().last();
-        let was_reset = align(&log, &*machine, &applied).await?;
+        let was_reset = align(&log, &*machine, &applied, &context.wal.proof).await?;
         let (term, last) = {
             let log = log.read();
             (log.vote.leader_id.term, log.last())
@@ -131,7 +132,9 @@ impl Replica {
                     .with_raft_state(|state| engine::members(state.membership_state.effective()));
                 let members = members.await.map_err(io::Error::other)?;
                 cleared.add(&members.all() - &uncleared, cleared.ticket());
-                standing = Standing::Recovered { floor: floor.or(last.map(engine::position)) };
+                let floor = floor.or(last.map(engine::position));
+                context.wal.proof.change(|lineage| _ = lineage.floors.insert(key, floor));
+                standing = Standing::Recovered { floor };
             }
             Past::Unknown { contact } => contacts.extend(contact),
         }
@@ -278,11 +281,19 @@ impl Replica {
 
 /// Makes the log go on from where the machine is. A crash can leave the machine ahead of the log,
 /// or (during an install) behind its start. Returns whether it had to drop the log.
-async fn align(log: &Log, machine: &dyn Machine, applied: &Applied) -> io::Result<bool> {
+async fn align(
+    log: &Log,
+    machine: &dyn Machine,
+    applied: &Applied,
+    proof: &Proof,
+) -> io::Result<bool> {
     if log.read().contains(applied.log_id()) {
         return Ok(false);
     }
     machine.make_durable().await?;
+    if applied.log_id() < log.read().last() {
+        proof.note_shortened(log.group);
+    }
     log.change_durably(Change::Reset(applied.log_id())).await?;
     Ok(true)
 }

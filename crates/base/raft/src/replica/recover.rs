@@ -37,10 +37,27 @@ impl Replica {
         self.standing().may_vote_for(last)
     }
 
+    /// As of its last possible loss. A crash that its restart proof covers is none.
+    pub fn standing_since_loss(&self) -> Standing {
+        let kept = self.context.wal.proof.read(|lineage| lineage.floors.get(&self.key).copied());
+        match (self.standing(), kept) {
+            (Standing::Recovered { .. }, Some(floor)) => Standing::Recovered { floor },
+            (standing, _) => standing,
+        }
+    }
+
     /// What the next start may take for its floor, after a clean stop.
     pub fn floor(&self) -> Option<Position> {
-        let Standing::Recovered { floor } = self.standing() else { return None };
+        let Standing::Recovered { floor } = self.standing_since_loss() else { return None };
         Some(floor.unwrap_or(Position { term: 0, index: 0 }))
+    }
+
+    /// See [`Round::witnesses_of_a_stop`].
+    pub async fn find_witnesses(&self) -> BTreeSet<NodeId> {
+        if !self.is_complete() {
+            return BTreeSet::new();
+        }
+        self.ask_peers(None).await.map(|round| round.witnesses_of_a_stop()).unwrap_or_default()
     }
 
     pub fn uncleared_members(&self) -> BTreeSet<ReplicaId> {
@@ -59,15 +76,21 @@ impl Replica {
     }
 
     async fn recover(self: &Arc<Self>) -> Result<(), Refusal> {
-        let ticket = self.cleared.lock().ticket();
         let round = self.ask_until_complete().await?;
-        while !self.adopt_term(round.term()).await {
+        let term = round.term(self.standing());
+        while !self.adopt_term(term).await {
             tokio::time::sleep(self.ticks(1)).await;
         }
-        self.cleared.lock().add(round.cleared_old_peers(), ticket);
         let floor = round.floor().filter(|_| !self.is_newer_than_any_crash(&round));
+        let last = self.log.read().last().map(engine::position);
+        self.context.wal.proof.change(|lineage| {
+            // Whoever has stopped it may be about to void its proof.
+            if !self.stopped.is_cancelled() {
+                lineage.note_recovery(self.key, last, floor);
+            }
+        });
         *self.standing.lock() = Standing::Recovered { floor };
-        tracing::debug!(group = %self.key, term = round.term(), "recovered");
+        tracing::debug!(group = %self.key, term, "recovered");
         self.publish_waiting_for(BTreeSet::new());
         self.publish(&self.timers.lock());
         self.search(round.members());
@@ -77,9 +100,23 @@ impl Replica {
 
     fn is_newer_than_any_crash(&self, round: &Round) -> bool {
         let replicas = self.context.replicas.upgrade();
-        round.is_newer_than_any_crash(|group| {
-            Some(replicas.as_ref()?.read().get(&group)?.standing())
-        })
+        !self.context.wal.proof.read(|lineage| lineage.shortened.contains(&self.key))
+            && round.is_newer_than_any_crash(|group| {
+                Some(replicas.as_ref()?.read().get(&group)?.standing_since_loss())
+            })
+    }
+
+    /// Makes a confirmed stop record this start's restart proof.
+    fn resume_after_stop(&self, round: &Round) -> bool {
+        let (proof, starts) = (&self.context.wal.proof, &self.context.queues.starts);
+        let record = proof.take_stop_record(|record| round.confirms_stop(record));
+        let Some(record) = record.filter(|it| starts.resume(it.start, &it.starts)) else {
+            return false;
+        };
+        proof.change(|lineage| {
+            (lineage.floors, lineage.witnesses) = (record.floors, record.witnesses)
+        });
+        true
     }
 
     async fn ask_until_complete(&self) -> Result<Round, Refusal> {
@@ -93,6 +130,8 @@ impl Replica {
             // No sooner, so that a copy which cannot recover puts nobody out.
             if round.has_enough_answers() || skip {
                 starts.take_number(rand::random());
+            } else if self.resume_after_stop(&round) {
+                continue;
             }
             if is_complete || skip || self.is_newer_than_any_crash(&round) {
                 return Ok(round);
@@ -105,7 +144,7 @@ impl Replica {
             }
             // A withdrawal can cost an election, so it is asked for only when it can end the wait.
             let may_finish = round.has_enough_answers() && keep.is_none();
-            keep = may_finish.then(|| (round.heard_voters(), round.silent_voters()));
+            keep = may_finish.then(|| round.heard_voters());
             if !may_finish {
                 let waiting_for = round.silent_voters();
                 failed_rounds += 1;
@@ -118,24 +157,20 @@ impl Replica {
         }
     }
 
-    /// `keep` has the voters that the round before heard, and those that it did not.
-    async fn ask_peers(
-        &self,
-        keep: Option<&(BTreeSet<ReplicaId>, BTreeSet<ReplicaId>)>,
-    ) -> Result<Round, Refusal> {
-        let (heard, silent) = keep.cloned().unzip();
-        let mut round = Round::new(self.id, self.state().await?, heard.clone());
+    /// `heard` has the voters that the round before heard.
+    async fn ask_peers(&self, heard: Option<&BTreeSet<ReplicaId>>) -> Result<Round, Refusal> {
+        let mut round = Round::new(self.id, self.state().await?, heard.cloned());
+        round.require_one_of(self.context.wal.proof.read(|lineage| lineage.witnesses.clone()));
         let mut contacts = self.contacts.lock().clone();
-        let shows_election = self.log.read().last().is_some_and(|last| last.leader_id.term > 0);
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
         while !round.is_complete() {
             for peer in round.silent_voters().into_iter().chain(std::mem::take(&mut contacts)) {
                 if asked.insert(peer) {
                     round.note_absence(peer, (self.context.config.absence)(peer.node));
-                    let keep = heard.clone().map_or(Keep::Everybody, Keep::Only);
-                    let silent = silent.clone().unwrap_or_default();
-                    let message = Message::Recover { silent, keep, shows_election };
+                    let keep = heard.cloned().map_or(Keep::Everybody, Keep::Only);
+                    let message =
+                        Message::Recover { keep, silent: BTreeSet::new(), shows_election: false };
                     answers.push(async move {
                         (peer, self.send(peer, message, PROBE_TIMEOUT_TICKS).await)
                     });
@@ -160,19 +195,17 @@ impl Replica {
     }
 
     /// Withdraws first: whatever was acknowledged before that is then in the answer.
-    pub(super) async fn answer_recovery(&self, silent: BTreeSet<ReplicaId>, keep: Keep) -> Answer {
-        match keep {
-            Keep::Only(heard) => self.cleared.lock().keep_only(|peer| heard.contains(peer)),
-            _ if silent.is_empty() => {}
-            _ => self.cleared.lock().keep_only(|peer| !silent.contains(peer)),
+    pub(super) async fn answer_recovery(&self, keep: Keep) -> Answer {
+        if let Keep::Only(heard) = keep {
+            self.cleared.lock().keep_only(|peer| heard.contains(peer));
         }
         let state = self.state().await?;
         Ok(Reply::State(PeerState { starts: self.context.queues.starts.for_recovery(), ..state }))
     }
 
     async fn state(&self) -> Result<PeerState, Refusal> {
-        let (uncleared, standing, is_doubtful) =
-            (self.uncleared_members(), self.standing(), self.is_doubtful);
+        let (key, standing, is_doubtful) = (self.key, self.standing(), self.is_doubtful);
+        let proof = self.context.wal.proof.clone();
         let parent = self.machine.parent();
         let state = self.raft.with_raft_state(move |state| {
             let last = state.log_ids.last().copied().map(engine::position);
@@ -180,8 +213,8 @@ impl Replica {
                 term: state.vote_ref().leader_id.term,
                 last,
                 members: engine::members(state.membership_state.effective()),
-                uncleared,
-                condition: standing.condition(last, is_doubtful),
+                uncleared: BTreeSet::new(),
+                condition: standing.condition(last, proof.vouches_for(key, last), is_doubtful),
                 parent,
                 starts: Vec::new(),
             }

@@ -32,8 +32,8 @@ impl Replica {
             self.contacts.lock().insert(from);
         }
         match message {
-            Message::Recover { silent, keep, .. } => {
-                let answer = self.answer_recovery(silent, keep).await;
+            Message::Recover { keep, .. } => {
+                let answer = self.answer_recovery(keep).await;
                 self.spawn(|replica| async move { replica.clear(from).await });
                 answer
             }

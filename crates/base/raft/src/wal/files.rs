@@ -18,6 +18,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File};
+use serde::{Deserialize, Serialize};
 
 use super::record::{Record, Replayed};
 use crate::{LogKey, OpenError};
@@ -62,7 +63,7 @@ struct Tail {
 }
 
 /// What the newest file holds, up to the end of its last frame.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Written {
     pub number: u64,
     pub bytes: u64,
@@ -94,10 +95,10 @@ impl Files {
             [] => (1, 1, create(&*disk, 1, key.clone())?),
             ref numbers @ [.., newest] => {
                 for number in numbers[0]..newest {
-                    let file = replay(&*disk, &name(number), false, &key, &mut replayed)?;
+                    let file = replay(&*disk, number, false, &key, &mut replayed)?;
                     last_clear = file.key.map_or(number, |_| last_clear);
                 }
-                (numbers[0], newest, replay(&*disk, &name(newest), true, &key, &mut replayed)?)
+                (numbers[0], newest, replay(&*disk, newest, true, &key, &mut replayed)?)
             }
         };
         disk.sync_dir()?;
@@ -185,6 +186,11 @@ pub fn has_shown_damage(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == DAMAGED_FRAME))
 }
 
+/// For a log that is known to have lost frames, though it does not show that itself.
+pub fn note_damage(disk: &dyn Disk) -> io::Result<()> {
+    if has_shown_damage(disk)? { Ok(()) } else { disk.replace_file(DAMAGED_FRAME, &[]) }
+}
+
 pub fn forget_damage(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(DAMAGED_FRAME).and_then(|()| disk.sync_dir())
 }
@@ -213,7 +219,7 @@ pub fn read(disk: &dyn Disk, must_exist: bool, key: &Option<Key>) -> Result<Repl
     let (numbers, mut replayed) = (checked_numbers(disk, must_exist)?, Replayed::default());
     for number in &numbers {
         let (name, is_newest) = (name(*number), Some(number) == numbers.last());
-        read_frames(&*disk.open(&name, Access::Cached)?, &name, is_newest, key, &mut replayed)?;
+        read_frames(&*disk.open(&name, Access::Cached)?, *number, is_newest, key, &mut replayed)?;
     }
     Ok(replayed)
 }
@@ -242,18 +248,20 @@ struct Frames {
 
 fn read_frames(
     file: &dyn File,
-    name: &str,
+    number: u64,
     is_newest: bool,
     key: &Option<Key>,
     replayed: &mut Replayed,
 ) -> Result<Frames, OpenError> {
+    let name = &name(number);
     // The last process may have ended because it could not sync its last frame.
     file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(&mut bytes, 0)?;
     let (salt, is_sealed) = read_header(name, &bytes)?;
     let key = is_sealed.then(|| key.clone().ok_or_else(|| other_key(name))).transpose()?;
-    let mut offset = FILE_HEADER_BYTES;
+    let (mut offset, mut digest) = (FILE_HEADER_BYTES, digest());
+    digest.update(&bytes[..offset]);
     while let Some(body) = frame_at(&bytes, salt, offset) {
         // The checksums hold, so these are the bytes that some release wrote.
         let mut opened = body.to_vec();
@@ -264,7 +272,10 @@ fn read_frames(
             return Err(later_format(name));
         };
         records.into_iter().for_each(|record| replayed.apply(record));
-        offset += FRAME_HEADER_BYTES + body.len();
+        let end = offset + FRAME_HEADER_BYTES + body.len();
+        digest.update(&bytes[offset..end]);
+        replayed.note_end(Written { number, bytes: end as u64, crc: digest.finalize() });
+        offset = end;
     }
     if offset < bytes.len() {
         if !is_newest || (offset..bytes.len()).any(|at| header_at(&bytes, salt, at + 1).is_some()) {
@@ -278,14 +289,15 @@ fn read_frames(
 /// Also cuts off a bad last frame, so that the file can be appended to.
 fn replay(
     disk: &dyn Disk,
-    name: &str,
+    number: u64,
     is_newest: bool,
     key: &Option<Key>,
     replayed: &mut Replayed,
 ) -> Result<Tail, OpenError> {
+    let name = &name(number);
     let file = disk.open(name, Access::Cached)?;
     let Frames { bytes, end: offset, salt, key } =
-        read_frames(&*file, name, is_newest, key, replayed)?;
+        read_frames(&*file, number, is_newest, key, replayed)?;
     if offset < bytes.len() {
         if !is_torn(&bytes, salt, offset) {
             tracing::warn!(

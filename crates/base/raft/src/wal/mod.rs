@@ -24,11 +24,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
-use self::files::{Files, Written, ZEROED_AHEAD_BYTES};
+pub use self::files::Written;
+use self::files::{Files, ZEROED_AHEAD_BYTES};
 pub use self::record::{Change, GroupLog};
 use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
+use crate::proof::Proof;
 use crate::{GroupKey, HostConfig, LogKey, OpenError, Timing};
 
 /// A file is replaced once it holds this much more than four times the live data.
@@ -42,6 +44,7 @@ const WRITES: keyfall_disk::Queue = keyfall_disk::Queue::Writes;
 pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Wal {
+    pub proof: Arc<Proof>,
     disk: Arc<dyn Disk>,
     has_shown_damage: AtomicBool,
     /// On its way to the writer.
@@ -94,18 +97,32 @@ impl Wal {
         config: &HostConfig,
         failure: Failure,
     ) -> Result<(Arc<Self>, CleanStop), OpenError> {
-        let HostConfig { disk, log_must_exist, log_key, .. } = config.clone();
+        let HostConfig { disk, log_must_exist, log_key, memory, .. } = config.clone();
         let same_disk = disk.clone();
-        let (files, replayed) =
+        let (files, mut replayed) =
             disk.run(WRITES, move || Files::open(same_disk, log_must_exist, log_key)).await?;
-        let same_disk = disk.clone();
-        let has_shown_damage =
-            disk.run(WRITES, move || files::has_shown_damage(&*same_disk)).await?;
+        let (same_disk, ends) = (disk.clone(), std::mem::take(&mut replayed.ends));
+        let check = move || {
+            let proof = Proof::open(memory, &*same_disk, &ends);
+            if proof.shows_rollback {
+                tracing::warn!("the Raft log is older than this machine last saw it");
+                // If that fails, the doubt still lasts as long as this process.
+                _ = files::note_damage(&*same_disk);
+            }
+            // Or crashes in a row would leave the log more than one frame ahead.
+            ends.last().map_or(Ok(()), |end| proof.raise(*end))?;
+            io::Result::Ok((files::has_shown_damage(&*same_disk)? || proof.shows_rollback, proof))
+        };
+        let (has_shown_damage, proof) = disk.run(WRITES, check).await?;
+        if proof.shows_rollback {
+            replayed.complete.clear();
+        }
         let (has_shown_damage, is_sealed) = (has_shown_damage.into(), files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let written = Mutex::new(files.written());
         let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
         let wal = Arc::new(Self {
+            proof: Arc::new(proof),
             disk,
             has_shown_damage,
             new_key: Mutex::default(),
@@ -203,16 +220,18 @@ impl Wal {
     }
 
     /// Ends the log with the mark of a clean stop.
-    pub async fn stop(
-        self: &Arc<Self>,
-        complete: CompleteLogs,
-        floors: Option<Floors>,
-    ) -> io::Result<()> {
+    pub async fn stop(self: &Arc<Self>, complete: CompleteLogs, floors: Floors) -> io::Result<()> {
         // The mark gets a frame of its own, so that damage to any other is known for corruption.
-        self.write(floors.map_or(Record::Started, Record::Floors)).await?;
+        self.write(Record::Floors(floors)).await?;
         let result = self.write(Record::Stopped(complete)).await;
         self.close();
         result
+    }
+
+    /// Call it after [`Self::stop`].
+    pub async fn write_stop_record(&self) -> io::Result<()> {
+        let (proof, disk, end) = (self.proof.clone(), self.disk.clone(), *self.written.lock());
+        self.disk.run(WRITES, move || proof.write_stop_record(&*disk, end)).await
     }
 
     /// Refuses all further writes, and closes the files.
@@ -271,9 +290,7 @@ impl Wal {
                 (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
             };
             let stopping = matches!(records.last(), Some(Record::Stopped(_)));
-            let written = if records.is_empty() { Ok(()) } else { writer.files.append(&records) };
-            let written =
-                written.and_then(|()| if stopping { writer.files.trim() } else { Ok(()) });
+            let written = self.append(&mut writer.files, &records, stopping);
             for waiter in waiters {
                 waiter(written.as_ref().map(|_| ()).map_err(|error| error.kind().into()));
             }
@@ -288,6 +305,18 @@ impl Wal {
                 }
             }
         }
+    }
+
+    fn append(&self, files: &mut Files, records: &[Record], stopping: bool) -> io::Result<()> {
+        if !records.is_empty() {
+            files.append(records)?;
+            self.proof.raise(files.written())?;
+        }
+        if stopping {
+            files.trim()?;
+            *self.written.lock() = files.written();
+        }
+        Ok(())
     }
 
     /// One step of moving to a new file. All that earlier steps queued has been synced.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use super::Written;
 use crate::engine::{self, LogEntry, LogId, Vote};
 use crate::machine::Position;
 use crate::{GroupKey, ReplicaId};
@@ -19,7 +20,7 @@ pub enum Record {
     Started,
     /// A clean stop. Lists the replicas that had nothing left to recover, and whom they had not cleared.
     Stopped(CompleteLogs),
-    /// From format 4, ahead of `Stopped`: the floor of each replica's last recovery.
+    /// Ahead of `Stopped`: the floor of each replica's last recovery.
     Floors(Floors),
 }
 
@@ -128,9 +129,16 @@ pub struct Replayed {
     /// Empty unless the log ends with a clean stop.
     pub complete: CompleteLogs,
     pub floors: Floors,
+    /// Of the last two frames, in order.
+    pub ends: Vec<Written>,
 }
 
 impl Replayed {
+    pub fn note_end(&mut self, end: Written) {
+        self.ends.drain(..self.ends.len().saturating_sub(1));
+        self.ends.push(end);
+    }
+
     pub fn apply(&mut self, record: Record) {
         self.complete.clear();
         match record {

@@ -84,11 +84,11 @@ pub enum Message {
     UnconfirmedIndex,
     /// Withdraw clearances, and then tell me your state (rule 11).
     Recover {
-        /// All that a peer of format version 1 sees: the voters that have not answered me.
+        /// Always empty. It keeps the layout of format 4.
         silent: BTreeSet<ReplicaId>,
         #[serde(with = "keyfall_types::since_v2")]
         keep: Keep,
-        /// For a peer of format version 2: my log has an entry that a leader wrote.
+        /// Always false, likewise.
         #[serde(with = "keyfall_types::since_v2")]
         shows_election: bool,
     },
@@ -113,7 +113,7 @@ pub enum Message {
 /// Whose clearance a replica may keep as it answers a recovery.
 #[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keep {
-    /// The sender has format version 1.
+    /// No release sends this any more. It keeps the others' places on the wire.
     #[default]
     AllButSilent,
     Everybody,

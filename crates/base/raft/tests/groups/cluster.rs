@@ -11,7 +11,7 @@ use keyfall_net::memory::Network;
 use keyfall_raft::{
     Absence, Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate,
 };
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
+use keyfall_types::{Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +39,9 @@ pub struct Cluster {
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
     pub disks: BTreeMap<u32, MemoryDisk>,
-    starts: BTreeMap<NodeId, Start>,
+    /// Where each machine keeps its restart proof.
+    pub memories: BTreeMap<u32, MemoryDisk>,
+    pub starts: BTreeMap<NodeId, Start>,
     power_cuts: u64,
     running: BTreeMap<u32, Arc<Journals>>,
 }
@@ -62,6 +64,7 @@ impl Cluster {
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
             disks: BTreeMap::new(),
+            memories: BTreeMap::new(),
             starts: BTreeMap::new(),
             power_cuts: seed << 32,
             running: BTreeMap::new(),
@@ -107,6 +110,7 @@ impl Cluster {
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let disk: Arc<dyn keyfall_disk::Disk> = Arc::new(disk.clone());
         let log = self.log_folder.map_or(Ok(disk.clone()), |name| disk.folder(name))?;
+        let memory = self.memories.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let absences = self.absences.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
@@ -114,7 +118,7 @@ impl Cluster {
             absence: Arc::new(move |node| {
                 absences.lock().get(&node.0).copied().unwrap_or_default()
             }),
-            format: FormatVersion::NEWEST,
+            memory: Some(Arc::new(memory.clone())),
             clean_stop: clean_stop && self.starts_are_known,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
@@ -139,22 +143,50 @@ impl Cluster {
         let original = self.running[&node].host.lock().take().unwrap();
         self.network.supplant(NodeId(node), &Vec::from_iter(callers.iter().copied().map(NodeId)));
         self.disks.insert(node, self.disks[&node].image());
+        self.memories.remove(&node);
         self.start(node).await;
         original
     }
 
-    /// A power cut, which loses some of what was not synced.
+    /// A power cut, which loses the restart proof and some of what was not synced.
     pub async fn crash(&mut self, node: u32) {
-        self.network.crash(NodeId(node));
-        self.running.remove(&node).unwrap().host.lock().take();
-        self.power_cuts += 1;
-        self.disks.insert(node, self.disks[&node].power_loss(self.power_cuts));
+        self.end_process(node);
+        self.cut_power(node);
         sleep(Duration::from_millis(1)).await;
     }
 
+    /// The process dies, and its machine stays up.
+    pub async fn kill(&mut self, node: u32) {
+        self.end_process(node);
+        self.disks.insert(node, self.disks[&node].crash());
+        self.memories.insert(node, self.memories[&node].crash());
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    fn end_process(&mut self, node: u32) {
+        self.network.crash(NodeId(node));
+        self.running.remove(&node).unwrap().host.lock().take();
+    }
+
+    fn cut_power(&mut self, node: u32) {
+        self.power_cuts += 1;
+        self.disks.insert(node, self.disks[&node].power_loss(self.power_cuts));
+        self.memories.remove(&node);
+    }
+
+    /// A clean stop, and then a reboot.
     pub async fn stop(&mut self, node: u32) {
-        self.host(node).stop().await;
-        self.crash(node).await;
+        self.stop_process(node).await;
+        self.cut_power(node);
+    }
+
+    /// A clean stop on a machine that stays up.
+    pub async fn stop_process(&mut self, node: u32) {
+        match self.starts_are_known {
+            true => self.host(node).stop().await,
+            false => self.host(node).stop_on_record().await,
+        }
+        self.kill(node).await;
     }
 
     pub async fn copy_disk(&self, node: u32) -> Disk {

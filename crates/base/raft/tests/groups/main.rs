@@ -9,5 +9,6 @@ mod journal;
 mod leadership;
 mod log;
 mod membership;
+mod proof;
 mod restart;
 mod splits;

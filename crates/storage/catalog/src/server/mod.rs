@@ -126,7 +126,6 @@ impl Ranges {
         let (own_volume, (log, rows, replicas, arrivals)) =
             data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
-        config.format = member.view().format;
         config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
         config.starts.insert(member.me(), member.start());
         let viewer = member.clone();

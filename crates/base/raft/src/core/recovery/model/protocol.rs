@@ -27,7 +27,7 @@ impl World {
     fn state(&self, node: Node, group: usize) -> PeerState {
         let stored = self.stored(node, group).expect("the replica exists");
         let doubt = self.disks[node as usize].is_doubtful && !self.has(Flaw::DoubtfulLogsCount);
-        let condition = self.memory(node, group).standing.condition(stored.last(), doubt);
+        let condition = self.memory(node, group).standing.condition(stored.last(), false, doubt);
         let (term, last, members) = (stored.term, stored.last(), (*stored.members()).clone());
         let split = self.committed[PARENT].iter().position(|entry| entry.splits);
         let parent = split.filter(|_| group == CHILD && last.is_some());
@@ -97,8 +97,9 @@ impl World {
         if !round.is_complete() && !is_new {
             return;
         }
-        if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < round.term() {
-            self.adopt_term(node, group, round.term());
+        let term = round.term(self.memory(node, group).standing);
+        if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < term {
+            self.adopt_term(node, group, term);
             self.replica(node, group).0.vote = Some(Node::MAX);
         }
         let floor = round.floor().filter(|_| !is_new && !self.has(Flaw::NoFloor));
