@@ -17,7 +17,7 @@ from cluster import run
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Lab
-from .test_exposure import FIXTURES, FOURTH_VOTER
+from .stored import FOURTH_VOTER, unpack_format_3
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
@@ -138,14 +138,14 @@ def test_a_restore_from_before_format_4_does_not_delay_a_destruction(
 ) -> None:
     """The stored cluster ran on for 37 s after this backup."""
     clock, backup = WallClock(lab), lab.directory / "stale-backup"
-    lab.directory.mkdir()
-    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
+    unpack_format_3(lab)
     stopped_at = (lab.data("key-1") / "member").stat().st_mtime
     for name, value in clock.env.items():
         monkeypatch.setenv(name, value)
     # For the nodes and the commands, the stored cluster has only just stopped.
     shift_s = round(stopped_at - time.time())
     clock.shift(shift_s)
+    lab.order("migrate", "--dir", lab.directory)
     for name in (*VOTERS, FOURTH_VOTER):
         shutil.rmtree(lab.data(name))
         node = ("--node", lab.config(name), "--backup-key", backup.with_suffix(".key"))

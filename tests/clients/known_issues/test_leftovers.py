@@ -9,30 +9,25 @@ import shutil
 from cluster import MIB, run
 
 from .lab import VOTERS, Lab
-from .test_exposure import start_in_format_3
+from .stored import unpack_format_3
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("swapped-keys-folder-is-certified-erased")
 def test_a_keys_folder_that_was_swapped_before_format_4_is_listed(lab: Lab) -> None:
-    start_in_format_3(lab)
-    require(within(20, lambda: lab.order("tenant", "create", "leaked")), "orders are refused")
-    leaked = lab.admin("key", "list", "leaked")[0]["fingerprint"]
+    unpack_format_3(lab)
+    lab.order("pki", "renew", "--dir", lab.directory)
     keys = lab.data("key-3") / "keys"
-    require(within(30, lambda: any(keys.rglob(f"*{leaked}*"))), "the voter lacks the key")
-    lab.dev("stop", "key-3")
     keys.rename(lab.scratch / "volume")
     keys.mkdir()
-    lab.dev("start", "key-3")
-    require(within(30, lambda: any(keys.rglob(f"*{leaked}*"))), "the voter fetches no key")
-    require(lab.admin("status")["format"] == 3, "the format has risen")
-    lab.dev("start", "storage-3")
+    lab.order("migrate", "--dir", lab.directory)
+    lab.dev("up")
     lab.settle()
 
-    lab.order("reprotect", "leaked", "--yes")
+    lab.order("reprotect", "finished", "--yes")
 
-    disks = lab.admin("certificate", "show", "leaked")["disks_outstanding"]
+    disks = lab.admin("certificate", "show", "finished")["disks_outstanding"]
     expect(any(it["node"] == "key-3" for it in disks), "the volume with the key is not listed")
 
 

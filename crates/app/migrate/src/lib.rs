@@ -68,7 +68,8 @@ pub fn migrate(disk: &dyn Disk, name: &str) -> Result<bool> {
     }
     // These two keep this release and the old ones from starting on half of a migration.
     disk.replace_file(UNFINISHED, &[])?;
-    disk.save(OWNER, &Owner(name.into(), FormatVersion::OLDEST))?;
+    let owner = Owner(name.into(), FormatVersion::OLDEST).encode_as(FormatVersion::OLDEST);
+    disk.replace_file(OWNER, &owner.expect("that version has every field"))?;
 
     disk.remove(UNFINISHED)?;
     disk.sync_dir()?;

@@ -297,15 +297,7 @@ pub struct NodeLoad {
     pub uploading: std::collections::BTreeMap<TenantId, u64>,
 }
 
-/// Answered once no gateway can take a lone answer that `leader` gives in that pairing (rule 13).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct EndPairing {
-    pub since: Revision,
-    pub leader: NodeId,
-}
-
 requests! {
-    EndPairing => ControlResult<()>, "control.end-pairing", Consensus, [Storage];
     GroupFilled => ControlResult<()>, "control.group-filled", Foreground, [Storage];
     DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];

@@ -272,6 +272,8 @@ async fn assert_opens(archive: &Path) {
     let is_sealed = cluster.storage_nodes()[0].data_dir.join("sealed").exists();
     assert!(is_sealed || cluster.files_with(&telling_bytes(&seen)).len() >= 9);
     cluster.dev("up");
+    let is_newest = || cluster.json("status")["format"] == FormatVersion::NEWEST.0;
+    eventually("the format to rise", || is_newest().then_some(()));
     assert_as_seen(&cluster, &seen).await;
     // A node that took its old files for damaged ones would be refilled by the others, unnoticed.
     for node in cluster.json("node list").as_array().unwrap() {
@@ -280,6 +282,10 @@ async fn assert_opens(archive: &Path) {
 
     cluster.run("sweep resume paused");
     cluster.run("key destroy paused --wait --yes");
+    // A sweep of format 1 stored no counts, so the certificate must not call its own complete.
+    let show = || Some(cluster.try_run("certificate show paused")).filter(|(code, _)| *code == 0);
+    let (_, certificate) = eventually("the certificate", show);
+    assert_eq!(certificate.contains("restart in format 1"), archive.starts_with(fixtures_dir()));
     let needles = telling_bytes(&seen);
     eventually("the old files to be sealed", || {
         cluster.files_with(&needles).is_empty().then_some(())

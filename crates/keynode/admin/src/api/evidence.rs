@@ -183,7 +183,7 @@ pub async fn exposure(
         view.tenants.get(&tenant).and_then(|it| it.exposure.clone()).ok_or_else(|| {
             ApiError::new(
                 ErrorCode::NotFound,
-                "no revocation of this tenant has a list of exposed versions",
+                "no key of this tenant has been revoked, or its job kept no list",
             )
         })?;
     let job = exposure.job;

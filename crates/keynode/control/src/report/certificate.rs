@@ -14,6 +14,10 @@ const NEVER_SCANNED: [&str; 3] = [
     "Free blocks of file systems and spare cells of flash: segment files were unlinked, not overwritten.",
 ];
 const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
+    evicted during the job.";
+const OLDER_KEY_FOLDERS: &str = "A key node's folder of keys that was replaced before format 4, which left \
+    no trace. It still holds the keys of that time.";
+const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
     after that backup, and is not in `keyfall node list`, may still have keys or copies.";
@@ -38,9 +42,11 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let issued = facts.issued.as_ref()?;
     let names = match (issued.with_sealing, issued.excepts_older_files) {
         (false, _) => CLEAR_NAMES,
-        (true, false) => SEALED_NAMES,
-        (true, true) => MOSTLY_SEALED_NAMES,
+        (true, true) if state.may_have_run_old_formats() => MOSTLY_SEALED_NAMES,
+        (true, _) => SEALED_NAMES,
     };
+    let uncounted =
+        if state.may_have_run_old_formats() { UNCOUNTED_IF_UPGRADED } else { UNCOUNTED };
     let name = |node: &NodeId| state.view.nodes[node].name.clone();
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().map(|(node, report)| NodeReport {
@@ -89,7 +95,8 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(NEVER_SCANNED.map(String::from))
-            .chain(issued.excepts_older_files.then(|| UNCOUNTED.into()))
+            .chain(issued.excepts_older_key_folders.then(|| OLDER_KEY_FOLDERS.into()))
+            .chain(issued.excepts_older_files.then(|| uncounted.into()))
             .chain([names.into()])
             .collect(),
     })

@@ -75,8 +75,7 @@ impl State {
     /// The id of the order whose deletion may delete nothing until the tenant is counted again.
     pub fn uncleared_deletion(&self, id: TenantId) -> Option<u64> {
         let record = &self.tenants[&id];
-        let waits = self.format() >= FormatVersion::V4 && !record.is_clear_of_locks;
-        record.deleted_by.as_ref().filter(|_| waits).map(|order| order.id)
+        record.deleted_by.as_ref().filter(|_| !record.is_clear_of_locks).map(|order| order.id)
     }
 
     pub(super) fn give_up_keys(&mut self, order: &Order, id: TenantId) {

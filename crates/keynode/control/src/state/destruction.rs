@@ -62,6 +62,9 @@ pub struct Issued {
     /// What is issued is never worded anew.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub excepts_older_files: bool,
+    /// Whether it says that a key node's folder may have been swapped before anything showed that.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub excepts_older_key_folders: bool,
 }
 
 impl State {
@@ -320,6 +323,8 @@ impl State {
 
     /// A key node erases only after the destruction, and may be evicted or lose its disk first.
     fn issue(&mut self, serial: u64, heads: Arc<Vec<ChainHead>>, shared_heads: Option<u64>) {
+        let excepts_older_key_folders =
+            self.format() >= FormatVersion::V5 && self.may_have_run_old_formats();
         let facts = Arc::make_mut(&mut self.destructions[&serial]);
         let (mut erased_on, mut unconfirmed) = (Vec::new(), Vec::new());
         let is_key_node = |id: &NodeId| self.view.nodes[id].kind != NodeKind::Storage;
@@ -352,6 +357,7 @@ impl State {
             shared_heads,
             with_sealing,
             excepts_older_files: self.view.format >= FormatVersion::V4,
+            excepts_older_key_folders,
         });
     }
 }

@@ -25,6 +25,11 @@ impl State {
         self.view.format
     }
 
+    /// Only from format 5 does a cluster note the format that it was founded in.
+    pub fn may_have_run_old_formats(&self) -> bool {
+        self.founded_in < FormatVersion::V5
+    }
+
     pub fn check_release(&self, reads: FormatVersion) -> ControlResult<()> {
         let format = self.format();
         if reads < format {

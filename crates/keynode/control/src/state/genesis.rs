@@ -44,7 +44,7 @@ impl State {
             return Ok(());
         }
         check_genesis(genesis)?;
-        self.cluster = Some(cluster);
+        (self.cluster, self.founded_in) = (Some(cluster), self.format());
         self.view.settings = genesis.settings.clone();
         genesis.nodes.iter().for_each(|founder| self.add_node(founder.clone()));
         if let Some(step) = planner::more_groups(self, |_| true) {

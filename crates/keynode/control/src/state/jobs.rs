@@ -310,8 +310,7 @@ impl State {
 
     pub fn needs_early_survey(&self, tenant: TenantId, after: Revision) -> bool {
         let Some(job) = self.jobs.get(&tenant) else { return false };
-        self.format() >= FormatVersion::V4
-            && job.stage == Stage::Sweeping
+        job.stage == Stage::Sweeping
             && job.fenced_at.is_some()
             && job.early_survey.is_none_or(|(_, began)| began <= after)
     }

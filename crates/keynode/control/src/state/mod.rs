@@ -137,6 +137,9 @@ pub struct State {
     /// Raft's term of the latest command, from format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub term: u64,
+    /// Reads as format 1 if the cluster was founded before format 5.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub founded_in: FormatVersion,
 }
 
 impl State {

@@ -266,14 +266,31 @@ fn an_order_that_arrives_after_its_admin_got_a_new_token_is_refused() {
     assert!(world.state.view.admins["spare"].is_some());
 }
 
-#[test]
-fn a_certificate_does_not_say_that_every_file_has_its_names_sealed() {
-    let mut world = World::new(3);
+fn not_scanned_after_a_job(mut world: World) -> Vec<String> {
     world.reprotect();
     world.prove();
     world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
-    let not_scanned = keyfall_control::report::certificate(&world.state, 1).unwrap().not_scanned;
-    assert!(not_scanned.last().unwrap().contains("a file from before format 3 shows them"));
+    keyfall_control::report::certificate(&world.state, 1).unwrap().not_scanned
+}
+
+#[test]
+fn an_upgraded_clusters_certificate_says_what_old_formats_may_have_left() {
+    let mut world = World::in_format(3, 3, FormatVersion::V4);
+    let before_the_rise = not_scanned_after_a_job(World::in_format(3, 3, FormatVersion::V4));
+    assert!(before_the_rise.last().unwrap().contains("a file from before format 3 shows them"));
+    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+    world.apply(Command::RaiseFormat(RaiseFormat { to: FormatVersion::V5, readers })).unwrap();
+    let (added, rest): (Vec<_>, Vec<_>) = not_scanned_after_a_job(world)
+        .into_iter()
+        .partition(|what| what.contains("folder of keys that was replaced"));
+    assert_eq!((added.len(), rest), (1, before_the_rise));
+}
+
+#[test]
+fn a_new_clusters_certificate_mentions_no_old_format() {
+    let not_scanned = not_scanned_after_a_job(World::new(3)).concat();
+    assert!(not_scanned.contains("lost or evicted") && not_scanned.contains("storage nodes seal"));
+    assert!(!not_scanned.contains("format") && !not_scanned.contains("0.1.0"), "{not_scanned}");
 }
 
 #[test]

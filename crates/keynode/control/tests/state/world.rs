@@ -7,7 +7,7 @@ use keyfall_control::planner::{self, Ages};
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{
     Backup, BackupPiece, Command, DeletionStep, FreshKey, KeyOrder, MemoryPiece, NewTenant,
-    Outcome, RaiseFormat, State,
+    Outcome, State,
 };
 use keyfall_disk::Format;
 use keyfall_member::Memory;
@@ -64,9 +64,8 @@ impl World {
         let ids = || KEY_NODES.into_iter().chain(11..11 + storage);
         let genesis =
             Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
+        world.state.view.format = format;
         world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
-        let raise = RaiseFormat { to: format, readers: Default::default() };
-        world.apply(Command::RaiseFormat(raise)).unwrap();
         ids().for_each(|id| _ = world.start(id));
         let (name, access_key) = ("acme".into(), "KEY".into());
         let tenants = vec![NewTenant {
