@@ -273,7 +273,7 @@ async fn a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
         (has("keys-erased") && has("replace-credential-key")).then_some(())
     });
     let left = files_under(&nodes[2].data_dir.join("keys"));
-    assert!(left.iter().all(|file| file.ends_with("roster") || file.ends_with("stamp")));
+    assert!(left.iter().all(|file| file.ends_with("roster") || file.ends_with("superblock")));
     assert!(!root_key(&nodes[2]).exists());
     read(&s3[1], "first").await;
 }
@@ -366,7 +366,7 @@ async fn root_restores_nothing_into_the_directory_of_another_user() {
     give_away(&nodes[0].data_dir).unwrap();
     // The node itself still runs as root, as in a container.
     cluster.run(&backup("restore", "disk", &nodes[0]));
-    give_away(&nodes[0].data_dir.join("owner")).unwrap();
+    give_away(&nodes[0].data_dir.join("superblock")).unwrap();
     let (code, said) = cluster.try_run(&backup("restore", "disk", &nodes[0]));
     assert!(code == 1 && said.contains("run this as that user"), "{code}: {said}");
 }

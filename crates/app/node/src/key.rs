@@ -9,7 +9,7 @@ use keyfall_keys::{
     Erased, KeyRing, KeyService, SUSPECT_AFTER, erase_unopened_if_it_has_left,
     wait_until_unopened_has_left,
 };
-use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
+use keyfall_member::{Applicant, JoinError, Member, MemberConfig, Volumes};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
@@ -45,6 +45,11 @@ pub struct KeyParts {
 impl KeyParts {
     pub(crate) async fn start(config: MemberConfig, host: Host, net: Net) -> Result<Self> {
         let (data, lookup) = (host.data, host.root_key.context("a key node needs `root_key`")?);
+        Applicant::new(net.clone(), config.clone()).await?.check_cluster().await?;
+        let volumes = config.volumes.clone();
+        if let Err(error) = volumes.run(Volumes::note_mounts).await {
+            tracing::warn!(%error, "cannot note the mounts in `data_dir`");
+        }
         let mut reserve = Reserve::start(data.clone()).await;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
         // An applicant tells the network where the voters are.
@@ -56,7 +61,7 @@ impl KeyParts {
         let mut root_key = None;
         let open = async {
             let found = root_key.insert(lookup.await?);
-            KeyRing::open(net.clone(), data.clone(), found.clone()).await
+            KeyRing::open(net.clone(), volumes.clone(), found.clone()).await
         };
         let opened = tokio::select! {
             biased;
@@ -67,7 +72,7 @@ impl KeyParts {
             Ok(ring) => ring,
             Err(error) => {
                 let _applicant = Applicant::new(net.clone(), config).await;
-                let erased = erase_unopened_if_it_has_left(&net, data, root_key, &voters).await;
+                let erased = erase_unopened_if_it_has_left(&net, volumes, root_key, &voters).await;
                 return Err(erased.ok().flatten().map_or(error, has_left));
             }
         };

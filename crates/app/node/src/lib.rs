@@ -1,6 +1,5 @@
 //! A running node: its config, and the wiring of its parts.
 
-mod catalog_owner;
 mod config;
 mod data_dir;
 mod identities;
@@ -10,7 +9,7 @@ mod run;
 mod storage;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
-pub use data_dir::{claim as claim_data_dir, claim_file};
+pub use data_dir::claim as claim_data_dir;
 use identities::Identities;
 pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;

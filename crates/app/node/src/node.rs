@@ -7,9 +7,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use keyfall_catalog::RowsIn;
 use keyfall_control::Control;
-use keyfall_disk::Disk;
+use keyfall_disk::{Disk, Queue};
 use keyfall_keys::RootKeyFile;
-use keyfall_member::{Member, MemberConfig};
+use keyfall_member::{Member, MemberConfig, Volumes};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
@@ -48,8 +48,11 @@ pub enum Node {
 impl Node {
     /// Waits for a majority of the key nodes, however long that takes.
     pub async fn start(config: &NodeConfig, host: Host, net: Net) -> Result<Self> {
+        let (data_dir, name, kind) = (host.data.clone(), config.name.clone(), config.kind);
+        let volumes = host.data.run(Queue::Writes, move || Volumes::open(data_dir, &name, kind));
         let member = MemberConfig {
             disk: host.data.clone(),
+            volumes: volumes.await?,
             name: config.name.clone(),
             kind: config.kind,
             address: config.advertise.clone(),

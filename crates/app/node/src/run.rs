@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::data_dir::Pins;
 use crate::key::HasLeft;
 use crate::node::RootKeyLookup;
-use crate::{Host, Identities, Node, NodeConfig, catalog_owner, data_dir, identities};
+use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
 
 /// A disk that hangs must not keep the process from ending.
 const PIN_PATIENCE: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub enum Exit {
 pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
     let net = &identities.net;
-    let _data_dir = data_dir::claim(&config)?;
+    let (_lock, _) = data_dir::claim(&config)?;
     if let Err(error) = keyfall_disk::take_over_lost_and_found(&config.data_dir) {
         tracing::warn!(%error, "cannot take over a volume's `lost+found`");
     }
@@ -41,10 +41,6 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     }
     let mut pins = Pins::default();
     let host = host(&config, &identities, &mut pins)?;
-    let with_catalog = config.s3.is_some().then(|| host.data.clone());
-    if let Some(disk) = &with_catalog {
-        catalog_owner::check(&**disk, &config.name)?;
-    }
     let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(&identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
@@ -64,12 +60,8 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     let member = node.member();
     admin.attach(member.clone());
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
-    if let Some(disk) = with_catalog {
-        tokio::spawn(catalog_owner::note(disk, config.name.clone()));
-    }
     tokio::select! {
         () = shutdown.cancelled() => {}
-        Err(error) = data_dir::follow_format(&config, member) => return Err(error),
         Err(error) = pins.watch() => return Err(error),
         cause = node.must_restart() => {
             // A restart would take the directory beneath a mount for an empty disk.
@@ -92,7 +84,7 @@ fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), None));
     Ok(Host {
         on_control: Box::new(|_| ()),
-        data: pins.open(&config.data_dir, config.s3.is_some().then_some(catalog_owner::FOLDER))?,
+        data: pins.open(&config.data_dir, config.s3.is_some().then_some("catalog"))?,
         rows: RowsIn::Fjall,
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,

@@ -7,7 +7,7 @@ use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
-use keyfall_member::{Applicant, Member, MemberConfig, STAMP_FILE};
+use keyfall_member::{Applicant, Member, MemberConfig, VolumeKind};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
@@ -45,13 +45,17 @@ impl StorageParts {
             chunk_bytes: host.chunk_bytes,
         };
 
-        release_ballast_if_full(&segments).await?;
         let mut applicant = Applicant::new(net.clone(), member).await?;
+        // A data directory that has run vouches for its volumes, and its registration for it.
+        if applicant.mark().is_none() {
+            applicant.check_cluster().await?;
+        }
+        release_ballast_if_full(&segments).await?;
         if applicant.mark().is_none() {
             Store::begin_folder(&segments).await?;
         }
-        applicant.look_at_stamp("segments", &segments, STAMP_FILE.into()).await;
-        Ranges::look_at_stamp(&mut applicant, &host.data).await;
+        applicant.look_at_stamp(VolumeKind::Segments).await;
+        applicant.look_at_stamp(VolumeKind::CatalogLog).await;
         let folder = segments.clone();
         applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
         let member = applicant.join().await?;
@@ -59,7 +63,7 @@ impl StorageParts {
             Store::open(segments.clone(), member.clone()),
             Ranges::start(net.clone(), member.clone(), host.data.clone(), host.rows),
         )?;
-        member.stamp_folder(host.data, "segments", segments).await?;
+        member.stamp_folder(VolumeKind::Segments, segments).await?;
         let keys = KeyClient::new(net.clone(), member.clone());
         member.start_renewing();
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::{Disk, Queue};
+use keyfall_disk::Disk;
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, TokenUse, WhichProcess};
@@ -13,19 +13,19 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::boot::{BootTime, Clocks};
+use crate::boot::BootTime;
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
-use crate::mark_file::{FirstNonce, MarkFile, read_clocks, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory};
-use crate::stamps::may_have_gone_back;
+use crate::volumes::{Age, VolumeKind, Volumes, check_cluster};
 use crate::voters::{Addresses, KnownVoters};
 
 #[derive(Clone)]
 pub struct MemberConfig {
     /// The data directory.
     pub disk: Arc<dyn Disk>,
+    pub volumes: Volumes,
     pub name: String,
     pub kind: NodeKind,
     /// `host:port` at which other nodes reach this one.
@@ -46,7 +46,6 @@ pub enum JoinError {
 /// A voting key node needs these steps apart, since control must run on it before it can register.
 pub struct Applicant {
     config: MemberConfig,
-    mark: Option<DiskMark>,
     doubts_folder: bool,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
@@ -67,10 +66,9 @@ impl Applicant {
         if config.key_nodes.is_empty() {
             return Err(JoinError::Refused("the configuration lists no key node".into()));
         }
-        let disk = config.disk.clone();
-        let read =
-            move || (read_disk_mark(&*disk), read_clocks(&*disk), KnownVoters::recall(&*disk));
-        let (mark, clocks, remembered) = config.disk.run(Queue::Reads, read).await;
+        let me = net.me();
+        config.volumes.run(move |volumes| volumes.check_node(me)).await?;
+        let remembered = config.volumes.run(|it| KnownVoters::recall(&**it.data_dir())).await;
         let configured = config.key_nodes.iter().cloned();
         let known = KnownVoters(configured.chain(remembered.0.clone()).collect());
         let finder = Arc::new(LeaderFinder::new(net.clone(), known.0.keys().copied().collect()));
@@ -87,12 +85,12 @@ impl Applicant {
         net.handle(move |_, WhichProcess| {
             std::future::ready((!ends.iter().any(CancellationToken::is_cancelled)).then_some(nonce))
         });
-        let (mark, stop_on_drop) = (mark?, Arc::new(stopped.clone().drop_guard()));
+        let stop_on_drop = Arc::new(stopped.clone().drop_guard());
+        let boot_time = config.volumes.clocks().and_then(BootTime::resumed);
         Ok(Self {
             config,
-            mark,
             doubts_folder: false,
-            boot_time: clocks?.and_then(BootTime::resumed),
+            boot_time,
             nonce,
             known,
             finder,
@@ -118,58 +116,58 @@ impl Applicant {
         view.voter_addresses().for_each(|(id, address)| self.addresses.learn(id, &address));
     }
 
+    pub fn volumes(&self) -> &Volumes {
+        &self.config.volumes
+    }
+
     /// `None` unless this disk has been part of a running cluster.
     pub fn mark(&self) -> Option<DiskMark> {
-        self.mark
+        self.volumes().mark()
+    }
+
+    /// Refuses volumes of another cluster than the voters'. Call it before anything opens them.
+    /// If any has run, this waits for a voter, and on a voter for another.
+    pub async fn check_cluster(&self) -> Result<(), JoinError> {
+        Ok(check_cluster(self.finder.net(), self.volumes(), &self.voters()).await?)
     }
 
     /// Makes this start, or the next if this one fails, a new incarnation.
     pub async fn distrust_disk(&mut self) -> io::Result<()> {
-        FirstNonce::forget(&self.config.disk).await?;
-        if let Some(mark) = self.mark {
-            let file = MarkFile::open(&self.config.disk, self.mark, mark).await?;
-            self.mark = Some(self.config.disk.run(Queue::Writes, move || file.distrust()).await?);
-        }
-        Ok(())
+        self.volumes().run(Volumes::distrust).await
     }
 
     /// If [`Member::check_stamp`] may fail, has the registration itself void this node's reports.
-    /// So no key is destroyed on their word while the node waits for the folder.
-    pub async fn look_at_stamp(&mut self, name: &str, folder: &Arc<dyn Disk>, stamp: String) {
-        let Some(DiskMark { incarnation, .. }) = self.mark else { return };
-        let (data_dir, name, looked_at) =
-            (self.config.disk.clone(), name.to_owned(), folder.clone());
-        let look =
-            move || may_have_gone_back((&*data_dir, &name), (&*looked_at, &stamp), incarnation);
-        self.doubts_folder |= folder.run(Queue::Reads, look).await;
+    /// So no key is destroyed on their word while the node waits for the volume.
+    pub async fn look_at_stamp(&mut self, kind: VolumeKind) {
+        // A stamp that does not read now may do so at that check.
+        self.doubts_folder |= self.volumes().run(move |it| it.age_of(kind)).await != Age::Current;
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
     /// before any lease. A storage node also waits for its sealing key.
     pub async fn join(&self) -> Result<Member, JoinError> {
-        let (found, registered) = tokio::select! {
+        let found = self.mark();
+        let registered = tokio::select! {
             biased;
             registered = self.register_disk() => registered?,
             never = self.addresses.keep_asking_for_voters() => never,
         };
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
-        if incarnation != self.mark.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
+        if incarnation != found.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
-        let mark = MarkFile::open(&disk, found, registered.disk).await?;
-        FirstNonce::forget(&disk).await?;
-        // Another cluster's clock says nothing of this one's.
-        let is_own = found.is_some_and(|found| found.cluster == registered.disk.cluster);
-        let boot_time = self.boot_time.filter(|_| is_own);
+        self.store_mark(registered.disk).await?;
+        self.volumes().run(Volumes::label_volumes).await;
         let shared = Arc::new(Shared {
-            boot_time: Mutex::new(boot_time),
+            boot_time: Mutex::new(self.boot_time),
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),
             cluster: registered.disk.cluster,
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
-            mark: Some(mark),
+            era: registered.disk.era,
+            volumes: Some(self.volumes().clone()),
             ..Shared::new(self.finder.net().me(), incarnation, registered.start)
         });
         let member = Member { shared, _stop_on_drop: self.stop_on_drop.clone() };
@@ -177,6 +175,7 @@ impl Applicant {
         member.spawn(|shared| async move { shared.follow_view(revision, &addresses).await });
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
+        member.follow_format(self.volumes().clone()).await?;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
         if self.config.kind == NodeKind::Storage {
             let memory =
@@ -190,22 +189,20 @@ impl Applicant {
         Ok(member)
     }
 
-    /// Also returns the mark that the disk has by then.
-    async fn register_disk(&self) -> Result<(Option<DiskMark>, Registered), JoinError> {
-        let (disk, mut mark) = (&self.config.disk, self.mark);
-        if mark.is_none()
-            && let Some(earlier) = FirstNonce::recall_or_store(disk, self.nonce).await?
+    async fn register_disk(&self) -> Result<Registered, JoinError> {
+        let nonce = self.nonce;
+        if self.mark().is_none()
+            && let Some(earlier) =
+                self.volumes().run(move |it| it.recall_or_store_nonce(nonce)).await?
         {
-            let given = self.register(earlier, None).await?.disk;
-            MarkFile::open(disk, None, given).await?;
-            mark = Some(given);
+            self.store_mark(self.register(earlier, None).await?.disk).await?;
         }
-        Ok((mark, self.register(self.nonce, mark).await?))
+        self.register(nonce, self.mark()).await
     }
 
-    async fn stored_clocks(&self) -> io::Result<Option<Clocks>> {
-        let folder = self.config.disk.clone();
-        self.config.disk.run(Queue::Reads, move || read_clocks(&*folder)).await
+    async fn store_mark(&self, mark: DiskMark) -> io::Result<()> {
+        let me = self.finder.net().me();
+        self.volumes().run(move |volumes| volumes.register(me, mark)).await
     }
 
     async fn register(&self, nonce: u64, disk: Option<DiskMark>) -> Result<Registered, JoinError> {
@@ -214,7 +211,7 @@ impl Applicant {
         let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
         let host = self.finder.net().identity().and_then(|identity| identity.host());
         let token = TokenUse { join_by: None, host };
-        let steady = self.stored_clocks().await?.map(|clocks| clocks.steady);
+        let steady = self.volumes().clocks().map(|clocks| clocks.steady);
         let steady = steady.filter(|reading| *reading > Timestamp(0));
         let mut request = Register {
             nonce,

@@ -13,13 +13,11 @@ mod foreground;
 mod known_keys;
 mod leader;
 mod lease;
-mod mark_file;
 mod member;
 mod memory;
 mod missing_folder;
 mod renew;
 mod sealing;
-mod stamps;
 mod standing;
 mod steady;
 mod volumes;
@@ -30,9 +28,10 @@ pub use applicant::{Applicant, JoinError, MemberConfig};
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
 pub use foreground::{ForegroundLatency, Percentiles};
-pub use mark_file::read_disk_mark;
 pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
-pub use stamps::{FolderStamp, STAMP_FILE};
 pub use steady::SteadyClock;
-pub use volumes::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind};
+pub use volumes::{
+    KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, claim_file,
+    read_disk_mark,
+};

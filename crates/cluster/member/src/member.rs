@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, StopCleanly};
+use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
 use keyfall_proto::view::ClusterView;
 use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
@@ -23,11 +23,10 @@ use crate::SteadyClock;
 use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
-use crate::mark_file::MarkFile;
 use crate::memory::ViewKeeper;
 use crate::renew::Outbox;
-use crate::stamps::StampedFolder;
 use crate::standing::Reports;
+use crate::volumes::{StampedVolume, Volumes};
 use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
@@ -42,8 +41,9 @@ pub(crate) struct Shared {
     pub cluster: ClusterId,
     pub stopped_cleanly: bool,
     pub finder: Option<Arc<LeaderFinder>>,
-    pub mark: Option<MarkFile>,
-    pub stamped: Mutex<Vec<Arc<StampedFolder>>>,
+    pub era: Start,
+    pub volumes: Option<Volumes>,
+    pub stamped: Mutex<Vec<Arc<StampedVolume>>>,
     /// The same as `views` holds, for readers on the data path.
     pub view: ArcSwap<ClusterView>,
     pub views: watch::Sender<Arc<ClusterView>>,
@@ -81,7 +81,8 @@ impl Shared {
             cluster: ClusterId::default(),
             stopped_cleanly: false,
             finder: None,
-            mark: None,
+            era: Start(0),
+            volumes: None,
             stamped: Mutex::default(),
             view: ArcSwap::new(view.clone()),
             views: watch::Sender::new(view),
@@ -137,7 +138,12 @@ impl Member {
     }
 
     fn is_fake(&self) -> bool {
-        self.shared.mark.is_none()
+        self.shared.volumes.is_none()
+    }
+
+    /// `None` only for a fake member.
+    pub fn volumes(&self) -> Option<&Volumes> {
+        self.shared.volumes.as_ref()
     }
 
     pub fn me(&self) -> NodeId {
@@ -154,7 +160,7 @@ impl Member {
 
     /// 0, or above every number that control gave out before it was last restored.
     pub fn era(&self) -> Start {
-        self.shared.mark.as_ref().map_or(Start(0), MarkFile::era)
+        self.shared.era
     }
 
     pub fn start(&self) -> Start {
@@ -311,17 +317,17 @@ impl Member {
 
     /// Makes the next start a new incarnation. Blocks for two small syncs, so call it from a job.
     pub fn distrust_disk(&self) {
-        self.spoil_mark(MarkFile::distrust);
+        self.spoil_mark(Volumes::distrust);
     }
 
     /// The same, where some of its files may be on a device that is not here. Control then keeps
     /// the disk on record as one that has not come back.
     pub fn disown_disk(&self) {
-        self.spoil_mark(MarkFile::disown);
+        self.spoil_mark(Volumes::disown);
     }
 
-    fn spoil_mark(&self, spoil: fn(&MarkFile) -> io::Result<DiskMark>) {
-        if let Some(Err(error)) = self.shared.mark.as_ref().map(spoil) {
+    fn spoil_mark(&self, spoil: fn(&Volumes) -> io::Result<()>) {
+        if let Some(Err(error)) = self.volumes().map(spoil) {
             tracing::error!(%error, "cannot mark the disk as damaged; empty it before a restart");
         }
     }

@@ -175,14 +175,13 @@ impl Shared {
     }
 
     pub async fn advance_counter(&self) -> io::Result<DiskCounter> {
-        let mark = self.mark.as_ref().expect("only a fake member has no disk");
-        let may_store = self.view.load().format >= FormatVersion::V4;
-        let steady = self.steady_clock.lock().last_reading().filter(|_| may_store);
+        let volumes = self.volumes.as_ref().expect("only a fake member has no disk");
+        let steady = self.steady_clock.lock().last_reading();
         let boot = *self.boot_time.lock();
         let least_time = boot.and_then(BootTime::least_time);
         let clocks = steady.map(|steady| Clocks { steady, boot, least_time });
-        let counter = mark.advance(clocks).await;
-        let cause = counter.as_ref().err().map(|e| format!("cannot sync the file `member`: {e}"));
+        let counter = volumes.run(move |volumes| volumes.advance(clocks)).await;
+        let cause = counter.as_ref().err().map(|e| format!("cannot sync its counter: {e}"));
         if counter.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {
             tracing::error!(cause, "the data directory has gone back");
             self.superseded.cancel();

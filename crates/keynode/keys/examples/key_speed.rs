@@ -9,12 +9,12 @@ use keyfall_audit::{Audit, Release};
 use keyfall_disk::RealDisk;
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_keys::{KeyRing, KeyService, RootKeyFile};
-use keyfall_member::{FakeHandle, Member};
+use keyfall_member::{FakeHandle, Member, Volumes};
 use keyfall_net::pki::Authority;
 use keyfall_net::{Net, Role};
 use keyfall_proto::audit::{ListAudit, VerifyAudit};
 use keyfall_proto::keys::{Envelope, PrepareKeys, Purpose};
-use keyfall_proto::view::{ClusterView, LiveKey};
+use keyfall_proto::view::{ClusterView, LiveKey, NodeKind};
 use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, TenantId};
 use tokio::net::TcpListener;
 
@@ -56,7 +56,8 @@ impl Rig {
                 let data = Arc::new(RealDisk::new(&data).unwrap());
                 let root = RootKeyFile::at(&root).unwrap();
                 root.create().unwrap();
-                let ring = KeyRing::open(net.clone(), data.clone(), root).await.unwrap();
+                let volumes = Volumes::open(data.clone(), "key", NodeKind::KeyVoter).unwrap();
+                let ring = KeyRing::open(net.clone(), volumes, root).await.unwrap();
                 let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
                 audits.push(audit.clone());
                 KeyService::start(net.clone(), member, ring, audit);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use keyfall_crypto::{RootKey, SealedKey};
 use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, Queue};
-use keyfall_member::FolderStamp;
+use keyfall_member::{KeysVolume, Volumes};
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::{KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
@@ -176,14 +176,20 @@ pub(crate) fn about(name: FileName, error: &io::Error) -> io::Error {
 pub(crate) struct KeyFiles {
     disk: Arc<dyn Disk>,
     queue: Queue,
-    stamp: Arc<FolderStamp>,
+    /// `None` for a backup, and for a node that is not running.
+    volume: Option<Arc<KeysVolume>>,
 }
 
 impl KeyFiles {
     pub async fn open(data: Arc<dyn Disk>) -> io::Result<Self> {
         let (queue, parent) = (Queue::Writes, data.clone());
         let disk = data.run(queue, move || parent.folder(FOLDER)).await?;
-        Ok(Self { stamp: Arc::new(FolderStamp::new(data, FOLDER, disk.clone())), disk, queue })
+        Ok(Self { disk, queue, volume: None })
+    }
+
+    pub async fn of_node(volumes: Volumes) -> io::Result<Self> {
+        let files = Self::open(volumes.data_dir().clone()).await?;
+        Ok(Self { volume: Some(Arc::new(KeysVolume::new(volumes, files.disk.clone()))), ..files })
     }
 
     /// For work on every file, which a new key or an erasure must not wait for.
@@ -228,10 +234,9 @@ impl KeyFiles {
         keys: &[(KeyName, KeyMaterial)],
         root: &RootKey,
     ) -> io::Result<Failures> {
-        if !keys.is_empty() {
+        if let Some(volume) = self.volume.clone().filter(|_| !keys.is_empty()) {
             // The former folder may be back before control hears of this one. No key waits for that.
-            let stamp = self.stamp.clone();
-            if let Err(error) = self.run(move |_| stamp.note_stand_in()).await {
+            if let Err(error) = self.run(move |_| volume.note_stand_in()).await {
                 tracing::warn!(%error, "cannot note that the folder `{FOLDER}` was swapped");
             }
         }
@@ -266,17 +271,17 @@ impl KeyFiles {
 
     /// Whether the node has had another folder, of whose files this one says nothing.
     pub async fn is_swapped(&self) -> bool {
-        let stamp = self.stamp.clone();
-        self.run(move |_| stamp.is_swapped()).await
+        let volume = self.volume.clone();
+        self.run(move |_| volume.is_some_and(|it| it.is_swapped())).await
     }
 
     /// False, with nothing written, if that would hide a swap that control has not `recorded`.
     /// A stamp that cannot be written holds up no job.
     pub async fn stamp(&self, recorded: bool) -> bool {
-        let stamp = self.stamp.clone();
+        let Some(volume) = self.volume.clone() else { return false };
         self.run(move |_| {
-            let may_stamp = recorded || !stamp.is_swapped();
-            if may_stamp && let Err(error) = stamp.renew() {
+            let may_stamp = recorded || !volume.is_swapped();
+            if may_stamp && let Err(error) = volume.renew() {
                 tracing::warn!(%error, "cannot stamp the folder `{FOLDER}`");
             }
             may_stamp
@@ -329,7 +334,8 @@ impl KeyFiles {
 #[cfg(test)]
 mod tests {
     use keyfall_disk::MemoryDisk;
-    use keyfall_member::STAMP_FILE;
+    use keyfall_member::SUPERBLOCK_FILE;
+    use keyfall_proto::view::NodeKind;
 
     use super::*;
     use crate::RootKeyFile;
@@ -356,16 +362,20 @@ mod tests {
         let material = keyfall_crypto::random_material();
         let fingerprint = keyfall_crypto::fingerprint(&material);
         let keys = [(KeyName { tenant, version, fingerprint }, material)];
-        let files = KeyFiles::open(Arc::new(disk.clone())).await.unwrap();
+        let open = async |disk| {
+            let volumes = Volumes::open(Arc::new(disk), "key-1", NodeKind::KeyVoter).unwrap();
+            KeyFiles::of_node(volumes).await.unwrap()
+        };
+        let files = open(disk.clone()).await;
         assert!(files.stamp(false).await);
         files.write(&keys, roots.current()).await.unwrap().check().unwrap();
 
         for given in [&keys[..0], &keys] {
-            folder.rename(STAMP_FILE, "aside").unwrap();
+            folder.rename(SUPERBLOCK_FILE, "aside").unwrap();
             files.write(given, roots.current()).await.unwrap().check().unwrap();
-            folder.rename("aside", STAMP_FILE).unwrap();
+            folder.rename("aside", SUPERBLOCK_FILE).unwrap();
             folder.sync_dir().unwrap();
-            let restarted = KeyFiles::open(Arc::new(disk.synced_image())).await.unwrap();
+            let restarted = open(disk.synced_image()).await;
             assert_eq!(restarted.is_swapped().await, !given.is_empty());
         }
         assert!(!files.stamp(false).await);

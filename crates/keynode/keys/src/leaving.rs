@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_disk::Disk;
+use keyfall_member::Volumes;
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::MustEraseKeys;
@@ -36,11 +37,11 @@ pub struct Erased {
 /// `root_key` is `None` if even its path could not be looked up.
 pub async fn erase_unopened_if_it_has_left(
     net: &Net,
-    data: Arc<dyn Disk>,
+    volumes: Volumes,
     root_key: Option<RootKeyFile>,
     configured: &[NodeId],
 ) -> io::Result<Option<Erased>> {
-    let files = KeyFiles::open(data).await?;
+    let files = KeyFiles::of_node(volumes).await?;
     let voters = Voters::new(net, &files.load_roster().await?.voters, configured);
     match voters.have_it_erase().await {
         true => voters.erase(&files, root_key).await.map(Some),

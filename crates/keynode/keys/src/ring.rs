@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keyfall_crypto::{TenantKey, fingerprint};
-use keyfall_disk::Disk;
+use keyfall_member::Volumes;
 use keyfall_net::Net;
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::KeyMaterial;
@@ -108,9 +108,9 @@ impl State {
 }
 
 impl KeyRing {
-    /// `data` is the node's data directory. The ring keeps its files in the folder `keys` there.
-    pub async fn open(net: Net, data: Arc<dyn Disk>, root_key: RootKeyFile) -> io::Result<Self> {
-        let files = KeyFiles::open(data).await?;
+    /// The ring keeps its files in the data directory's folder `keys`.
+    pub async fn open(net: Net, volumes: Volumes, root_key: RootKeyFile) -> io::Result<Self> {
+        let files = KeyFiles::of_node(volumes).await?;
         let roots = Arc::new(root_key.clone().run(move || root_key.load()).await?);
         let roster = Arc::new(files.load_roster().await?);
         let mut state = State { roster: roster.clone(), ..State::default() };

@@ -62,7 +62,7 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
     let stem = file_name.strip_suffix(".draft").unwrap_or(file_name);
     let own =
         [fence::FILE_NAME, fence_file::RESERVE, drops::FILE_NAME, space::BALLAST, health::PROBE];
-    if own.contains(&stem) || stem == keyfall_member::STAMP_FILE {
+    if own.contains(&stem) || stem == keyfall_member::SUPERBLOCK_FILE {
         return Ok(None);
     }
     let file = folder.open_to_read(file_name)?;

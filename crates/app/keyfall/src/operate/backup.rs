@@ -17,9 +17,10 @@ use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
-use keyfall_member::read_disk_mark;
-use keyfall_node::{NodeConfig, claim_data_dir, claim_file};
+use keyfall_member::{claim_file, read_disk_mark};
+use keyfall_node::{NodeConfig, claim_data_dir};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
+use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
@@ -185,14 +186,22 @@ fn lock_stopped(node: &NodeConfig) -> Result<(TcpListener, File)> {
 }
 
 /// Checks the directory as a start does. No node would ever erase keys that lie beneath a mount.
-fn claim_for_restore(node: &NodeConfig, control: bool) -> Result<(TcpListener, File)> {
+fn claim_for_restore(
+    node: &NodeConfig,
+    control: bool,
+    cluster: Option<ClusterId>,
+) -> Result<(TcpListener, File)> {
     let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
     ensure!(
-        control || claim_file(dir).is_some() || read_disk_mark(&RealDisk::new(dir)?)?.is_some(),
+        control || claim_file(dir).is_some(),
         "no node has run in {}; mount its disk, or if that is new, start the node once",
         dir.display()
     );
-    Ok((port, claim_data_dir(node)?))
+    let (lock, volumes) = claim_data_dir(node)?;
+    cluster.map_or(Ok(()), |cluster| volumes.check_cluster(cluster))?;
+    volumes.note_mounts()?;
+    volumes.note_stand_in_for_keys()?;
+    Ok((port, lock))
 }
 
 /// A run that overlapped another could write a key after that one had erased it.
@@ -387,7 +396,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             bail!("{error:#}; restore control from another backup, and then this one's keys")
         }
         Err(error) if is_damage(&error) => {
-            let _claim = claim_for_restore(&config, control)?;
+            let _claim = claim_for_restore(&config, control, None)?;
             let keys = restore_keys(places.backup(), keys_of(&config), None, Vec::new(), |_| false)
                 .await?;
             let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
@@ -413,7 +422,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         );
     }
     // A node that runs would go on writing to the same audit files.
-    let _claim = claim_for_restore(&config, control)?;
+    let _claim = claim_for_restore(&config, control, backup.0.cluster)?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens)?;
         if backup.0.may_need_confirmation() {

@@ -81,7 +81,7 @@ async fn a_file_that_goes_back_under_a_running_node_makes_a_new_incarnation() {
         let entries = cluster.json_lines("audit list");
         entries.iter().filter(|entry| entry["action"] == "node-new-disk").count()
     };
-    for file in ["member", "segments/stamp"].map(|name| data.join(name)) {
+    for file in ["superblock", "segments/superblock"].map(|name| data.join(name)) {
         cluster.wait_until_settled();
         let read = || std::fs::read(&file).ok();
         let (old, before) = (eventually("the file", read), new_disks());

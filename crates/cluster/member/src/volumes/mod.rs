@@ -1,5 +1,110 @@
 //! Each volume of a node has a superblock, which says whose it is and how far it has come (rule 11).
+//!
+//! Control judges the age of the data directory, and that one's superblock judges the volumes in it.
+//! A volume that names another owner or purpose stops the start, and nothing writes to it.
 
+mod cluster_check;
+mod format_4;
+mod ownership;
+mod root;
+mod stamping;
+mod stamps;
 mod superblock;
+#[cfg(test)]
+mod tests;
 
-pub use superblock::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use keyfall_disk::{Disk, Queue};
+use keyfall_proto::lease::{ClusterId, DiskMark};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::VolumeId;
+use parking_lot::Mutex;
+
+pub(crate) use self::cluster_check::check_cluster;
+use self::root::RootFile;
+pub(crate) use self::stamping::StampedVolume;
+pub(crate) use self::stamps::Age;
+pub use self::stamps::KeysVolume;
+pub use self::superblock::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind};
+
+/// One data directory, and the volumes in it. Clones share everything.
+///
+/// The methods that return an [`io::Result`] block, so call them through [`Self::run`].
+#[derive(Clone)]
+pub struct Volumes(Arc<Inner>);
+
+struct Inner {
+    data_dir: Arc<dyn Disk>,
+    node_kind: NodeKind,
+    /// The data directory's superblock, with any change that could not be written.
+    root: Mutex<Superblock>,
+    /// Held through each write, which `root` is not.
+    root_file: Mutex<RootFile>,
+    /// What its volumes said together as they were opened. An empty data directory knows less.
+    claimed: Owner,
+    is_format_4: AtomicBool,
+}
+
+impl Volumes {
+    /// Refuses a stranger's volume, and a key node's missing mount. It writes only to a data
+    /// directory that nobody has claimed.
+    pub fn open(data_dir: Arc<dyn Disk>, name: &str, node_kind: NodeKind) -> io::Result<Self> {
+        let found = root::read(&*data_dir)?;
+        let me = Owner { name: name.into(), cluster: None, node: None };
+        format_4::check_name(&*data_dir, &me, found.as_ref().map(|(root, _)| root))?;
+        let root = found.as_ref().map(|(root, _)| root);
+        let claimed = ownership::check_all(&*data_dir, node_kind, root, me.clone())?;
+        if node_kind != NodeKind::Storage {
+            ownership::check_mounts(&*data_dir, root)?;
+        }
+        let (mut root, file) = found.map_or_else(|| root::create(&*data_dir, me), Ok)?;
+        root.owner.name = name.into();
+        let is_format_4 = file.is_format_4().into();
+        let (root, root_file) = (Mutex::new(root), Mutex::new(file));
+        Ok(Self(Arc::new(Inner { data_dir, node_kind, root, root_file, claimed, is_format_4 })))
+    }
+
+    pub fn data_dir(&self) -> &Arc<dyn Disk> {
+        &self.0.data_dir
+    }
+
+    /// The disk's. While the cluster has format 4, each process may draw another.
+    pub fn id(&self) -> VolumeId {
+        self.0.root.lock().volume
+    }
+
+    /// `None` unless the data directory has been part of a running cluster.
+    pub fn mark(&self) -> Option<DiskMark> {
+        self.0.root.lock().mark()
+    }
+
+    /// `None` unless one of the volumes has been part of a running cluster.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.0.root.lock().owner.cluster.or(self.0.claimed.cluster)
+    }
+
+    /// Runs `job` on one of the data directory's threads.
+    pub fn run<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let volumes = self.clone();
+        self.0.data_dir.run(Queue::Writes, move || job(&volumes))
+    }
+}
+
+/// See [`Volumes::mark`].
+pub fn read_disk_mark(data_dir: &dyn Disk) -> io::Result<Option<DiskMark>> {
+    Ok(root::read(data_dir)?.and_then(|(root, _)| root.mark()))
+}
+
+/// A file that a node has made in `data_dir`, if one has run there.
+pub fn claim_file(data_dir: &Path) -> Option<PathBuf> {
+    let names = [SUPERBLOCK_FILE].into_iter().chain(format_4::CLAIM_FILES);
+    names.map(|name| data_dir.join(name)).find(|file| file.exists())
+}

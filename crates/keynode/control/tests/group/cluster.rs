@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use keyfall_control::{Control, ControlConfig, StartError};
 use keyfall_disk::{Disk, MemoryDisk};
-use keyfall_member::{FenceKeeper, Member, MemberConfig};
+use keyfall_member::{Applicant, FenceKeeper, Member, MemberConfig, Volumes};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Request, Role};
 use keyfall_proto::audit::{AuditHeads, CheckRemaining, OperatorAction, RecordActions};
@@ -94,7 +94,8 @@ impl Cluster {
     pub fn config(&self, id: u32) -> MemberConfig {
         let Founder { name, kind, address, zone, .. } = founder(id);
         let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
-        MemberConfig { disk: self.disk(id), name, kind, address, zone, key_nodes }
+        let volumes = Volumes::open(self.disk(id), &name, kind).unwrap();
+        MemberConfig { disk: self.disk(id), volumes, name, kind, address, zone, key_nodes }
     }
 
     pub fn start(&mut self, id: u32) {
@@ -205,6 +206,10 @@ async fn run(
         let genesis = Some(Genesis { nodes, ..Genesis::default() });
         let gate = holds_keys.clone();
         let may_vote = Arc::new(move || gate.load(Ordering::Relaxed));
+        let applicant = Applicant::new(net.clone(), config.clone()).await.unwrap();
+        if let Err(refusal) = applicant.check_cluster().await {
+            return refusal.into();
+        }
         let control =
             match Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote })
                 .await

@@ -81,12 +81,12 @@ async fn rule_5_a_wiped_key_node_gets_its_vote_only_with_its_keys() {
 #[tokio::test(start_paused = true)]
 async fn rule_11_control_lives_on_when_every_voter_has_an_old_counter() {
     let mut cluster = Cluster::new().await;
-    let old = KEY_NODES.map(|id| (id, cluster.disks[&id].files()["member"].clone()));
+    let old = KEY_NODES.map(|id| (id, cluster.disks[&id].files()["superblock"].clone()));
     sleep(LEASE).await;
     for id in KEY_NODES {
         cluster.crash(id).await;
     }
-    old.iter().for_each(|(id, mark)| cluster.disk(*id).replace_file("member", mark).unwrap());
+    old.iter().for_each(|(id, mark)| cluster.disk(*id).replace_file("superblock", mark).unwrap());
     KEY_NODES.into_iter().for_each(|id| cluster.start(id));
     assert_eq!(cluster.member(2).await.incarnation(), Incarnation(2));
     assert_works_without(&mut cluster, 3).await;

@@ -43,12 +43,11 @@ async fn start_unable_to_read(rotates: bool) {
     rig.network.crash(IDS[1]);
     // Without a roster, the start reads nothing but key files.
     rig.key_disks[0].remove("keys/roster").unwrap();
-    rig.key_disks[0].fail_reads(true);
     rig.network.crash(IDS[0]);
     rig.nodes[&0].0.stop();
     // The audit needs a disk that it can read.
     rig.audit_disks[0] = empty_disk();
-    rig.restart(0, MemoryDisk::crash).await;
+    rig.restart_with_fault(0, MemoryDisk::crash, |disk| disk.fail_reads(true)).await;
     rig.key_disks[0].fail_reads(false);
     rig.restart(1, |_| empty_disk()).await;
     rig.network.heal();
@@ -112,9 +111,8 @@ async fn the_old_root_key_stays_while_a_file_under_it_cannot_be_read() {
     let key = rig.mint(0, 1).await.unwrap().remove(0);
     rig.network.isolate(IDS[0]);
     rig.key_disks[0].remove("keys/roster").unwrap();
-    rig.key_disks[0].fail_reads(true);
     rig.audit_disks[0] = empty_disk();
-    rig.restart(0, MemoryDisk::crash).await;
+    rig.restart_with_fault(0, MemoryDisk::crash, |disk| disk.fail_reads(true)).await;
     let refusal = rig.call(Role::Key, 0, RotateRootKey).await.unwrap().unwrap_err();
     assert!(refusal.to_string().contains("key file"), "{refusal}");
     assert_eq!(rig.root_key_count(0), 2);
@@ -217,7 +215,7 @@ async fn a_file_that_cannot_be_erased_holds_up_no_other_tenant() {
     let root = RootKeyFile::on(Arc::new(empty_disk()), "root.key");
     root.create().unwrap();
     let net = Network::new(1).join(IDS[0], Role::Key);
-    let ring = KeyRing::open(net.clone(), data.clone(), root).await.unwrap();
+    let ring = KeyRing::open(net.clone(), volumes_on(data.clone()), root).await.unwrap();
     let mut view = FakeKeyService::view(&IDS[..1], TENANT, 0);
     let (member, handle) = Member::fake(IDS[0], view.clone());
     let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
@@ -341,7 +339,7 @@ async fn a_start_serves_keys_without_a_sync_for_each_and_reports_them_only_after
     rig.restart(0, unsynced).await;
     // Nothing has run since the start returned.
     rig.key_disks[0].hold_jobs();
-    assert!(rig.key_disks[0].synced_image().files().is_empty());
+    assert!(rig.key_disks[0].synced_image().files().keys().all(|it| !it.starts_with("keys/")));
     assert_eq!(rig.unwrap(0, &key).await, Ok(*key.key.0));
     sleep(SETTLE).await;
     assert!(rig.nodes[&0].0.may_vote());
@@ -371,9 +369,10 @@ async fn more_lost_keys_than_one_call_names_take_no_vote_and_hide_no_other_key()
 async fn a_start_that_cannot_read_its_roster_fails_and_changes_nothing() {
     let rig = Rig::new().await;
     let disk = rig.key_disks[0].image();
+    let volumes = volumes_on(Arc::new(disk.clone()));
     disk.fail_reads(true);
     let net = rig.network.join(NodeId(4), Role::Key);
-    assert!(KeyRing::open(net, Arc::new(disk.clone()), rig.root_key_file(0)).await.is_err());
+    assert!(KeyRing::open(net, volumes, rig.root_key_file(0)).await.is_err());
     assert_eq!(disk.files(), rig.key_disks[0].files());
 }
 
@@ -382,7 +381,8 @@ async fn a_disk_that_has_not_registered_does_not_count_toward_a_new_key() {
     let rig = Rig::new().await;
     IDS[1..].iter().for_each(|id| rig.network.crash(*id));
     let net = rig.network.join(IDS[1], Role::Key);
-    let _stand_in = KeyRing::open(net, Arc::new(empty_disk()), rig.root_key_file(1)).await.unwrap();
+    let _stand_in =
+        KeyRing::open(net, volumes_on(Arc::new(empty_disk())), rig.root_key_file(1)).await.unwrap();
     assert!(rig.prepare((TENANT, V1.next())).await.is_err());
 }
 

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use keyfall_disk::{Disk, Format, Queue as DiskQueue};
-use keyfall_member::{Applicant, Member};
+use keyfall_member::{Member, VolumeKind};
 use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{
@@ -80,14 +80,6 @@ pub struct Hosted {
 }
 
 impl Ranges {
-    /// Call this before the node registers. See [`Applicant::look_at_stamp`].
-    pub async fn look_at_stamp(applicant: &mut Applicant, data_dir: &Arc<dyn Disk>) {
-        if let Some(mark) = applicant.mark() {
-            let stamp = format!("{FOLDER}/{}", stamp_of(mark.incarnation));
-            applicant.look_at_stamp(FOLDER, data_dir, stamp).await;
-        }
-    }
-
     /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
     /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
     pub async fn start(
@@ -140,7 +132,7 @@ impl Ranges {
         config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
         let factory = Arc::new(Opener(replicas.clone()));
         let opening = async {
-            member.stamp_folder(data_dir.clone(), FOLDER, log).await?;
+            member.stamp_folder(VolumeKind::CatalogLog, log).await?;
             let host = Host::open(net.clone(), config, factory).await?;
             let (member, replicas) = (member.clone(), replicas.clone());
             data_dir.run(DiskQueue::Writes, move || found_ranges(&member, &replicas)).await?;
@@ -237,15 +229,8 @@ async fn wait_if_folder_is_missing(member: &Member, data_dir: &Arc<dyn Disk>) ->
     };
     match data_dir.run(DiskQueue::Writes, find).await? {
         (true, folder) => member.wait_to_give_up(&folder, is_empty).await,
-        (false, folder) => {
-            member.check_stamp(data_dir, FOLDER, &folder, stamp_of(incarnation)).await
-        }
+        (false, folder) => member.check_stamp(VolumeKind::CatalogLog, &folder).await,
     }
-}
-
-/// Its path in the catalog's folder.
-fn stamp_of(incarnation: Incarnation) -> String {
-    format!("{incarnation}/{LOG_FOLDER}/{}", keyfall_member::STAMP_FILE)
 }
 
 async fn distrust_disk(member: &Member, data_dir: &Arc<dyn Disk>) {

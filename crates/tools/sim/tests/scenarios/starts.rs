@@ -252,18 +252,25 @@ fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evi
 }
 
 #[test]
-fn a_stamp_that_is_deleted_on_every_node_costs_no_disk() {
-    for (stamp, note) in [("segments", "segments.stamp"), ("catalog/1/raft", "catalog.stamp")] {
+fn a_superblock_that_is_deleted_on_every_node_costs_no_disk() {
+    for volume in ["segments", "catalog/1/raft"] {
         simulate(async move {
             let scene = Scene::of(3).await;
             let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
             scene.put(&object).await;
-            for (folder, file) in [(stamp, "stamp"), ("", note)] {
+            // The second time, the operator follows the advice in the log.
+            for follows_advice in [false, true] {
                 scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::Kill));
                 for node in &scene.nodes {
-                    let folder = node.drive.lock().whole().at(folder);
-                    assert!(folder.list().unwrap().iter().any(|it| it == file));
-                    folder.remove(file).unwrap();
+                    let folder = node.drive.lock().whole().at(volume);
+                    assert_eq!(
+                        folder.list().unwrap().contains(&"superblock".into()),
+                        !follows_advice
+                    );
+                    folder.remove("superblock").unwrap();
+                    if follows_advice {
+                        folder.create("superblock", keyfall_disk::Access::Cached).unwrap();
+                    }
                     node.start(cluster);
                 }
                 sleep(LONG).await;

@@ -1,0 +1,178 @@
+//! Tells a node's own volumes from those of another cluster, another node or another folder.
+
+use std::io;
+use std::path::Path;
+
+use keyfall_disk::{Disk, SlotFile};
+use keyfall_proto::lease::ClusterId;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{Incarnation, NodeId, VolumeId};
+
+use super::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, format_4};
+
+/// An operator makes this file in a folder that is no longer meant to be a mount.
+const NO_MOUNT_FILE: &str = "no-mount";
+const KEY_NODES_VOLUMES: [VolumeKind; 3] =
+    [VolumeKind::Control, VolumeKind::Keys, VolumeKind::Audit];
+
+fn volumes_of(node_kind: NodeKind) -> &'static [VolumeKind] {
+    match node_kind {
+        NodeKind::Storage => &[VolumeKind::Segments, VolumeKind::Catalog, VolumeKind::CatalogLog],
+        NodeKind::KeyVoter | NodeKind::KeyLearner => &KEY_NODES_VOLUMES,
+    }
+}
+
+fn differ<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
+/// `found` is at `path`, where `wanted` belongs. What either side does not know yet is no difference.
+pub(super) fn check(
+    path: &Path,
+    (owner, kind): (&Owner, VolumeKind),
+    (me, wanted): (&Owner, VolumeKind),
+) -> io::Result<()> {
+    let which = if differ(owner.cluster, me.cluster) {
+        " of another cluster"
+    } else if owner.name == me.name && differ(owner.node, me.node) {
+        ", another node of that name"
+    } else if (&owner.name, kind) != (&me.name, wanted) {
+        ""
+    } else {
+        return Ok(());
+    };
+    Err(io::Error::other(format!(
+        "{} holds {kind} of {}{which}; mount {wanted} of this node, {}, there, or an empty volume",
+        path.components().as_path().display(),
+        owner.name,
+        me.name
+    )))
+}
+
+/// `None` if the volume at `path` has no superblock, or a damaged one. Any sound slot names the owner.
+fn read(data_dir: &dyn Disk, path: &str) -> io::Result<Option<Superblock>> {
+    let name = format!("{path}/{SUPERBLOCK_FILE}");
+    let read = || {
+        let Some(file) = SlotFile::open(data_dir, &name)? else { return Ok(None) };
+        let slots = file.read()?;
+        // The error may pass, and the file then show another owner.
+        slots.newest.map_or_else(|| slots.refusal.map_or(Ok(None), Err), |it| Ok(Some(it)))
+    };
+    read().map_err(data_dir.naming(&name))
+}
+
+/// Returns `me`, with whatever more the volumes know of it.
+pub(super) fn check_all(
+    data_dir: &dyn Disk,
+    node_kind: NodeKind,
+    root: Option<&Superblock>,
+    mut me: Owner,
+) -> io::Result<Owner> {
+    let incarnation = root.map_or(Incarnation::FIRST, |root| root.stamp.incarnation);
+    let mut accept = |wanted: VolumeKind, owner: &Owner, kind| {
+        check(&data_dir.path().join(wanted.path(incarnation)), (owner, kind), (&me, wanted))?;
+        (me.cluster, me.node) = (me.cluster.or(owner.cluster), me.node.or(owner.node));
+        io::Result::Ok(())
+    };
+    // Format 4 may have lost the name.
+    if let Some(root) = root.filter(|root| !root.owner.name.is_empty()) {
+        accept(VolumeKind::Data, &root.owner, root.kind)?;
+    }
+    for wanted in volumes_of(node_kind).iter().copied() {
+        let found = read(data_dir, &wanted.path(incarnation))?.map(|it| (it.owner, it.kind));
+        if let Some((owner, kind)) = found.or_else(|| format_4::owner_of(data_dir, wanted)) {
+            accept(wanted, &owner, kind)?;
+        }
+    }
+    Ok(me)
+}
+
+/// Without its volume a key node would fill the folder beneath, and leave keys in both.
+pub(super) fn check_mounts(data_dir: &dyn Disk, root: Option<&Superblock>) -> io::Result<()> {
+    format_4::check_mounts(data_dir)?;
+    for kind in root.iter().flat_map(|root| &root.disk.mounts) {
+        let folder = kind.path(Incarnation::FIRST);
+        let waiver = format!("{folder}/{NO_MOUNT_FILE}");
+        if !data_dir.is_mount(&folder) && data_dir.open_to_read(&waiver).is_err() {
+            return Err(io::Error::other(format!(
+                "{} was a mount, and is none now; mount {kind} there. If that volume is gone for \
+                 good, erase it, and make the empty file {}",
+                data_dir.path().join(&folder).display(),
+                data_dir.path().join(&waiver).display()
+            )));
+        }
+    }
+    Ok(())
+}
+
+impl Volumes {
+    /// Reads every superblock again, and refuses any that names another cluster.
+    pub fn check_cluster(&self, cluster: ClusterId) -> io::Result<()> {
+        self.check_owner(Some(cluster), None)
+    }
+
+    pub(crate) fn check_node(&self, node: NodeId) -> io::Result<()> {
+        if differ(self.0.claimed.node, Some(node)) {
+            return self.check_owner(None, Some(node));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_owner(
+        &self,
+        cluster: Option<ClusterId>,
+        node: Option<NodeId>,
+    ) -> io::Result<()> {
+        let root = self.0.root.lock().clone();
+        let me = Owner { name: root.owner.name.clone(), cluster, node };
+        check_all(&*self.0.data_dir, self.0.node_kind, Some(&root), me).map(drop)
+    }
+
+    /// A key node calls this before it writes to its volumes. Later starts then insist on these mounts.
+    pub fn note_mounts(&self) -> io::Result<()> {
+        let (data_dir, path) = (&self.0.data_dir, |kind: VolumeKind| kind.path(Incarnation::FIRST));
+        let mounts = KEY_NODES_VOLUMES.into_iter().filter(|it| data_dir.is_mount(&path(*it)));
+        let mounts = mounts.collect();
+        if self.0.root.lock().disk.mounts != mounts {
+            self.update(|root| root.disk.mounts = mounts)?;
+        }
+        // A waiver that stayed beneath a later mount would excuse that one's absence too.
+        for folder in KEY_NODES_VOLUMES.map(path) {
+            if data_dir.open_to_read(&format!("{folder}/{NO_MOUNT_FILE}")).is_ok() {
+                data_dir.folder(&folder)?.remove(NO_MOUNT_FILE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Names this node in the volumes that get no stamps. One that is full waits for the next start.
+    pub(crate) fn label_volumes(&self) {
+        let kinds: &[_] = match self.0.node_kind {
+            NodeKind::Storage => &[VolumeKind::Catalog],
+            NodeKind::KeyVoter => &[VolumeKind::Control, VolumeKind::Audit],
+            NodeKind::KeyLearner => &[VolumeKind::Audit],
+        };
+        for kind in kinds {
+            if let Err(error) = self.label(*kind) {
+                tracing::warn!(%error, "cannot name this node in the volume of {kind}");
+            }
+        }
+    }
+
+    fn label(&self, kind: VolumeKind) -> io::Result<()> {
+        let Superblock { owner, stamp, .. } = self.0.root.lock().clone();
+        let path = kind.path(stamp.incarnation);
+        if read(&*self.0.data_dir, &path)?.is_some() {
+            return Ok(());
+        }
+        let first = Superblock::first(owner, kind, stamp);
+        SlotFile::create(&*self.0.data_dir.folder(&path)?, SUPERBLOCK_FILE, &first, 0).map(drop)
+    }
+}
+
+impl Superblock {
+    pub(super) fn first(owner: Owner, kind: VolumeKind, stamp: Stamp) -> Self {
+        let (volume, disk) = (VolumeId(rand::random()), Default::default());
+        Self { serial: 0, owner, kind, volume, stamp, disk }
+    }
+}

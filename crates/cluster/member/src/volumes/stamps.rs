@@ -1,0 +1,260 @@
+//! Notices a volume that is older than the data directory, or is another one in its place (rule 11).
+//!
+//! A stamp is synced in the volume first, and then noted in the data directory. So the volume's is never lower.
+
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Disk, SlotFile};
+use keyfall_types::{DiskCounter, Incarnation, VolumeId};
+use parking_lot::Mutex;
+
+use super::superblock::Note;
+use super::{SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, format_4, ownership};
+
+/// More stamps than a volume can be ahead of its note by, if that could not be written.
+const ABOVE_ANY_VOLUME: u64 = 1 << 32;
+pub(super) const WENT_BACK: &str = "is older than the rest of the data directory";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Age {
+    Current,
+    /// It is an old copy, or another volume, or empty.
+    Behind,
+    /// Its superblock does not read, which costs no disk.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Reading {
+    Missing,
+    Unreadable,
+    Found(Stamp, Option<VolumeId>),
+}
+
+impl Stamp {
+    /// Each start counts from above the one before. So a later incarnation with a higher counter has
+    /// stood in for the rest of the disk since, and the node's copies count again only once they are
+    /// level. An earlier one's counter may be from before a restore of control, and says nothing.
+    pub(super) fn is_behind(self, other: Self) -> bool {
+        self.incarnation < other.incarnation || self.counter < other.counter
+    }
+}
+
+impl Note {
+    fn judge(self, reading: Reading, file: Option<u64>) -> Age {
+        match reading {
+            _ if self.file.zip(file).is_some_and(|(noted, file)| noted != file) => Age::Behind,
+            Reading::Missing => Age::Behind,
+            Reading::Unreadable => Age::Unknown,
+            Reading::Found(stamp, volume) => {
+                let is_other = self.volume.zip(volume).is_some_and(|(noted, it)| noted != it);
+                if is_other || stamp.is_behind(self.stamp) { Age::Behind } else { Age::Current }
+            }
+        }
+    }
+}
+
+pub(super) fn went_back(folder: &dyn Disk) -> io::Error {
+    let cause = format!("{} {WENT_BACK}", folder.path().display());
+    io::Error::new(io::ErrorKind::Interrupted, cause)
+}
+
+impl Volumes {
+    /// A key node refills `keys/` as it runs, so that volume's counter runs on through every incarnation.
+    fn incarnation_of(&self, kind: VolumeKind) -> Incarnation {
+        match kind {
+            VolumeKind::Keys => Incarnation::FIRST,
+            _ => self.0.root.lock().stamp.incarnation,
+        }
+    }
+
+    fn note_of(&self, kind: VolumeKind) -> Option<Note> {
+        self.0.root.lock().disk.notes.get(&kind).copied()
+    }
+
+    /// `prefix` leads from `disk` to the volume.
+    fn read_stamp(&self, disk: &dyn Disk, prefix: &str) -> Reading {
+        if self.is_format_4() {
+            let reading = format_4::read_stamp(disk, prefix);
+            // Its files go as that format ends.
+            if self.is_format_4() {
+                return reading;
+            }
+        }
+        let file = SlotFile::<Superblock>::open(disk, &format!("{prefix}{SUPERBLOCK_FILE}"));
+        let Ok(file) = file else { return Reading::Unreadable };
+        let Some(file) = file else { return Reading::Missing };
+        let whole = file.read().ok().filter(|slots| slots.refusal.is_none());
+        let newest = whole.and_then(|slots| slots.newest);
+        newest.map_or(Reading::Unreadable, |it| Reading::Found(it.stamp, Some(it.volume)))
+    }
+
+    /// Blocks.
+    pub(crate) fn age_of(&self, kind: VolumeKind) -> Age {
+        let (data_dir, incarnation) = (&*self.0.data_dir, self.incarnation_of(kind));
+        // A new incarnation relies on nothing that the volume should have.
+        let note = self.note_of(kind).filter(|note| note.stamp.incarnation == incarnation);
+        let Some(note) = note else { return Age::Current };
+        let prefix = format!("{}/", kind.path(incarnation));
+        let file = data_dir.file_id(&format!("{prefix}{SUPERBLOCK_FILE}"));
+        note.judge(self.read_stamp(data_dir, &prefix), file)
+    }
+
+    /// What to do about a volume that is [`Age::Behind`].
+    pub(super) fn advice_on_age(&self, kind: VolumeKind) -> String {
+        let is_format_4 = self.is_format_4();
+        let name = if is_format_4 { format_4::STAMP_FILE } else { SUPERBLOCK_FILE };
+        let file = self.0.data_dir.path().join(kind.path(self.incarnation_of(kind))).join(name);
+        let file = file.display();
+        format!("Mount the right folder. If only {file} was deleted, make an empty file there")
+    }
+}
+
+/// Writes one volume's stamps. Every call blocks.
+pub(super) struct Stamper {
+    volumes: Volumes,
+    kind: VolumeKind,
+    pub folder: Arc<dyn Disk>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The highest counter that may have reached the volume.
+    tried: DiskCounter,
+    /// The last that this process has synced there.
+    synced: Option<Note>,
+}
+
+impl Stamper {
+    /// It counts on from `floor`, which is above any counter of an earlier start. A stamp that could
+    /// not be read would otherwise be followed by a lower one.
+    pub fn new(
+        volumes: Volumes,
+        kind: VolumeKind,
+        folder: Arc<dyn Disk>,
+        floor: DiskCounter,
+    ) -> Self {
+        let progress = Mutex::new(Progress { tried: floor, synced: None });
+        Self { volumes, kind, folder, progress }
+    }
+
+    /// Fails with [`io::ErrorKind::Interrupted`] if the volume has gone back since the last call.
+    pub fn advance(&self) -> io::Result<()> {
+        self.advance_from(&mut self.progress.lock())
+    }
+
+    fn advance_from(&self, progress: &mut Progress) -> io::Result<()> {
+        let (volumes, folder) = (&self.volumes, &*self.folder);
+        let (reading, noted) = (volumes.read_stamp(folder, ""), volumes.note_of(self.kind));
+        let mut counter = progress.tried.max(noted.unwrap_or_default().stamp.counter);
+        if let Reading::Found(found, _) = reading {
+            // To write over an old stamp would hide that the volume went back under the running node.
+            let last = progress.synced.filter(|it| it.volume.is_some() || volumes.is_format_4());
+            if last.is_some_and(|last| last.judge(reading, None) == Age::Behind) {
+                return Err(went_back(folder));
+            }
+            counter = counter.max(found.counter);
+        }
+        // A try that failed, or an earlier process, may have left the file's name unsynced.
+        let is_named = progress.synced.is_some_and(|last| last.stamp.counter == progress.tried);
+        progress.tried = counter.next();
+        let stamp =
+            Stamp { incarnation: volumes.incarnation_of(self.kind), counter: counter.next() };
+        let known = progress.synced.or(noted.filter(|_| !matches!(reading, Reading::Missing)));
+        let written = self.write(stamp, known.and_then(|note| note.volume));
+        let volume = match volumes.is_format_4() {
+            true => format_4::write_stamp(folder, stamp).map(|()| written.ok())?,
+            false => Some(written?),
+        };
+        if !is_named {
+            folder.sync_dir()?;
+        }
+        // Only a certificate cares that a copy has taken the volume's place.
+        let file = folder.file_id(SUPERBLOCK_FILE).filter(|_| self.kind == VolumeKind::Keys);
+        let note = Note { stamp, volume, file };
+        progress.synced = Some(note);
+        volumes.store_note(self.kind, note)
+    }
+
+    /// A volume whose superblock is lost gets the id that it is `known` by, or else a new one.
+    fn write(&self, stamp: Stamp, known: Option<VolumeId>) -> io::Result<VolumeId> {
+        let owner = self.volumes.0.root.lock().owner.clone();
+        let mut next = Superblock::first(owner, self.kind, stamp);
+        next.volume = known.unwrap_or(next.volume);
+        let file = SlotFile::<Superblock>::open(&*self.folder, SUPERBLOCK_FILE)?;
+        let Some(file) = file.filter(|file| file.fits(&next, 0)) else {
+            return SlotFile::create(&*self.folder, SUPERBLOCK_FILE, &next, 0).map(|_| next.volume);
+        };
+        let slots = file.read()?;
+        if let Some(found) = slots.newest {
+            let (theirs, mine) = ((&found.owner, found.kind), (&next.owner, self.kind));
+            ownership::check(self.folder.path(), theirs, mine)?;
+            (next.serial, next.volume) = (found.serial + 1, found.volume);
+        }
+        file.write(&next)?;
+        // The other slot may yet read, with a later serial.
+        if slots.refusal.is_some() {
+            file.write(&Superblock { serial: next.serial + 1, ..next.clone() })?;
+        }
+        Ok(next.volume)
+    }
+}
+
+impl Volumes {
+    fn store_note(&self, kind: VolumeKind, note: Note) -> io::Result<()> {
+        let store = |root: &mut Superblock| {
+            // Format 4 may have ended since a stamp that reached only its own file.
+            if note.volume.is_some() || self.is_format_4() {
+                root.disk.notes.insert(kind, note);
+            }
+        };
+        self.update(store).map(drop)
+    }
+
+    /// Before a swapped `keys/` is given a key. From then on the former counts as swapped too.
+    pub fn note_stand_in_for_keys(&self) -> io::Result<()> {
+        if self.age_of(VolumeKind::Keys) != Age::Behind {
+            return Ok(());
+        }
+        let raise = |root: &mut Superblock| {
+            let note = root.disk.notes.entry(VolumeKind::Keys);
+            note.and_modify(|note| note.stamp.counter.0 += ABOVE_ANY_VOLUME);
+        };
+        self.update(raise).map(drop)
+    }
+}
+
+/// A key node refills this volume as it runs, so another in its place needs no new incarnation.
+/// Every call blocks.
+pub struct KeysVolume(Stamper);
+
+impl KeysVolume {
+    pub fn new(volumes: Volumes, folder: Arc<dyn Disk>) -> Self {
+        Self(Stamper::new(volumes, VolumeKind::Keys, folder, DiskCounter(0)))
+    }
+
+    /// Whether another volume, or a copy, is in the place of the one that was last stamped.
+    pub fn is_swapped(&self) -> bool {
+        let _not_being_written = self.0.progress.lock();
+        self.0.volumes.age_of(VolumeKind::Keys) == Age::Behind
+    }
+
+    /// See [`Volumes::note_stand_in_for_keys`].
+    pub fn note_stand_in(&self) -> io::Result<()> {
+        // The usual case waits for no stamp's syncs.
+        if self.0.volumes.age_of(VolumeKind::Keys) != Age::Behind {
+            return Ok(());
+        }
+        let _not_being_written = self.0.progress.lock();
+        self.0.volumes.note_stand_in_for_keys()
+    }
+
+    /// Takes the volume that is there now for the node's own.
+    pub fn renew(&self) -> io::Result<()> {
+        let mut progress = self.0.progress.lock();
+        progress.synced = None;
+        self.0.advance_from(&mut progress)
+    }
+}
