@@ -19,7 +19,6 @@ use tokio::time::sleep;
 
 use crate::FenceKeeper;
 use crate::member::{CALL_PATIENCE, Shared};
-use crate::sealing::source_in;
 
 const FILE_NAME: &str = "known-keys";
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -83,7 +82,7 @@ impl FenceKeeper for KeyMemory {
         let mut known = self.ahead.lock().clone();
         // `ahead` may have been dropped for a later view than this one, which then comes next.
         let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));
-        let sealing = source_in(view).map(KnownKeys::of_credential_key);
+        let sealing = view.credential_key.map(KnownKeys::of_credential_key);
         for (id, now) in tenants.chain(sealing.map(|key| (CREDENTIAL_KEY.0, key))) {
             known.0.entry(id).and_modify(|keys| keys.merge(&now)).or_insert(now);
         }

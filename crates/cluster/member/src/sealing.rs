@@ -1,7 +1,7 @@
 //! Getting a storage node's sealing key, which only the key nodes can derive.
 //!
-//! It derives from the first credential key. That is as old as the first tenant, so every backup
-//! that can read any chunk has it, even one from before sealing began.
+//! It derives from the first credential key, which control makes as soon as the cluster is founded.
+//! So every backup that can read any chunk has it.
 
 use std::io;
 use std::sync::Arc;
@@ -10,19 +10,18 @@ use std::time::Duration;
 use keyfall_crypto::SealingKey;
 use keyfall_disk::{Disk, Format, Queue};
 use keyfall_proto::keys::NodeSealingKey;
-use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, Fingerprint, FormatVersion};
+use keyfall_types::{Backoff, Fingerprint};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Member;
-use crate::member::Shared;
 
 const FILE_NAME: &str = "sealed";
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const REMIND_EVERY: Duration = Duration::from_secs(5);
 const RETRY: Backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(2));
 
-/// The key that this disk's derives from. A control that was restored may not say that sealing is on.
+/// The key that this disk's derives from. A control that was restored may not know of it.
 #[derive(Serialize, Deserialize)]
 struct SealedUnder(Fingerprint);
 
@@ -31,14 +30,8 @@ impl Format for SealedUnder {
     const VERSION: u16 = 3;
 }
 
-/// The key that sealing keys derive from, once sealing is on.
-pub(crate) fn source_in(view: &ClusterView) -> Option<Fingerprint> {
-    view.credential_key.filter(|_| view.format >= FormatVersion::V3)
-}
-
 impl Member {
-    /// `None` until the cluster has format 3 and a tenant. Once a disk has anything sealed, a
-    /// storage node does not join without it.
+    /// Storage nodes only. They have it from the moment that they join.
     pub fn sealing_key(&self) -> Option<&Arc<SealingKey>> {
         self.shared.sealing_key.get()
     }
@@ -47,31 +40,33 @@ impl Member {
         self.shared.sealing_key.wait().await.clone()
     }
 
-    /// Waits for the key if sealing is on, and otherwise fetches it once it is.
     pub(crate) async fn get_sealing_key(&self, disk: Arc<dyn Disk>) -> io::Result<()> {
         let folder = disk.clone();
-        let noted = disk.run(Queue::Reads, move || folder.load_if_sound(FILE_NAME)).await?;
-        let noted = noted.map(|SealedUnder(source)| source);
-        let is_on = noted.or(source_in(&self.view())).is_some();
-        self.spawn(|shared| async move {
-            let source = match noted {
-                Some(source) => source,
-                None => shared.note_source(disk).await,
-            };
-            _ = shared.sealing_key.set(Arc::new(shared.ask_for_key(source).await));
-        });
-        if is_on {
-            self.wait_for_sealing_key().await;
-        }
+        let source = match disk.run(Queue::Reads, move || folder.load_if_sound(FILE_NAME)).await? {
+            Some(SealedUnder(source)) => source,
+            None => self.note_source(disk).await,
+        };
+        _ = self.shared.sealing_key.set(Arc::new(self.ask_for_key(source).await));
         Ok(())
     }
-}
 
-impl Shared {
     async fn note_source(&self, disk: Arc<dyn Disk>) -> Fingerprint {
-        let mut views = self.views.subscribe();
-        _ = views.wait_for(|view| source_in(view).is_some()).await;
-        let source = source_in(&views.borrow()).expect("sealing stays on");
+        let mut views = self.watch();
+        let source = loop {
+            if let Some(source) = self.view().credential_key {
+                break source;
+            }
+            if timeout(REMIND_EVERY, views.wait_for(|it| it.credential_key.is_some()))
+                .await
+                .is_err()
+            {
+                let advice = "start a majority of the key nodes. If this is an upgrade of a cluster \
+                              with no tenant, upgrade the other nodes too, or create a tenant";
+                tracing::warn!(
+                    "waiting for control to make the key that seals this disk; {advice}"
+                );
+            }
+        };
         let folder = disk.clone();
         let saved = disk.run(Queue::Writes, move || folder.save(FILE_NAME, &SealedUnder(source)));
         // A full disk must not stop a start. Each sealed file is bound to its key as well.
@@ -82,10 +77,13 @@ impl Shared {
     async fn ask_for_key(&self, fingerprint: Fingerprint) -> SealingKey {
         let mut retry = RETRY;
         loop {
-            let key_nodes: Vec<_> = self.view.load().key_nodes().map(|(id, _)| id).collect();
+            let key_nodes: Vec<_> = self.view().key_nodes().map(|(id, _)| id).collect();
             for node in key_nodes {
-                let call =
-                    self.finder().net().call(node, NodeSealingKey { fingerprint }, ASK_TIMEOUT);
+                let call = self.shared.finder().net().call(
+                    node,
+                    NodeSealingKey { fingerprint },
+                    ASK_TIMEOUT,
+                );
                 if let Ok(Ok(material)) = call.await {
                     return SealingKey::new(&material);
                 }

@@ -111,6 +111,8 @@ impl Service {
     /// A chore.
     pub async fn make_cluster_keys(&self) -> ControlResult<()> {
         self.replica.wait_until(|state| state.due_cluster_key().is_some()).await;
+        // The first tenant would make a first credential key too.
+        let _turn = self.making_keys.lock().await;
         self.make_cluster_key(self.replica.with(State::due_cluster_key)).await
     }
 

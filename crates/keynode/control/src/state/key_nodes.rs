@@ -6,7 +6,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::{ArchiveAudit, RecordBackup, VoterList};
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, Command, Outcome, State};
@@ -66,7 +66,7 @@ impl State {
         self.cluster_keys.voter_list.as_ref()
     }
 
-    /// The next version of the key that S3 secrets derive from. `None` before the first tenant.
+    /// The next version of the key that S3 secrets derive from. `None` until the first is made.
     pub fn next_credential_key(&self) -> Option<(TenantId, KeyVersion)> {
         self.view.credential_key?;
         Some((CREDENTIAL_KEY.0, self.view.credential_version().next()))
@@ -85,6 +85,9 @@ impl State {
 
     /// A key of its own that the cluster should make now.
     pub fn due_cluster_key(&self) -> Option<(TenantId, KeyVersion)> {
+        if self.may_add_first_credential_key() {
+            return Some(CREDENTIAL_KEY);
+        }
         // A key node that has left may have kept the credential key.
         let has_left = self.view.former_key_nodes().count() > self.cluster_keys.former_key_nodes;
         // The one that had replaced it after a restored backup is lost.
@@ -95,11 +98,22 @@ impl State {
         self.next_credential_key().filter(|_| has_left || is_outdated)
     }
 
+    /// Storage nodes store nothing without it. In format 4 it comes only with the first tenant.
+    fn may_add_first_credential_key(&self) -> bool {
+        self.view.credential_key.is_none() && self.view.format >= FormatVersion::V5
+    }
+
     pub(super) fn add_cluster_key(
         &mut self,
         name: (TenantId, KeyVersion),
         fingerprint: Fingerprint,
     ) {
+        if name == CREDENTIAL_KEY && self.may_add_first_credential_key() {
+            self.cluster_keys.former_key_nodes = self.view.former_key_nodes().count();
+            self.cluster_keys.made = self.next_revision();
+            self.view.credential_key = Some(fingerprint);
+            return;
+        }
         let action = if Some(name) == self.next_credential_key() {
             self.cluster_keys.former_key_nodes = self.view.former_key_nodes().count();
             "replace-credential-key"

@@ -169,3 +169,18 @@ fn a_credential_key_that_a_cut_off_leader_may_have_made_in_vain_is_replaced_once
     replace(&mut world, third, 3);
     assert_eq!(world.state.due_cluster_key(), None);
 }
+
+#[test]
+fn the_first_credential_key_needs_no_tenant_from_format_5_and_is_never_displaced() {
+    let name = keyfall_proto::keys::CREDENTIAL_KEY;
+    for (format, due) in [(FormatVersion::V4, None), (FormatVersion::V5, Some(name))] {
+        let mut world = World::in_format(3, 3, format);
+        assert_eq!(world.state.due_cluster_key(), due);
+        for byte in [1, 2] {
+            let add = KeyCommand::AddClusterKey(name, Fingerprint([byte; 16]));
+            world.apply(Command::Keys(add)).unwrap();
+            assert_eq!(world.state.view.credential_key, due.map(|_| Fingerprint([1; 16])));
+            assert_eq!(world.state.due_cluster_key(), None);
+        }
+    }
+}
