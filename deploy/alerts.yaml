@@ -80,6 +80,20 @@ groups:
         annotations:
           summary: The loss of one zone would stop some requests, or leave one copy
           advice: Bring the missing zone back, or add nodes in a third. `keyfall status` says how much is at risk.
+      - alert: KeyfallNoBackup
+        expr: max(keyfall_cluster_problems{kind="no-backup"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A live key is in no backup, so the loss of the key nodes would lose its data
+          advice: Run `keyfall backup create` on a voting key node's host.
+      - alert: KeyfallOrderUnstored
+        expr: max(keyfall_cluster_problems{kind="order-unstored"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No storage node has stored the latest orders, so a restore would undo them
+          advice: Start a storage node, or free space on one, or update every backup.
       - alert: KeyfallJobOverdue
         expr: max(keyfall_cluster_jobs_overdue) > 0
         labels: { severity: critical }

@@ -610,6 +610,7 @@ components:
         foreground_p99_us: { type: integer, description: On the worst node }
         format: { type: integer, description: The cluster's format version }
         problems: { $ref: "#/components/schemas/Blockers" }
+        warnings: { $ref: "#/components/schemas/Blockers" }
     Credentials:
       type: object
       properties:

@@ -38,7 +38,7 @@ fn contents(dir: PathBuf) -> Vec<Vec<u8>> {
 fn problems(cluster: &Cluster, kind: &str) -> Vec<String> {
     let said = cluster.command("status --json").output().unwrap().stdout;
     let status: Value = serde_json::from_slice(&said).unwrap();
-    let all = status["problems"].as_array().unwrap().iter();
+    let all = ["problems", "warnings"].into_iter().flat_map(|it| status[it].as_array().unwrap());
     all.filter(|problem| problem["kind"] == kind)
         .map(|problem| problem["advice"].to_string())
         .collect()
@@ -389,4 +389,38 @@ async fn an_offline_backup_refuses_a_running_voter_and_changes_nothing_of_a_stop
     let before = contents(node.data_dir.clone());
     cluster.run(&line);
     assert!(contents(node.data_dir.clone()) == before, "the voter's files have changed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_warns_while_a_live_key_is_in_no_backup() {
+    let (cluster, _, nodes) = with_an_object().await;
+    assert!(cluster.try_run("status").1.contains("The keys have no backup"));
+    create(&cluster, "disk", &nodes[0]);
+    assert_eq!(problems(&cluster, "no-backup"), [""; 0]);
+    cluster.run("reprotect acme --yes");
+    assert!(problems(&cluster, "no-backup")[0].contains("No backup has the newest keys"));
+    create(&cluster, "tape", &nodes[0]);
+    assert_eq!(problems(&cluster, "no-backup"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "disk", &nodes[0]);
+    let is_warned_of_revocation = || {
+        let key = cluster.json("access-key add acme")["access_key"].as_str().unwrap().to_owned();
+        let (code, said) = cluster.try_run(&format!("access-key revoke acme {key} --yes"));
+        assert_eq!(code, 0, "{said}");
+        let is_warned = said.contains("no storage node has stored");
+        assert_eq!(problems(&cluster, "order-unstored").len(), usize::from(is_warned));
+        is_warned
+    };
+    assert!(!is_warned_of_revocation());
+    (1..=3).for_each(|number| _ = cluster.dev(&format!("stop storage-{number}")));
+    assert!(is_warned_of_revocation());
+    create(&cluster, "disk", &nodes[0]);
+    assert_eq!(problems(&cluster, "order-unstored"), [""; 0]);
+    assert!(is_warned_of_revocation());
+    cluster.dev("start storage-1 --no-wait");
+    eventually("the store", || problems(&cluster, "order-unstored").is_empty().then_some(()));
 }

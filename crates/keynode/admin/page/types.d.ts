@@ -7,6 +7,7 @@ type Tone = "good" | "busy" | "warn" | "bad" | "muted";
 interface ClusterStatus {
   time: string;
   problems: Blocker[];
+  warnings: Blocker[];
   leader: string;
   storage_nodes: number;
   storage_nodes_up: number;

@@ -25,8 +25,15 @@ use crate::Node;
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 /// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 5] =
-    ["no-quorum", "repair-waits", "eviction-waits", "job-waits", "zones-shared"];
+const ALERTED_PROBLEMS: [&str; 7] = [
+    "no-quorum",
+    "repair-waits",
+    "eviction-waits",
+    "job-waits",
+    "zones-shared",
+    "no-backup",
+    "order-unstored",
+];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {
@@ -138,10 +145,10 @@ async fn describe_problems(registry: &mut Registry, member: &Member) {
     for kind in ALERTED_PROBLEMS {
         family.get_or_create(&[("kind", kind.into())]).set(0);
     }
-    for problem in status.problems {
+    for problem in status.problems.into_iter().chain(status.warnings) {
         family.get_or_create(&[("kind", problem.kind)]).inc();
     }
-    registry.register("cluster_problems", "As `keyfall status` lists them", family);
+    registry.register("cluster_problems", "And warnings, as `keyfall status` lists them", family);
 }
 
 fn describe_cluster(registry: &mut Registry, view: &ClusterView) {

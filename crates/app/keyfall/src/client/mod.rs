@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use http::{Method, Request, Response, header};
 use keyfall_admin::Health;
-use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
+use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER, WARNING_HEADER};
 use keyfall_net::pki::Trust;
 use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
@@ -207,6 +207,11 @@ impl Api {
                         error.message
                     }
                     answer => {
+                        if let Some(Ok(text)) =
+                            response.headers().get(WARNING_HEADER).map(|it| it.to_str())
+                        {
+                            eprintln!("Warning: {text}");
+                        }
                         *self.idle.lock() = Some(connection);
                         return Ok(answer.map_err(Refused)?);
                     }

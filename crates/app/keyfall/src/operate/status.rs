@@ -105,6 +105,7 @@ fn cluster(s: &ClusterStatus) -> String {
         format!("Format         {}", s.format),
     ];
     lines.extend(describe(&s.problems).iter().map(|line| format!("PROBLEM        {line}")));
+    lines.extend(describe(&s.warnings).iter().map(|line| format!("WARNING        {line}")));
     if !all_up {
         lines.push("`keyfall node list` shows which nodes are down.".into());
     }

@@ -130,7 +130,14 @@ pub struct ClusterStatus {
     /// What makes requests fail or holds up a job, or soon will.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub problems: Vec<Blocker>,
+    /// What harms nothing now, but would if every key node were lost.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub warnings: Vec<Blocker>,
 }
+
+/// Replies with a warning if a restore could undo an order that was given before. Needs format 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindUnstoredOrders;
 
 /// What `Reprotect` would do. Has the catalog count the tenant's data, and changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,5 +192,6 @@ requests! {
     GetTenantStatus => ControlResult<TenantStatus>, "operator.tenant-status", Background, [Key];
     ListTenants => ControlResult<Vec<TenantSummary>>, "operator.tenants", Background, [Key];
     GetClusterStatus => ControlResult<ClusterStatus>, "operator.status", Background, [Key];
+    FindUnstoredOrders => ControlResult<Option<Blocker>>, "operator.unstored-orders", Background, [Key];
     DryRun => ControlResult<DryRunReport>, "operator.dry-run", Background, [Key];
 }

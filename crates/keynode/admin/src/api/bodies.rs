@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Requests with the same value in this header are one order, and must have the same body.
 pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";
+/// On the answer to an order that took effect, what the operator must still know or do.
+pub const WARNING_HEADER: &str = "keyfall-warning";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

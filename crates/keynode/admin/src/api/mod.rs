@@ -9,6 +9,7 @@ mod key_nodes;
 mod keys;
 mod nodes;
 mod tenants;
+mod withdrawals;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -68,6 +69,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/admin-tokens/{name}", delete(administration::remove_admin))
         .route("/pki-steps", post(administration::record_pki_step))
         .fallback(error::no_such_route)
+        .layer(middleware::from_fn(withdrawals::warn_if_unstored))
         .layer(middleware::from_fn_with_state((node, Arc::new(tokens)), caller::authenticate))
         .layer(middleware::map_response(error::rejections_as_json))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

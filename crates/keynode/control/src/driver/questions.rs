@@ -18,6 +18,7 @@ use crate::report::{self, Reporter};
 use crate::state::{Backup, Command, Outcome};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
+const STORE_WAIT: Duration = Duration::from_millis(500);
 const COUNT_WAIT: Duration = Duration::from_secs(20);
 
 impl Service {
@@ -67,8 +68,33 @@ impl Service {
             |service, _, ListNodes| async move { Ok(service.fresh_reporter().await?.nodes()) },
         );
         self.handle(|service, _, GetClusterStatus| async move {
-            Ok(service.fresh_reporter().await?.cluster_status())
+            let mut status = service.fresh_reporter().await?.cluster_status();
+            status.warnings.extend(service.unstored_orders().await);
+            Ok(status)
         });
+        self.handle(|service, _, FindUnstoredOrders| async move {
+            service.read().await?;
+            Ok(service.unstored_orders().await)
+        });
+    }
+
+    /// The last order may be on its way to the nodes, which get a moment to store it.
+    async fn unstored_orders(&self) -> Option<Blocker> {
+        let revision = self.replica.with(|state| state.fence_revision);
+        let mut stored = self.view_stored.subscribe();
+        let may_forget = || self.replica.with(|state| state.may_forget(revision));
+        if may_forget() {
+            tokio::select! {
+                biased;
+                _ = stored.wait_for(|stored| *stored >= revision) => {}
+                _ = timeout(STORE_WAIT, self.fence_up_to(revision)) => {}
+            }
+        }
+        let advice = "The latest orders are in force, but no storage node has stored them, so a \
+                      restore of the key nodes from an earlier backup would undo them. Start a \
+                      storage node, or free space on one, or run `keyfall backup create` on each backup.";
+        let is_stored = *stored.borrow() >= revision;
+        (!is_stored && may_forget()).then(|| Blocker::new("order-unstored", advice))
     }
 
     async fn fresh_reporter(&self) -> ControlResult<Reporter> {

@@ -2,7 +2,7 @@
 
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
-use keyfall_proto::operator::{Blocker, FoundKey, quoted};
+use keyfall_proto::operator::{BackupInfo, Blocker, FoundKey, quoted};
 use keyfall_proto::view::LiveKey;
 use keyfall_types::{Fingerprint, NodeId, TenantId};
 
@@ -56,7 +56,8 @@ impl Reporter {
         }));
         for backup in state.backup_infos() {
             let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
-                (true, _) => "holds a destroyed key",
+                (true, true) => "holds a destroyed key, and lacks a live one",
+                (true, false) => "holds a destroyed key",
                 (false, true) => "lacks a live key",
                 (false, false) => continue,
             };
@@ -79,6 +80,22 @@ impl Reporter {
             }
         }
         problems
+    }
+
+    pub(super) fn missing_backup(&self) -> Option<Blocker> {
+        let backups = self.state.backup_infos();
+        let (fault, folder) = match backups.iter().max_by_key(|it| it.finished_at) {
+            Some(BackupInfo { place, finished_at: Some(_), .. }) => {
+                ("No backup has the newest keys", format!("To update {}, run", quoted(place)))
+            }
+            _ => ("The keys have no backup", "Run".into()),
+        };
+        let advice = format!(
+            "{fault}, so the data under them is lost if the key nodes' disks or root keys are. \
+             {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voting \
+             key node's host."
+        );
+        self.state.has_keys_without_backup().then(|| Blocker::new("no-backup", advice))
     }
 
     pub fn unheard_keys(&self, nodes: &[NodeId]) -> Vec<Blocker> {

@@ -129,6 +129,7 @@ impl Reporter {
                 self.key_problems(),
             ]
             .concat(),
+            warnings: Vec::from_iter(self.missing_backup()),
         }
     }
 

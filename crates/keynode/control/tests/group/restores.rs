@@ -182,3 +182,23 @@ async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
     let restored = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
     assert!(restored.0.is_later_than(&newer.0) && newer.0.is_later_than(&older.0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_store_orders_within_their_reserve_and_control_says_when_they_cannot() {
+    let cluster = Cluster::new().await;
+    let set_capacity = |bytes| STORAGE.iter().for_each(|id| cluster.disks[id].set_capacity(bytes));
+    let create = async |numbers: std::ops::Range<u32>| {
+        let names = numbers.map(|number| format!("customer-{number}")).collect();
+        cluster.call(CreateTenants { order: order(), names }).await.unwrap();
+        cluster.call(FindUnstoredOrders).await.unwrap()
+    };
+    set_capacity(0);
+    assert_eq!(create(0..500).await, None);
+    assert!(create(500..3000).await.is_some());
+    let status = async || cluster.call(GetClusterStatus).await.unwrap();
+    let is_warned = async || status().await.warnings.iter().any(|it| it.kind == "order-unstored");
+    assert!(is_warned().await && cluster.member(11).await.has_lease());
+    set_capacity(1 << 30);
+    sleep(LEASE).await;
+    assert!(!is_warned().await);
+}

@@ -1,0 +1,42 @@
+//! Tells whoever withdraws a right if a restore of the key nodes would give it back (rule 14).
+
+use axum::extract::Request;
+use axum::http::{HeaderValue, Method};
+use axum::middleware::Next;
+use axum::response::Response;
+use keyfall_proto::operator::FindUnstoredOrders;
+use keyfall_types::FormatVersion;
+
+use super::bodies::WARNING_HEADER;
+use super::caller::Caller;
+
+const UNKNOWN: &str = "The order is in force, but control did not say whether a storage node has \
+                       stored it. See `keyfall status`.";
+
+fn may_withdraw(request: &Request) -> bool {
+    let route = Vec::from_iter(request.uri().path().split('/').skip(1));
+    let is_listed = matches!(
+        route[..],
+        ["revoke" | "reprotect" | "admin-tokens"]
+            | ["tenants", _, "prune"]
+            | ["nodes", _, "change"]
+    );
+    request.method() == Method::DELETE || request.method() == Method::POST && is_listed
+}
+
+pub(super) async fn warn_if_unstored(request: Request, next: Next) -> Response {
+    let caller = request.extensions().get::<Caller>().filter(|_| may_withdraw(&request));
+    let member = caller.and_then(|caller| caller.member().ok().cloned());
+    let mut response = next.run(request).await;
+    let member = member.filter(|it| it.view().format >= FormatVersion::V5 && !it.is_evicted());
+    if let Some(member) = member.filter(|_| response.status().is_success()) {
+        let warning = match member.call_control(FindUnstoredOrders).await {
+            Ok(warning) => warning.map(|it| it.advice),
+            Err(_) => Some(UNKNOWN.into()),
+        };
+        if let Some(value) = warning.and_then(|text| HeaderValue::try_from(text).ok()) {
+            response.headers_mut().insert(WARNING_HEADER, value);
+        }
+    }
+    response
+}
