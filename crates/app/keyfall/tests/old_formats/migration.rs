@@ -7,8 +7,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use keyfall_testing::files_under;
+use keyfall_types::FormatVersion;
 
-use crate::common::{Cluster, Node};
+use crate::common::{Cluster, Node, eventually};
 use crate::{fixtures_dir, unpack_as_is};
 
 fn contents(node: &Node) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -57,6 +58,13 @@ fn hosts_migrate_one_at_a_time_and_a_running_node_is_refused() {
     }
     cluster.dev("up");
     assert_eq!(cluster.key_states("paused"), ["revoked", "active"]);
+    // No later start has to replay an entry of the old format.
+    for node in cluster.key_nodes() {
+        let checkpoint = node.data_dir.join("control/1/state");
+        let version =
+            || u16::from_le_bytes(fs::read(&checkpoint).unwrap()[4..6].try_into().unwrap());
+        eventually("a checkpoint", || (version() >= FormatVersion::OLDEST.0).then_some(()));
+    }
 }
 
 #[test]
