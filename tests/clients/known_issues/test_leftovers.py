@@ -93,7 +93,6 @@ def test_an_empty_disk_does_not_erase_another_clusters_catalog(lab: Lab) -> None
     expect(not within(30, lambda: not (volume / "1").exists()), "the node has erased it")
 
 
-@open_bug("evicted-node-keeps-its-catalog")
 def test_a_node_that_was_evicted_while_down_erases_its_replicas(lab: Lab) -> None:
     lab.found(zones="abcd")
     lab.bucket("acme").store(5)

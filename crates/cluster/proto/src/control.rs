@@ -48,6 +48,12 @@ pub struct DiskErased {
     pub incarnation: Incarnation,
 }
 
+/// An evicted node has erased its catalogs. Refused until it has sent [`DiskErased`] too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogsErased {
+    pub start: keyfall_types::Start,
+}
+
 /// From range leaders, after a split or a change of members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportRanges {
@@ -299,6 +305,7 @@ pub struct NodeLoad {
 
 requests! {
     GroupFilled => ControlResult<()>, "control.group-filled", Foreground, [Storage];
+    CatalogsErased => ControlResult<()>, "control.catalogs-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];

@@ -135,7 +135,8 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         name: node.name.clone(),
         version: env!("CARGO_PKG_VERSION").into(),
         ready: node.readiness().is_ok(),
-        evicted: node.member.get().is_some_and(|member| member.is_evicted()),
+        // An evicted node that is refused its sealing key never gets as far as having a member.
+        evicted: node.net.is_evicted(node.net.me()),
         certificate_expires: identity.expires().into(),
         trust: trust_fingerprint(identity.trust()),
         trouble: node.trouble().await,

@@ -38,6 +38,8 @@ const SLICE: usize = 128;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 
 const DENIED: &str = "a node that is being evicted gets no keys";
+const NOTHING_TO_OPEN: &str =
+    "a node that has erased its disk after its eviction gets no sealing key";
 
 type Unwrapped = Vec<Result<DataKey, KeyError>>;
 
@@ -106,11 +108,16 @@ impl KeyService {
             keys.unwrap(caller, unwrap, Custodian(purpose)).await
         });
         self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
-        // Even for an evicted node, which cannot offer its copies or erase its disk without it.
+        // An evicted node needs it too, until it has offered its copies and erased its disk.
         let keys = self.clone();
         net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
             let (keys, (tenant, version)) = (keys.clone(), CREDENTIAL_KEY);
             async move {
+                if keys.0.member.view().condition(caller.node).has_erased_all {
+                    let reason = NOTHING_TO_OPEN.into();
+                    keys.0.audit.count(Counted::Refusal { caller, key: None, reason }, 1);
+                    return Err(KeyError::unavailable(NOTHING_TO_OPEN));
+                }
                 let held = keys.key(KeyName { tenant, version, fingerprint }).await?;
                 Ok(node_sealing_key(&held.material, caller.node))
             }

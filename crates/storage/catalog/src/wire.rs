@@ -297,7 +297,22 @@ impl LeaderLoad {
     }
 }
 
+/// From an evicted node, which is told nothing about ranges itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AreRangesWhole;
+
+/// Whether every range has a majority of its voters, and none of them is on the caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wholeness {
+    #[default]
+    Unconfirmed,
+    /// More ranges were confirmed. The same node carries on from there when it is asked again.
+    Confirming,
+    Whole,
+}
+
 requests! {
+    AreRangesWhole => Wholeness, "catalog.are-ranges-whole", Background, [Storage], OPEN_TO_EVICTED;
     Read => RangeReply<Vec<Outcome>>, "catalog.read", Foreground, [Storage];
     Write => RangeReply<Vec<Outcome>>, "catalog.write", Foreground, [Storage];
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];

@@ -46,6 +46,8 @@ pub struct ViewDelta {
     pairing: Option<Pairing>,
     #[serde(default, with = "keyfall_types::since_v4")]
     restoration: Option<super::Restoration>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pins: Changes<NodeId, keyfall_net::pki::Pin>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -98,6 +100,7 @@ impl ClusterView {
             conditions,
             pairing,
             restoration,
+            pins,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -116,6 +119,7 @@ impl ClusterView {
             conditions: collect_changes(&old.conditions, conditions),
             pairing: (pairing.since != old.pairing.since).then(|| pairing.clone()),
             restoration: (*restoration != old.restoration).then(|| restoration.clone()),
+            pins: collect_changes(&old.pins, pins),
         }
     }
 
@@ -135,6 +139,7 @@ impl ClusterView {
                 apply_changes(&mut view.cluster_keys, &delta.cluster_keys);
                 apply_changes(&mut view.archived_chains, &delta.archived_chains);
                 apply_changes(&mut view.admins, &delta.admins);
+                apply_changes(&mut view.pins, &delta.pins);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);
                 view.restoration = delta.restoration.clone().unwrap_or(view.restoration);

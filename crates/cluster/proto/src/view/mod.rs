@@ -60,6 +60,9 @@ pub struct ClusterView {
     pub pairing: Pairing,
     #[serde(default, with = "keyfall_types::since_v4")]
     pub restoration: Restoration,
+    /// Each node's host. Apart from `nodes`, so that a node's starts and stops do not resend it.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub pins: OrdMap<NodeId, keyfall_net::pki::Pin>,
 }
 
 /// What follows from a restore of control (rule 14).
@@ -140,6 +143,11 @@ impl ClusterView {
     /// Whether key nodes refuse it: it is evicted, or an operator has ordered that.
     pub fn is_denied_keys(&self, node: NodeId) -> bool {
         self.is_evicted(node) || self.condition(node).barred
+    }
+
+    /// Whether it gets no new names, even from a range that then cannot serve.
+    pub fn is_denied_names(&self, node: NodeId) -> bool {
+        self.condition(node).barred && !self.condition(node).gets_names
     }
 
     /// Whether an operator has given it up for good, and it has not started again since.
@@ -244,6 +252,12 @@ pub struct Condition {
     /// An operator has ordered a drain, which a restore must not take for a silence.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub draining: bool,
+    /// It is barred, but an operator lets it have new names where a range cannot serve without it.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub gets_names: bool,
+    /// It is evicted and has erased its copies and its catalogs, so it is refused its sealing key.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub has_erased_all: bool,
 }
 
 /// The nodes that hold the copies of some chunks.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{
-    ControlError, ControlResult, DiskErased, FindRanges, GroupFilled, IsAllRewritten, PlaceRange,
-    ReportRanges, ReportSurveys,
+    CatalogsErased, ControlError, ControlResult, DiskErased, FindRanges, GroupFilled,
+    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::FindFingerprints;
 
@@ -22,6 +22,11 @@ impl Service {
         });
         self.handle_relayed(|service, peer, DiskErased { incarnation }| async move {
             service.commit(Command::DiskErased(peer.node, incarnation)).await
+        });
+        self.handle_relayed(|service, peer, CatalogsErased { start }| async move {
+            // A node asks for as long as it hands copies over, which need not go in the log.
+            service.read().await?.check_catalogs_erased(peer.node, start)?;
+            service.commit(Command::CatalogsErased((peer.node, start))).await
         });
         self.handle_relayed(|service, _, ReportRanges { mut ranges }| async move {
             service.check_leader().await?;

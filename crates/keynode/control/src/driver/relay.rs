@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
-    ControlError, ControlResult, DiskErased, GroupFilled, IsAllRewritten, PlaceRange, ReportRanges,
-    ReportSurveys,
+    CatalogsErased, ControlError, ControlResult, DiskErased, GroupFilled, IsAllRewritten,
+    PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
@@ -25,6 +25,7 @@ requests! {
     Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
     Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
+    Relayed<CatalogsErased> => ControlResult<()>, "control.relayed-catalogs-erased", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
     Relayed<OtherKeysFolder> => ControlResult<()>, "control.relayed-other-keys-folder", Foreground, [Key];
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];

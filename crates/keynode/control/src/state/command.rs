@@ -116,6 +116,8 @@ pub enum Command {
     /// The era of the disk that a restored control is about to read, and its last steady reading.
     #[serde(with = "keyfall_types::only_v4")]
     ResumeClock((Start, Timestamp)),
+    #[serde(with = "keyfall_types::only_v5")]
+    CatalogsErased((NodeId, Start)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -6,7 +6,7 @@ use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{NodeChange, Order, quoted};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, SurveyId};
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, Start, SurveyId};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, SurveyPurpose, Without, invalid};
@@ -235,6 +235,9 @@ impl State {
 
     pub(super) fn evict(&mut self, actor: &str, id: NodeId) {
         let unerased_since = (!self.has_emptied_disk(id)).then(|| self.next_revision());
+        if self.format() >= FormatVersion::V5 {
+            self.nodes[&id].evicted_at = self.next_revision();
+        }
         let record = &mut self.nodes[&id];
         (record.departure, record.closed, record.unerased_since) = (None, true, unerased_since);
         record.former_disks.forbid_resuming();
@@ -242,6 +245,31 @@ impl State {
         self.view.nodes[&id].membership = Membership::Evicted;
         self.audit(actor, "evicted", About::Cluster, self.view.nodes[&id].name.clone());
         self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
+    }
+
+    pub fn check_catalogs_erased(&self, id: NodeId, start: Start) -> ControlResult<()> {
+        if !self.is_present_start(id, start) || self.nodes[&id].closed {
+            return invalid("the node must start again");
+        } else if self.nodes[&id].unerased_since.is_some() {
+            return invalid("the node has yet to hand its copies over");
+        }
+        Ok(())
+    }
+
+    /// Only an operator gives the sealing key back, since whoever has the node's identity can claim
+    /// to have found another disk.
+    pub(super) fn catalogs_erased(&mut self, id: NodeId, start: Start) -> ControlResult<()> {
+        self.check_catalogs_erased(id, start)?;
+        let record = &self.nodes[&id];
+        // It may run on an empty directory, while the disk that it was evicted with is not mounted.
+        let has_other_disk = record.former_disks.any_since(record.evicted_at);
+        let stays_out = self.view.is_evicted(id) && record.stays_out;
+        if stays_out && !has_other_disk && !self.view.condition(id).has_erased_all {
+            self.change_condition(id, |condition| condition.has_erased_all = true);
+            let name = self.view.nodes[&id].name.clone();
+            self.audit(CLUSTER_ACTOR, "catalogs-erased", About::Cluster, name);
+        }
+        Ok(())
     }
 
     pub(super) fn disk_erased(

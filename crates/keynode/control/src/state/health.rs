@@ -82,7 +82,10 @@ impl State {
         let barred = leaving.is_some_and(|leaving| leaving.reason == Reason::Evict);
         let draining = leaving.is_some_and(|leaving| leaving.reason == Reason::Drain)
             && self.format() >= FormatVersion::V5;
-        self.change_condition(id, |it| (it.barred, it.draining) = (barred, draining));
+        self.change_condition(id, |it| {
+            (it.barred, it.draining, it.has_erased_all) = (barred, draining, false);
+            it.gets_names &= barred;
+        });
     }
 
     pub(super) fn mark(

@@ -35,6 +35,7 @@ impl State {
             format: _,
             first_ranges: _,
             surveys: _,
+            pins: _,
             pairing: _,
         } = later;
         self.view.restoration.confirmer = None;

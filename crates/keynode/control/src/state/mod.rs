@@ -162,6 +162,7 @@ impl State {
             || !view.archived_chains.ptr_eq(&before.archived_chains)
             || !view.surveys.ptr_eq(&before.surveys)
             || !view.conditions.ptr_eq(&before.conditions)
+            || !view.pins.ptr_eq(&before.pins)
             || view.format >= FormatVersion::V5 && *view != before
         {
             view.revision = view.revision.next();
@@ -196,6 +197,7 @@ impl State {
             Command::Expire(nodes) => self.expire(&nodes),
             Command::GroupFilled(node, filled) => self.group_filled(node, &filled)?,
             Command::DiskErased(node, incarnation) => self.disk_erased(node, incarnation)?,
+            Command::CatalogsErased((node, start)) => self.catalogs_erased(node, start)?,
             Command::Ranges(ranges) => self.report_ranges(ranges),
             Command::Findings(findings) => self.report_findings(findings),
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),

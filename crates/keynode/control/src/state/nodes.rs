@@ -80,6 +80,9 @@ pub struct NodeRecord {
     /// As in its latest renewal.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub stored_view: Revision,
+    /// Of its latest eviction.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) evicted_at: Revision,
 }
 
 impl State {

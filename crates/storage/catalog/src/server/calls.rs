@@ -25,6 +25,7 @@ use crate::wire::{
 const FULL_REPLY_BYTES: usize = 1 << 20;
 
 pub fn serve(server: &Arc<Server>) {
+    super::earlier::evicted::serve(server);
     handle(server, |server, call: Read| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
         server.in_range(call.target, moved, async |hosted| read(hosted, call).await).await

@@ -1,5 +1,7 @@
 //! The catalogs that other incarnations left on this disk. They stay until nothing can need them.
 
+pub mod evicted;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use super::{FOLDER, Server};
 use crate::wire::{RangeReply, Read, Target};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_mins(1));
 
 pub async fn remove_once_safe(server: Arc<Server>) {
     if let Err(error) = try_to_remove(&server).await {
@@ -31,15 +34,28 @@ async fn try_to_remove(server: &Server) -> io::Result<()> {
         io::Result::Ok((catalogs, others))
     };
     let (catalogs, others) = server.data_dir.run(Queue::Writes, list).await?;
-    if others.is_empty() {
+    if others.is_empty() && !server.member.is_evicted() {
         return Ok(());
     }
     tracing::warn!(?others, "keeping earlier catalogs until every range is whole without them");
-    // They may be damaged, so there is no telling which ranges they hold.
-    let mut from = Some(Position::default());
+    let is_out = tokio::select! {
+        biased;
+        () = until_ranges_are_whole(server) => false,
+        () = evicted::until_a_member_confirms(server) => true,
+    };
+    tracing::info!(?others, "every range is whole; removing the earlier catalogs");
+    let remove = move || others.iter().try_for_each(|name| catalogs.remove_folder(name));
+    server.data_dir.run(Queue::Writes, remove).await?;
+    if is_out { evicted::erase_the_rest(server).await } else { Ok(()) }
+}
+
+async fn until_ranges_are_whole(server: &Server) {
+    // The catalogs may be damaged, so there is no telling which ranges they hold.
+    let (mut from, mut views) = (Some(Position::default()), server.member.watch());
     while let Some(position) = from {
-        let mut backoff = Backoff::between(Duration::from_millis(200), Duration::from_mins(1));
+        let mut backoff = RETRY;
         from = loop {
+            _ = views.wait_for(|view| !view.is_evicted(server.net.me())).await;
             match confirmed_range(server, &position)
                 .await
                 .filter(|range| is_refilled(server, range))
@@ -49,9 +65,6 @@ async fn try_to_remove(server: &Server) -> io::Result<()> {
             }
         };
     }
-    tracing::info!(?others, "every range is whole; removing the earlier catalogs");
-    let remove = move || others.iter().try_for_each(|name| catalogs.remove_folder(name));
-    server.data_dir.run(Queue::Writes, remove).await
 }
 
 /// The range that holds `position`, if a majority of its voters has all that it ever committed.

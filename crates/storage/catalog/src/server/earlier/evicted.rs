@@ -1,0 +1,105 @@
+//! An evicted node's catalogs. It may not look at the ranges, so a member does that for it.
+//!
+//! The eviction itself proves nothing: the ranges may have lost disks since, and a restored control
+//! may take a node for evicted that has the last rows of a range.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::catalog::Position;
+use keyfall_proto::control::CatalogsErased;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{FormatVersion, NodeId, Start};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{RETRY, Server, confirmed_range};
+use crate::wire::{AreRangesWhole, Wholeness};
+
+/// A member answers after this long, though there are more ranges to confirm.
+const WORK_PER_CALL: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How far the ranges are confirmed for each evicted node's start. A position is a name, so it stays here.
+type Walks = BTreeMap<NodeId, (Start, Position)>;
+
+pub fn serve(server: &Arc<Server>) {
+    let (weak, walks) = (Arc::downgrade(server), Arc::new(Mutex::new(Walks::new())));
+    server.net.handle(move |peer, AreRangesWhole| {
+        // One walk at a time, since the caller may be in the wrong hands.
+        let walk = weak.upgrade().zip(walks.clone().try_lock_owned().ok());
+        async move {
+            let Some((server, mut walks)) = walk else { return Wholeness::Unconfirmed };
+            let confirming = confirm_for(&server, peer.node, &mut walks);
+            server.stopping.run_until_cancelled(confirming).await.unwrap_or_default()
+        }
+    });
+}
+
+async fn confirm_for(server: &Server, node: NodeId, walks: &mut Walks) -> Wholeness {
+    let (view, began) = (server.member.view(), Instant::now());
+    if !view.is_evicted(node) || view.restoration.awaits_disks {
+        return Wholeness::Unconfirmed;
+    }
+    let start = view.nodes[&node].start;
+    let resumed = walks.remove(&node).filter(|(of, _)| *of == start);
+    let mut from = resumed.map(|(_, position)| position).unwrap_or_default();
+    let answer = loop {
+        let range = confirmed_range(server, &from).await;
+        match range.filter(|range| !range.voters.contains(&node)).map(|range| range.span.end) {
+            None => break Wholeness::Unconfirmed,
+            Some(None) => return Wholeness::Whole,
+            Some(Some(end)) => from = end,
+        }
+        if began.elapsed() >= WORK_PER_CALL {
+            break Wholeness::Confirming;
+        }
+    };
+    walks.insert(node, (start, from));
+    answer
+}
+
+/// Never returns while this node is not evicted.
+pub(super) async fn until_a_member_confirms(server: &Server) {
+    let (mut views, mut backoff, mut turn) =
+        (server.member.watch(), RETRY, server.net.me().0 as usize);
+    loop {
+        _ = views.wait_for(|view| view.is_evicted(server.net.me())).await;
+        let view = server.member.view();
+        let members = view.nodes.iter().filter(|(id, node)| {
+            node.kind == NodeKind::Storage && node.up && !view.is_denied_keys(**id)
+        });
+        let members: Vec<_> = members.map(|(id, _)| *id).collect();
+        let answer = match turn.checked_rem(members.len()) {
+            Some(index) => server.net.call(members[index], AreRangesWhole, CALL_TIMEOUT).await.ok(),
+            None => None,
+        };
+        match answer.unwrap_or_default() {
+            Wholeness::Whole => return,
+            Wholeness::Confirming => {}
+            Wholeness::Unconfirmed => {
+                turn += 1;
+                sleep(backoff.next_pause()).await;
+            }
+        }
+    }
+}
+
+/// A node that had no copies left at its eviction keeps its incarnation, and with it any replica
+/// that never heard of its removal.
+pub(super) async fn erase_the_rest(server: &Server) -> io::Result<()> {
+    for group in server.host.groups() {
+        // A node that is resumed meanwhile may be given new replicas.
+        if server.member.is_evicted() {
+            server.host.destroy(group.key()).await.map_err(io::Error::other)?;
+        }
+    }
+    let (mut backoff, erased) = (RETRY, CatalogsErased { start: server.member.start() });
+    _ = server.member.watch().wait_for(|view| view.format >= FormatVersion::V5).await;
+    while server.member.is_evicted() && server.member.call_control(erased.clone()).await.is_err() {
+        sleep(backoff.next_pause()).await;
+    }
+    Ok(())
+}
