@@ -21,13 +21,30 @@ use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 
 use crate::prefetch::Misses;
-use crate::rekey::{Flaw, Rekey, fetch_keys};
+use crate::rekey::{Flaw, Rekey, fetch_each_key};
 
 const EXPORT_READS_AT_ONCE: usize = 4;
 const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on its way between nodes, or why it is not.
 type Fetched = Result<Record, StoreError>;
+
+/// Why a copy under a revoked key cannot be passed on.
+enum Unsealed {
+    Failed(StoreError),
+    /// No key node has its key, though a backup may bring that back.
+    KeyLost,
+}
+
+impl From<Unsealed> for StoreError {
+    /// A peer takes a copy whose key is lost as withheld, and goes on with the rest of the group.
+    fn from(why: Unsealed) -> Self {
+        match why {
+            Unsealed::Failed(error) => error,
+            Unsealed::KeyLost => Self::Damaged,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Opener {
@@ -209,31 +226,40 @@ impl Opener {
         if self.member.is_denied_keys() {
             return records;
         }
-        let mut exported = self.reseal_revoked(records).await;
-        for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(&mut exported) {
-            let Some(place) = place.filter(|_| record.is_err()) else { continue };
-            if !self.store.is_at(group, chunk, place) {
+        let (resealed, mut exported) = (self.try_resealing(records).await, Vec::new());
+        for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(resealed) {
+            exported.push(match (record, place) {
                 // The copy was rewritten, and its key perhaps destroyed: start again (rule 6).
-                *record = Box::pin(self.export(vec![(group, chunk)])).await.remove(0);
-            } else if *record == Err(StoreError::Damaged) {
-                let examined = self.examine(group, chunk, Purpose::Repair).await;
-                let passing = || StoreError::Key("a key node gave a wrong key".into());
-                *record = Err(examined.err().unwrap_or_else(passing));
-            }
+                (Err(_), Some(place)) if !self.store.is_at(group, chunk, place) => {
+                    Box::pin(self.export(vec![(group, chunk)])).await.remove(0)
+                }
+                (Err(Unsealed::Failed(StoreError::Damaged)), Some(_)) => {
+                    let examined = self.examine(group, chunk, Purpose::Repair).await;
+                    let passing = || StoreError::Key("a key node gave a wrong key".into());
+                    Err(examined.err().unwrap_or_else(passing))
+                }
+                (record, _) => record.map_err(Into::into),
+            });
         }
         exported
     }
 
-    /// Seals again, under the active key, those whose key is revoked. One that does not open
-    /// becomes `Damaged`, and one whose key is destroyed `NotHere`.
-    pub async fn reseal_revoked(&self, mut records: Vec<Fetched>) -> Vec<Fetched> {
+    /// Seals again, under the active key, those whose key is revoked. One that does not open, or
+    /// whose key is lost, becomes `Damaged`, and one whose key is destroyed `NotHere`.
+    pub async fn reseal_revoked(&self, records: Vec<Fetched>) -> Vec<Fetched> {
+        self.try_resealing(records).await.into_iter().map(|it| it.map_err(Into::into)).collect()
+    }
+
+    async fn try_resealing(&self, records: Vec<Fetched>) -> Vec<Result<Record, Unsealed>> {
+        let mut records: Vec<_> =
+            records.into_iter().map(|it| it.map_err(Unsealed::Failed)).collect();
         let (is_fenced, view) = (self.store.fenced(), self.member.view());
         let mut revoked = BTreeMap::<TenantId, (Vec<usize>, Vec<Record>)>::new();
         for (at, fetched) in records.iter_mut().enumerate() {
             let Ok(record) = fetched else { continue };
             let key = SegmentKey::of(&record.header);
             if view.key_state(key.tenant, key.version) == Some(KeyState::Destroyed) {
-                *fetched = Err(StoreError::NotHere);
+                *fetched = Err(Unsealed::Failed(StoreError::NotHere));
             } else if is_fenced(key) {
                 let (positions, of_tenant) = revoked.entry(key.tenant).or_default();
                 positions.push(at);
@@ -247,18 +273,30 @@ impl Opener {
         records
     }
 
-    async fn reseal_all(&self, tenant: TenantId, records: Vec<Record>) -> Vec<Fetched> {
+    async fn reseal_all(
+        &self,
+        tenant: TenantId,
+        records: Vec<Record>,
+    ) -> Vec<Result<Record, Unsealed>> {
+        let refused = |error: &KeyError| Unsealed::Failed(StoreError::Key(error.to_string()));
         let envelopes = records.iter().map(|record| envelope_of(&record.header)).collect();
         let fetch =
-            fetch_keys(&self.keys, &self.custodian_keys, tenant, envelopes, Purpose::Repair);
+            fetch_each_key(&self.keys, &self.custodian_keys, tenant, envelopes, Purpose::Repair);
         let keys = match fetch.await {
             Ok(keys) => keys,
-            Err(error) => return vec![Err(StoreError::Key(error.to_string())); records.len()],
+            Err(error) => return records.iter().map(|_| Err(refused(&error))).collect(),
         };
-        let each = |(record, key): (Record, Result<Rekey, Flaw>)| {
-            key.and_then(|key| reseal(&key, record)).map_err(|flaw| match flaw {
-                Flaw::NewRecord => StoreError::Key("a fresh key failed its check".into()),
-                Flaw::OldRecord => StoreError::Damaged,
+        let each = move |(record, key): (Record, Result<Result<Rekey, Flaw>, KeyError>)| {
+            let key = key.map_err(|error| match error {
+                // A key node that is merely unable to answer fails the whole call.
+                KeyError::Unavailable(_) => Unsealed::KeyLost,
+                other => refused(&other),
+            })?;
+            key.and_then(|key| reseal(&key, record)).map_err(|flaw| {
+                Unsealed::Failed(match flaw {
+                    Flaw::NewRecord => StoreError::Key("a fresh key failed its check".into()),
+                    Flaw::OldRecord => StoreError::Damaged,
+                })
             })
         };
         let job = move || records.into_iter().zip(keys).map(each).collect();

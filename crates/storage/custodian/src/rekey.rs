@@ -34,6 +34,17 @@ pub async fn fetch_keys(
     envelopes: Vec<Envelope>,
     purpose: Purpose,
 ) -> Result<Vec<Result<Rekey, Flaw>>, KeyError> {
+    fetch_each_key(keys, custodian, tenant, envelopes, purpose).await?.into_iter().collect()
+}
+
+/// Like [`fetch_keys`], but a copy whose own key is refused or lost fails no other.
+pub async fn fetch_each_key(
+    keys: &KeyClient,
+    custodian: &CustodianKeys,
+    tenant: TenantId,
+    envelopes: Vec<Envelope>,
+    purpose: Purpose,
+) -> Result<Vec<Result<Result<Rekey, Flaw>, KeyError>>, KeyError> {
     let chunks = envelopes.iter().map(|envelope| envelope.chunk).collect();
     let fresh = async {
         let minted = keys.mint_for(tenant, chunks).await?;
@@ -48,7 +59,7 @@ pub async fn fetch_keys(
         (_, Err(KeyError::BadWrap)) => Ok(Err(Flaw::NewRecord)),
         (Err(error), _) | (_, Err(error)) => Err(error),
     };
-    fresh.zip(old).map(combine).collect()
+    Ok(fresh.zip(old).map(combine).collect())
 }
 
 impl Rekey {
