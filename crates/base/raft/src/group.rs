@@ -96,12 +96,6 @@ impl Group {
         self.0.read_barrier().await
     }
 
-    /// On the leader: returns its term, once its machine has applied all that it knows to be committed.
-    /// It asks nobody, so it may have been replaced.
-    pub async fn unconfirmed_barrier(&self) -> Result<u64, RaftError> {
-        self.0.unconfirmed_barrier().await
-    }
-
     /// While this replica leads, reads at all replicas wait until `gate` accepts the index that is
     /// committed. It must be cheap. Only the first gate counts.
     pub fn gate_reads(&self, gate: impl Fn(u64) -> bool + Send + Sync + 'static) {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
+use super::recovery::Standing;
 use crate::GroupKey;
 use crate::machine::Position;
 
@@ -30,6 +31,14 @@ impl Lineage {
     /// Whether the replica, whose log ends at `last`, holds all that it has ever acknowledged.
     pub fn vouches_for(&self, group: GroupKey, last: Option<Position>) -> bool {
         self.floors.get(&group).is_some_and(|floor| last >= *floor)
+    }
+
+    /// A replica's standing as of its last possible loss. A crash that this covers is none.
+    pub fn since_loss(&self, group: GroupKey, standing: Standing) -> Standing {
+        match (standing, self.floors.get(&group)) {
+            (Standing::Recovered { .. }, Some(floor)) => Standing::Recovered { floor: *floor },
+            _ => standing,
+        }
     }
 
     /// A replica that had forgotten nothing keeps its earlier floor, so that another crash before it

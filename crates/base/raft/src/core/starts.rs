@@ -87,7 +87,7 @@ impl Starts {
         self.changes.fetch_add(1, Ordering::SeqCst);
     }
 
-    fn own(&self) -> Start {
+    pub fn own(&self) -> Start {
         Start(self.own.load(Ordering::SeqCst))
     }
 

@@ -29,14 +29,6 @@ impl Replica {
         self.within_quorum_timeout(barrier).await
     }
 
-    pub async fn unconfirmed_barrier(&self) -> Result<u64, RaftError> {
-        let barrier = async {
-            let (committed, _) = self.await_commit(Self::commit_for_reads).await?;
-            self.await_applied(Some(committed)).await.map(|()| committed.leader_id.term)
-        };
-        self.within_quorum_timeout(barrier).await
-    }
-
     async fn await_applied(&self, upto: Option<LogId>) -> Result<(), RaftError> {
         let mut applied = self.indexes.applied_index.subscribe();
         let reached = applied.wait_for(|applied| *applied >= upto.map_or(0, |id| id.index)).await;

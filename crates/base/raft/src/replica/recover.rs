@@ -37,13 +37,9 @@ impl Replica {
         self.standing().may_vote_for(last)
     }
 
-    /// As of its last possible loss. A crash that its restart proof covers is none.
     pub fn standing_since_loss(&self) -> Standing {
-        let kept = self.context.wal.proof.read(|lineage| lineage.floors.get(&self.key).copied());
-        match (self.standing(), kept) {
-            (Standing::Recovered { .. }, Some(floor)) => Standing::Recovered { floor },
-            (standing, _) => standing,
-        }
+        let standing = self.standing();
+        self.context.wal.proof.read(|lineage| lineage.since_loss(self.key, standing))
     }
 
     /// What the next start may take for its floor, after a clean stop.

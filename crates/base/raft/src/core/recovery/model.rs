@@ -1,20 +1,27 @@
 //! Rule 11's decisions inside a small Raft, under seeded orders of events.
 //!
-//! A parent group changes its voters and splits off a child, while nodes crash, stop cleanly, go
-//! back to old disks, and lose them. Each call and its answer are one step, but leaders, candidates
-//! and recovering replicas hold answers for any time. `MODEL_SEEDS=1000000` searches further.
+//! A parent group changes its voters and splits off a child, while nodes are killed, lose power, stop
+//! cleanly, go back to old disks, lose them, are copied, and are given up. Each call and its answer are
+//! one step, but leaders, candidates and recovering replicas hold answers for any time.
+//! `MODEL_SEEDS=1000000` searches further.
 
 mod events;
+mod machines;
 mod protocol;
+mod recovering;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyfall_types::{NodeId, Start};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use self::machines::{Ending, Process, Twin, key};
 use super::tests::id;
 use super::{Absence, Cleared, LogCondition, PeerState, Round, Standing, Ticket};
+use crate::core::lineage::Lineage;
+use crate::core::starts::Starts;
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
 
@@ -37,6 +44,29 @@ enum Flaw {
     LeadersRemoveThemselves,
     SplitsAreSkippedEarly,
     EmptyChildrenStayEmpty,
+    NoProof,
+    ProofIgnoresTheDisk,
+    ProofCoversUnfinishedRecoveries,
+    ProofSpansOtherStarts,
+    ProofTakesAFreshNumber,
+    ProofDropsOthersStarts,
+    ProofNeedsNoMajority,
+    OutdatedStartsAreServed,
+    NoStopRecord,
+    StopRecordsNeedNoWitness,
+    WitnessesAreNotTold,
+    AbandoningLeavesNoGap,
+    AbandoningNeedsNoMajority,
+}
+
+/// What a seed does about silent voters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Policy {
+    Await,
+    /// All are excused. The disks earn that trust: none goes back without a trace, and none is copied.
+    Excuse,
+    /// An order names some, who may well be alive. It reaches each node at a time of its own.
+    Abandon,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,9 +85,18 @@ enum Event {
     Ask,
     RecoverAll,
     FoundChild,
-    Crash,
-    CrashAll,
+    Kill,
+    KillAll,
+    PowerCut,
+    PowerCutAll,
     Stop,
+    /// A key voter stops while it hears only a bare majority, runs on beside some, and gets that image back.
+    ReturnToAStop,
+    StartCopy,
+    ChangeTwins,
+    /// A copy recovers and does some work. Then the original is killed, and starts with its proof.
+    RunCopyMeanwhile,
+    Abandon,
     CopyDisks,
     OldDisk,
     /// A node answers a leader or candidate, loses that at once, and recovers.
@@ -70,7 +109,7 @@ enum Event {
 }
 
 /// Each seed draws one of an event's weights, so it leaves some events out and stresses others.
-const WEIGHTS: [(Event, [u32; 4]); 19] = [
+const WEIGHTS: [(Event, [u32; 4]); 26] = [
     (Event::Call, [10, 20, 40, 40]),
     (Event::CallAll, [4, 8, 8, 20]),
     (Event::Propose(Proposal::Write), [0, 0, 2, 6]),
@@ -80,8 +119,15 @@ const WEIGHTS: [(Event, [u32; 4]); 19] = [
     (Event::Ask, [0, 0, 8, 24]),
     (Event::RecoverAll, [2, 4, 8, 8]),
     (Event::FoundChild, [0, 1, 4, 8]),
-    (Event::Crash, [0, 0, 2, 8]),
-    (Event::CrashAll, [0, 0, 0, 2]),
+    (Event::Kill, [0, 0, 2, 8]),
+    (Event::KillAll, [0, 0, 0, 2]),
+    (Event::PowerCut, [0, 0, 2, 8]),
+    (Event::PowerCutAll, [0, 0, 0, 2]),
+    (Event::ReturnToAStop, [0, 0, 1, 4]),
+    (Event::StartCopy, [0, 0, 0, 2]),
+    (Event::ChangeTwins, [0, 0, 2, 8]),
+    (Event::RunCopyMeanwhile, [0, 0, 0, 4]),
+    (Event::Abandon, [1, 1, 2, 8]),
     (Event::Stop, [0, 0, 2, 8]),
     (Event::CopyDisks, [0, 0, 1, 4]),
     (Event::OldDisk, [0, 0, 1, 4]),
@@ -133,6 +179,8 @@ struct Disk {
     split: Option<(u64, Nodes)>,
     is_doubtful: bool,
     is_lost: bool,
+    /// Only between a stop and the next start, and so on images.
+    stop_record: Option<Lineage>,
 }
 
 enum Role {
@@ -146,7 +194,8 @@ struct Memory {
     standing: Standing,
     cleared: Cleared,
     clearing: Option<(Node, Ticket)>,
-    round: Option<(Round, BTreeSet<Node>)>,
+    /// With whom it has asked, and [`Starts::changes`] as it began.
+    round: Option<(Round, BTreeSet<Node>, u64)>,
     kept: Option<Nodes>,
     contacts: BTreeSet<Node>,
 }
@@ -162,12 +211,21 @@ struct World {
     flaw: Option<Flaw>,
     random: SmallRng,
     voters: u32,
-    /// As in format version 1. That loses nothing, but can leave a group with no leader.
+    /// A leader may remove itself. That loses nothing, but can leave a group with no leader.
     leaders_leave: bool,
     founds_promptly: bool,
     purges_logs: bool,
-    /// Every node that is silent is excused. Then no disk goes back without a trace.
-    evicts_at_once: bool,
+    policy: Policy,
+    /// They number their own starts, and their one group never splits.
+    are_key_voters: bool,
+    /// The minority that an order may abandon, and the nodes that it has reached.
+    abandoned: (BTreeSet<Node>, BTreeSet<Node>),
+    /// The latest start of each storage node.
+    control: BTreeMap<NodeId, Start>,
+    processes: Vec<Process>,
+    twins: BTreeMap<Node, Twin>,
+    /// No call reaches these.
+    dead: BTreeSet<Node>,
     disks: Vec<Disk>,
     images: Vec<Disk>,
     unsplit: Vec<Disk>,
@@ -189,22 +247,32 @@ impl World {
     fn new(seed: u64, flaw: Option<Flaw>) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let voters = if random.random() { 3 } else { 5 };
-        // Two spare nodes. Where nothing checks a disk's age, every disk is doubtful.
-        let (nodes, unchecked) = (voters + 2, random.random_ratio(1, 4));
+        // Two more nodes can replace voters.
+        let (nodes, are_key_voters) = (voters + 2, random.random_ratio(1, 3));
         let forgetful = (0..nodes - 1).choose_multiple(&mut random, voters as usize / 2);
-        let evicts_at_once = seed.is_multiple_of(2);
-        let traces = [random.random(), false].map(|leaves: bool| leaves || evicts_at_once);
-        let mut disks = vec![Disk { is_doubtful: unchecked, ..Disk::default() }; nodes as usize];
+        let policy =
+            [Policy::Await, Policy::Excuse, Policy::Await, Policy::Abandon][seed as usize % 4];
+        let count = random.random_range(1..=voters as usize / 2);
+        let abandoned = (0..voters).choose_multiple(&mut random, count).into_iter().collect();
+        let traces =
+            [random.random(), false].map(|leaves: bool| leaves || policy == Policy::Excuse);
+        let mut disks = vec![Disk::default(); nodes as usize];
         for disk in &mut disks[..voters as usize] {
             disk.replicas[PARENT] = Some(founded((0..voters).map(id).collect()));
         }
         let recovering = |_| [(); 2].map(|()| Memory::new(Standing::Recovering));
-        Self {
+        let mut world = Self {
             flaw,
             leaders_leave: flaw == Some(Flaw::LeadersRemoveThemselves) || random.random_ratio(1, 3),
             founds_promptly: random.random(),
             purges_logs: random.random_ratio(1, 4),
-            evicts_at_once,
+            policy,
+            are_key_voters,
+            abandoned: (abandoned, BTreeSet::new()),
+            control: (0..nodes).map(|node| (NodeId(node), Start(0))).collect(),
+            processes: (0..nodes).map(|_| Process::before_the_first()).collect(),
+            twins: BTreeMap::new(),
+            dead: BTreeSet::new(),
             random,
             voters,
             images: disks.clone(),
@@ -215,7 +283,9 @@ impl World {
             slow: BTreeSet::new(),
             committed: Default::default(),
             leaders: Default::default(),
-        }
+        };
+        world.nodes().for_each(|node| world.restart(node, Ending::PowerCut));
+        world
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -239,9 +309,23 @@ impl World {
         &self.memories[node as usize][group]
     }
 
-    fn reaches(&mut self, from: Node, to: Node) -> bool {
+    fn has_abandoned(&self, node: Node, other: Node) -> bool {
+        self.abandoned.0.contains(&other) && self.abandoned.1.contains(&node)
+    }
+
+    fn is_linked(&mut self, from: Node, to: Node) -> bool {
         let is_slow = self.slow.contains(&from) || self.slow.contains(&to);
-        from != to && (!is_slow || self.random.random_ratio(1, 8))
+        let is_dead = self.dead.contains(&from) || self.dead.contains(&to);
+        from != to && !is_dead && (!is_slow || self.random.random_ratio(1, 8))
+    }
+
+    fn reaches(&mut self, from: Node, to: Node) -> bool {
+        self.is_linked(from, to) && self.admits(from, to, false)
+    }
+
+    /// The same, for the question of a recovery.
+    fn asks(&mut self, from: Node, to: Node) -> bool {
+        self.is_linked(from, to) && self.admits(from, to, true)
     }
 
     /// Fails if some quorum would elect a replica that lacks a committed entry.
@@ -255,11 +339,21 @@ impl World {
                 self.stored(*peer, group).is_some_and(|stored| stored.last() <= own.last())
                     && self.memory(*peer, group).standing.may_vote_for(own.last())
             });
-            if own.members().is_quorum(&votes.map(id).collect()) {
+            if self.has_quorum_among(&own.members(), node, &Vec::from_iter(votes)) {
                 return Err("a committed entry can be lost");
             }
         }
         Ok(())
+    }
+
+    fn has_quorum_among(&self, members: &Members, candidate: Node, votes: &[Node]) -> bool {
+        let is_quorum =
+            |nodes: &[Node]| members.is_quorum(&nodes.iter().copied().map(id).collect());
+        let subset = |bits: u32| votes.iter().copied().filter(move |node| bits >> node & 1 == 1);
+        let mut subsets = (0..1 << self.nodes().len()).map(|bits| Vec::from_iter(subset(bits)));
+        is_quorum(votes)
+            && subsets
+                .any(|it| it.contains(&candidate) && is_quorum(&it) && self.can_act_together(&it))
     }
 
     /// Fails if only disks that may be lost have the child's state, or a split that will give it.
@@ -281,6 +375,7 @@ impl World {
         self.nodes().for_each(|node| self.found_child(node));
         let before = self.committed[group].len();
         for node in self.nodes().cycle().take(self.nodes().len() * 20) {
+            self.nodes().for_each(|node| self.start_again_if_outranked(node));
             self.nodes().for_each(|node| self.recover_fully(node, group));
             self.campaign(node, group)?;
             for peer in self.nodes().cycle().take(self.nodes().len() * 4) {
@@ -293,6 +388,34 @@ impl World {
         }
         let exists = group == PARENT || self.committed[PARENT].iter().any(|entry| entry.splits);
         if exists { Err("a group never commits again") } else { Ok(()) }
+    }
+
+    fn catch_up(&mut self) -> Verdict {
+        for node in self.nodes().cycle().take(4 * self.nodes().len()) {
+            self.start_again_if_outranked(node);
+            self.recover_fully(node, PARENT);
+            self.nodes().try_for_each(|peer| self.call(node, peer, PARENT))?;
+        }
+        Ok(())
+    }
+
+    /// A minority dies for good. The others must outlast being killed, and a clean reboot of one.
+    fn finish_beside_the_dead(&mut self) -> Verdict {
+        self.catch_up()?;
+        let members = self.committed[PARENT].last().expect("it has committed").members.clone();
+        let [voters] = &members.configs[..] else { return Ok(()) };
+        let mut living = Vec::from_iter(voters.iter().map(|voter| voter.node.0));
+        let is_changing =
+            |node| self.stored(node, PARENT).is_some_and(|it| it.members() != members);
+        if living.iter().any(|node| self.disks[*node as usize].is_lost || is_changing(*node)) {
+            return Ok(());
+        }
+        self.dead.extend(living.split_off(voters.len() / 2 + 1));
+        living.iter().for_each(|node| self.restart(*node, Ending::Kill));
+        self.finish(PARENT).or(Err("a kill beside a dead voter stops the group"))?;
+        self.catch_up()?;
+        self.restart(living[0], Ending::Stop { reboots: true });
+        self.finish(PARENT).or(Err("a reboot beside a dead voter stops the group"))
     }
 }
 
@@ -309,6 +432,7 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
     if world.leaders_leave && !world.has(Flaw::LeadersRemoveThemselves) {
         return Ok(());
     }
+    world.end_faults();
     // The parent may wait for its child, and the child for a voter to apply the split.
     if world.finish(PARENT).is_err() {
         _ = world.finish(CHILD);
@@ -318,7 +442,8 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
     for node in world.nodes().cycle().take(4 * world.nodes().len()) {
         world.nodes().try_for_each(|peer| world.call(node, peer, PARENT))?;
     }
-    world.finish(CHILD)
+    world.finish(CHILD)?;
+    if world.policy == Policy::Await { world.finish_beside_the_dead() } else { Ok(()) }
 }
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
@@ -359,4 +484,17 @@ the_model_finds! {
     a_split_must_not_be_skipped_before_its_child_commits: SplitsAreSkippedEarly,
     a_split_must_fill_an_empty_child: EmptyChildrenStayEmpty,
     a_leader_must_hand_over_before_it_leaves: LeadersRemoveThemselves,
+    the_restart_proof_is_needed: NoProof,
+    a_proof_must_be_compared_with_the_log: ProofIgnoresTheDisk,
+    a_proof_must_keep_unfinished_recoveries: ProofCoversUnfinishedRecoveries,
+    a_storage_nodes_proof_must_be_of_the_start_before: ProofSpansOtherStarts,
+    a_key_voter_must_ask_under_its_old_number: ProofTakesAFreshNumber,
+    a_proof_must_keep_the_starts_of_others: ProofDropsOthersStarts,
+    a_proof_must_still_hear_a_majority: ProofNeedsNoMajority,
+    a_replaced_start_must_be_refused: OutdatedStartsAreServed,
+    the_stop_record_is_needed: NoStopRecord,
+    a_stop_record_must_be_confirmed: StopRecordsNeedNoWitness,
+    a_witness_must_hear_of_the_start_after_a_stop: WitnessesAreNotTold,
+    abandoning_must_leave_a_gap_in_the_terms: AbandoningLeavesNoGap,
+    abandoning_must_take_a_majority: AbandoningNeedsNoMajority,
 }

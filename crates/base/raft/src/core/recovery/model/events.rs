@@ -3,29 +3,6 @@
 use super::*;
 
 impl World {
-    fn restart(&mut self, node: Node, cleanly: bool) {
-        for group in [PARENT, CHILD] {
-            let Some(last) = self.stored(node, group).map(Stored::last) else {
-                self.memories[node as usize][group] = Memory::new(Standing::Recovering);
-                continue;
-            };
-            let (old, mut new) = (self.memory(node, group), Memory::new(Standing::Recovering));
-            if cleanly
-                && (old.standing.may_vote_for(last) || self.has(Flaw::StopVouchesWhileBehind))
-            {
-                let floor = match old.standing {
-                    Standing::Recovered { floor } if old.standing.may_vote_for(last) => floor,
-                    _ => last,
-                };
-                let floor = floor.filter(|_| !self.has(Flaw::StopVouchesForSplits));
-                (new.standing, new.cleared) = (Standing::Recovered { floor }, old.cleared.clone());
-            } else if self.has(Flaw::StartClearsEverybody) {
-                new.cleared.add(self.nodes().map(id), new.cleared.ticket());
-            }
-            self.memories[node as usize][group] = new;
-        }
-    }
-
     fn forget(&mut self, (node, leaves_trace): (Node, bool), wholly: bool) {
         let (disk, image) = (&mut self.disks[node as usize], &self.images[node as usize]);
         let is_doubtful = disk.is_doubtful || leaves_trace;
@@ -33,7 +10,64 @@ impl World {
             true => Disk { is_lost: true, ..Disk::default() },
             false => Disk { is_doubtful, ..image.clone() },
         };
-        self.restart(node, false);
+        // If the machine stays up, the log does not end where its proof says.
+        let keeps_proof = self.has(Flaw::ProofIgnoresTheDisk) && !wholly;
+        self.restart(node, if keeps_proof { Ending::Kill } else { Ending::PowerCut });
+    }
+
+    fn stop(&mut self, node: Node) {
+        let reboots = self.random.random();
+        self.restart(node, Ending::Stop { reboots });
+    }
+
+    /// Makes a minority of others slow, so that `node` hears a bare majority.
+    fn slow_down_a_minority(&mut self, node: Node) {
+        let others = (0..self.voters).filter(|other| *other != node);
+        let slow = others.choose_multiple(&mut self.random, self.voters as usize / 2);
+        self.slow = slow.into_iter().collect();
+    }
+
+    /// The node recovers, and tries to lead and commit.
+    fn work(&mut self, node: Node) -> Verdict {
+        self.recover_fully(node, PARENT);
+        for _ in 0..2 {
+            self.campaign(node, PARENT)?;
+        }
+        let mut peers = self.nodes().cycle().take(4 * self.nodes().len());
+        peers.try_for_each(|peer| self.call(node, peer, PARENT))
+    }
+
+    fn return_to_a_stop(&mut self, forgetful: (Node, bool)) -> Verdict {
+        self.slow_down_a_minority(forgetful.0);
+        self.stop(forgetful.0);
+        self.slow_down_a_minority(forgetful.0);
+        self.work(forgetful.0)?;
+        self.forget(forgetful, false);
+        self.slow_down_a_minority(forgetful.0);
+        self.recover_fully(forgetful.0, PARENT);
+        Ok(())
+    }
+
+    fn run_copy_meanwhile(&mut self, node: Node, other: Node) -> Verdict {
+        self.start_copy(node);
+        self.slow.clear();
+        self.recover_fully(node, PARENT);
+        self.slow_down_a_minority(node);
+        self.work(node)?;
+        self.change_twins(node);
+        self.restart(other, Ending::Kill);
+        self.restart(node, Ending::Kill);
+        self.slow_down_a_minority(node);
+        self.nodes().for_each(|node| self.recover_fully(node, PARENT));
+        Ok(())
+    }
+
+    /// One machine is left of each node, and an order that was begun reaches everybody.
+    pub(super) fn end_faults(&mut self) {
+        std::mem::take(&mut self.twins).into_keys().for_each(|it| self.restart(it, Ending::Kill));
+        if !self.abandoned.1.is_empty() {
+            self.abandoned.1 = self.nodes().filter(|it| !self.abandoned.0.contains(it)).collect();
+        }
     }
 
     pub(super) fn step(&mut self, event: Event, group: usize) -> Verdict {
@@ -43,6 +77,8 @@ impl World {
         let is_active = |node: &Node| !matches!(self.memory(*node, group).role, Role::Follower);
         let active: Vec<_> = self.nodes().filter(is_active).collect();
         let active = active.into_iter().choose(&mut self.random);
+        let may_copy = self.policy == Policy::Await;
+        self.start_again_if_outranked(peer);
         match (event, active) {
             (Event::Call, Some(active)) => self.call(active, node, group)?,
             (Event::CallAll, Some(active)) => {
@@ -66,9 +102,28 @@ impl World {
             (Event::Ask, _) => self.recover(node, group),
             (Event::RecoverAll, _) => self.nodes().for_each(|node| self.recover_fully(node, group)),
             (Event::FoundChild, _) => self.found_child(node),
-            (Event::Crash, _) => self.restart(any, false),
-            (Event::CrashAll, _) => self.nodes().for_each(|node| self.restart(node, false)),
-            (Event::Stop, _) => self.restart(node, true),
+            (Event::Kill, _) => self.restart(node, Ending::Kill),
+            (Event::KillAll, _) => self.nodes().for_each(|node| self.restart(node, Ending::Kill)),
+            (Event::PowerCut, _) => self.restart(any, Ending::PowerCut),
+            (Event::PowerCutAll, _) => {
+                self.nodes().for_each(|it| self.restart(it, Ending::PowerCut))
+            }
+            (Event::Stop, _) => self.stop(node),
+            (Event::ReturnToAStop, _) if self.are_key_voters => self.return_to_a_stop(forgetful)?,
+            (Event::StartCopy, _) if may_copy => self.start_copy(forgetful.0),
+            (Event::ChangeTwins, _) => self.change_twins(forgetful.0),
+            (Event::RunCopyMeanwhile, _) if may_copy => {
+                self.run_copy_meanwhile(forgetful.0, any)?
+            }
+            (Event::Abandon, _) if self.policy == Policy::Abandon => {
+                let others = self.nodes().filter(|it| !self.abandoned.0.contains(it));
+                let reached = Vec::from_iter(others.filter(|it| *it == node || peer % 2 == 0));
+                self.abandoned.1.extend(reached);
+            }
+            (
+                Event::ReturnToAStop | Event::StartCopy | Event::RunCopyMeanwhile | Event::Abandon,
+                _,
+            ) => {}
             (Event::CopyDisks, _) => self.images = self.disks.clone(),
             (Event::OldDisk, _) => self.forget(forgetful, false),
             (Event::ForgetSplit, _) => {
@@ -79,11 +134,12 @@ impl World {
                     self.call(leader, forgetful.0, PARENT)?;
                 }
                 if self.random.random() {
-                    self.restart(forgetful.0, true);
+                    self.stop(forgetful.0);
                 }
                 self.found_child(forgetful.0);
             }
-            (Event::LostDisk, _) => self.forget(forgetful, true),
+            // With the abandoned, that could leave no majority.
+            (Event::LostDisk, _) => self.forget(forgetful, self.policy != Policy::Abandon),
             (Event::Slow, _) => self.slow = [active.unwrap_or(any), peer].into(),
             (Event::Heal, _) => self.slow.clear(),
         }

@@ -1,4 +1,4 @@
-//! What the replicas do: recover, elect, append and split.
+//! What the replicas do: elect, append and split.
 
 use super::*;
 
@@ -8,7 +8,7 @@ impl World {
     }
 
     /// Whether the call finds a replica. If not, it may make an empty one.
-    fn deliver(&mut self, from: Node, to: Node, group: usize, by_leader: bool) -> bool {
+    pub(super) fn deliver(&mut self, from: Node, to: Node, group: usize, by_leader: bool) -> bool {
         let exists = self.stored(to, group).is_some();
         let disk = &self.disks[to as usize];
         // A founder is given time to apply the split itself.
@@ -24,18 +24,7 @@ impl World {
         exists
     }
 
-    fn state(&self, node: Node, group: usize) -> PeerState {
-        let stored = self.stored(node, group).expect("the replica exists");
-        let doubt = self.disks[node as usize].is_doubtful && !self.has(Flaw::DoubtfulLogsCount);
-        let condition = self.memory(node, group).standing.condition(stored.last(), false, doubt);
-        let (term, last, members) = (stored.term, stored.last(), (*stored.members()).clone());
-        let split = self.committed[PARENT].iter().position(|entry| entry.splits);
-        let parent = split.filter(|_| group == CHILD && last.is_some());
-        let parent = parent.map(|at| (GroupKey(PARENT as u64), at as u64 + 1));
-        PeerState { term, last, members, condition, parent, ..PeerState::default() }
-    }
-
-    fn adopt_term(&mut self, node: Node, group: usize, term: u64) {
+    pub(super) fn adopt_term(&mut self, node: Node, group: usize, term: u64) {
         let (stored, memory) = self.replica(node, group);
         if stored.term < term {
             (stored.term, stored.vote, memory.role) = (term, None, Role::Follower);
@@ -47,63 +36,6 @@ impl World {
             self.memory(node, group).standing.may_vote_for(stored.last())
                 && stored.members().configs.iter().any(|voters| voters.contains(&id(node)))
         })
-    }
-
-    /// Asks one peer, or ends the round.
-    pub(super) fn recover(&mut self, node: Node, group: usize) {
-        let Some(stored) = self.stored(node, group) else { return };
-        if self.memory(node, group).standing.may_vote_for(stored.last()) {
-            return;
-        }
-        let running = self.replica(node, group).1.round.take();
-        let (contacts, kept) = {
-            let memory = self.memory(node, group);
-            (memory.contacts.clone(), memory.kept.clone())
-        };
-        let (mut round, mut asked) = running.unwrap_or_else(|| {
-            (Round::new(id(node), self.state(node, group), kept.clone()), BTreeSet::new())
-        });
-        let peers = round.silent_voters().into_iter().map(|voter| voter.node.0).chain(contacts);
-        let next = peers.filter(|peer| !asked.contains(peer)).choose(&mut self.random);
-        let Some(peer) = next.filter(|_| !round.is_complete()) else {
-            return self.end_round(node, group, &round);
-        };
-        asked.insert(peer);
-        if self.evicts_at_once || self.has(Flaw::NobodyIsAwaited) {
-            round.note_absence(id(peer), Absence::Excused);
-        }
-        if self.reaches(node, peer) {
-            if self.deliver(node, peer, group, false) {
-                if let Some(kept) = kept.filter(|_| !self.has(Flaw::NoWithdrawal)) {
-                    let (lax, silent) =
-                        (self.has(Flaw::FormerVotersStayCleared), round.silent_voters());
-                    let keeps =
-                        |other: &_| kept.contains(other) || (lax && !silent.contains(other));
-                    self.replica(peer, group).1.cleared.keep_only(keeps);
-                }
-                round.handle_answer(id(peer), self.state(peer, group));
-            } else if !self.has(Flaw::LostReplicasAreSilent) {
-                let lost = PeerState { condition: LogCondition::Lost, ..PeerState::default() };
-                round.handle_answer(id(peer), lost);
-            }
-        }
-        self.replica(node, group).1.round = Some((round, asked));
-    }
-
-    fn end_round(&mut self, node: Node, group: usize, round: &Round) {
-        let goes_on = !round.is_complete() && round.has_enough_answers();
-        self.replica(node, group).1.kept = goes_on.then(|| round.heard_voters());
-        let is_new = round.is_newer_than_any_crash(|_| Some(self.memory(node, PARENT).standing));
-        if !round.is_complete() && !is_new {
-            return;
-        }
-        let term = round.term(self.memory(node, group).standing);
-        if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < term {
-            self.adopt_term(node, group, term);
-            self.replica(node, group).0.vote = Some(Node::MAX);
-        }
-        let floor = round.floor().filter(|_| !is_new && !self.has(Flaw::NoFloor));
-        self.replica(node, group).1.standing = Standing::Recovered { floor };
     }
 
     /// Whether `node` takes part in `peer`'s quorums. If not, it goes one step toward that.
@@ -120,6 +52,13 @@ impl World {
         if memory.cleared.contains(id(peer)) {
             return true;
         }
+        if !self.admits(node, peer, false) {
+            return false;
+        }
+        for member in self.nodes().map(NodeId) {
+            self.process(peer).starts.learn(member, self.process(node).starts.of(member));
+        }
+        let memory = self.replica(node, group).1;
         memory.clearing = Some((peer, memory.cleared.ticket()));
         let (stored, memory) = self.replica(peer, group);
         let waits = match &memory.role {
@@ -227,9 +166,12 @@ impl World {
             own.log[index - 1].term == own.term
                 && own.members().is_quorum(&holders.map(|(holder, _)| id(*holder)).collect())
         };
-        *committed = (*committed + 1..=own.log.len()).rfind(is_committed).unwrap_or(*committed);
+        let newly = (*committed + 1..=own.log.len()).rfind(is_committed);
+        *committed = newly.unwrap_or(*committed);
         let upto = *committed;
-        if own.log[..upto].starts_with(&self.committed[group]) {
+        if newly.is_none() {
+            // An abandoned leader still believes in the commits that were given up with it.
+        } else if own.log[..upto].starts_with(&self.committed[group]) {
             self.committed[group] = own.log[..upto].to_vec();
         } else if !self.committed[group].starts_with(&own.log[..upto]) {
             return Err("a committed entry was replaced");
@@ -257,10 +199,11 @@ impl World {
                 return;
             }
             (stored.term, stored.vote) = (earlier.term, earlier.vote);
-        } else if self.memory(node, PARENT).standing.is_new(index)
+        } else if self.standing_since_loss(node, PARENT).is_new(index)
             || self.has(Flaw::ChildIsAlwaysNew)
         {
             memory.standing = Standing::Recovered { floor: stored.last() };
+            self.process(node).lineage.lock().floors.insert(key(CHILD), stored.last());
             memory.cleared.add(voters, memory.cleared.ticket());
         }
         self.disks[node as usize].replicas[CHILD] = Some(stored);
@@ -274,6 +217,7 @@ impl World {
             (self.random.random_range(0..self.voters), self.voters..self.voters + 2);
         let leaver = id(if self.random.random() { node } else { leaver });
         let may_leave = self.leaders_leave;
+        let may_split = !self.are_key_voters && self.policy != Policy::Abandon;
         let (stored, memory) = self.replica(node, group);
         let mut entry = Entry { term: stored.term, members: stored.members(), splits: false };
         let may_change = group == PARENT && committed == stored.log.len();
@@ -292,16 +236,15 @@ impl World {
             }
             same => {
                 let is_first = stored.log.iter().all(|entry| !entry.splits);
-                entry.splits =
-                    kind == Proposal::Split && group == PARENT && same.len() == 1 && is_first;
+                entry.splits = kind == Proposal::Split
+                    && may_split
+                    && group == PARENT
+                    && same.len() == 1
+                    && is_first;
                 same.to_vec()
             }
         };
         entry.members = Members { configs, ..Members::default() }.into();
         stored.log.push(entry);
-    }
-
-    pub(super) fn recover_fully(&mut self, node: Node, group: usize) {
-        (0..16).for_each(|_| self.recover(node, group));
     }
 }

@@ -1,0 +1,129 @@
+//! The rounds of a recovery, as `replica::recover` runs them.
+
+use super::*;
+
+impl World {
+    pub(super) fn state(&self, node: Node, group: usize) -> PeerState {
+        let stored = self.stored(node, group).expect("the replica exists");
+        let (term, last, members) = (stored.term, stored.last(), (*stored.members()).clone());
+        let doubt = self.disks[node as usize].is_doubtful && !self.has(Flaw::DoubtfulLogsCount);
+        let is_proven = self.process(node).lineage.lock().vouches_for(key(group), last);
+        let condition = self.memory(node, group).standing.condition(last, is_proven, doubt);
+        let split = self.committed[PARENT].iter().position(|entry| entry.splits);
+        let parent = split.filter(|_| group == CHILD && last.is_some());
+        let parent = parent.map(|at| (key(PARENT), at as u64 + 1));
+        PeerState { term, last, members, condition, parent, ..PeerState::default() }
+    }
+
+    /// What `peer` tells `node`, who learns its starts.
+    pub(super) fn answer(&self, node: Node, peer: Node, group: usize) -> PeerState {
+        let starts = self.process(peer).starts.for_recovery();
+        starts.iter().for_each(|(of, start)| self.process(node).starts.learn(*of, *start));
+        PeerState { starts, ..self.state(peer, group) }
+    }
+
+    fn absence(&self, node: Node, peer: Node) -> Absence {
+        if self.has_abandoned(node, peer) {
+            Absence::Abandoned
+        } else if self.policy == Policy::Excuse || self.has(Flaw::NobodyIsAwaited) {
+            Absence::Excused
+        } else {
+            Absence::Awaited
+        }
+    }
+
+    pub(super) fn recover_fully(&mut self, node: Node, group: usize) {
+        (0..32).for_each(|_| self.recover(node, group));
+    }
+
+    /// Asks one peer, or ends the round.
+    pub(super) fn recover(&mut self, node: Node, group: usize) {
+        let Some(stored) = self.stored(node, group) else { return };
+        if self.memory(node, group).standing.may_vote_for(stored.last()) {
+            return;
+        }
+        let running = self.replica(node, group).1.round.take();
+        let (contacts, kept) = {
+            let memory = self.memory(node, group);
+            (memory.contacts.clone(), memory.kept.clone())
+        };
+        let (mut round, mut asked, changes) = running.unwrap_or_else(|| {
+            let mut round = Round::new(id(node), self.state(node, group), kept.clone());
+            round.require_one_of(self.process(node).lineage.lock().witnesses.clone());
+            (round, BTreeSet::new(), self.process(node).starts.changes())
+        });
+        let peers = round.silent_voters().into_iter().map(|voter| voter.node.0).chain(contacts);
+        let next = peers.filter(|peer| !asked.contains(peer)).choose(&mut self.random);
+        let Some(peer) = next.filter(|_| !round.is_complete()) else {
+            return self.end_round(node, group, &round, changes);
+        };
+        asked.insert(peer);
+        round.note_absence(id(peer), self.absence(node, peer));
+        if self.asks(node, peer) {
+            if self.deliver(node, peer, group, false) {
+                if let Some(kept) = kept.filter(|_| !self.has(Flaw::NoWithdrawal)) {
+                    let (lax, silent) =
+                        (self.has(Flaw::FormerVotersStayCleared), round.silent_voters());
+                    let keeps =
+                        |other: &_| kept.contains(other) || (lax && !silent.contains(other));
+                    self.replica(peer, group).1.cleared.keep_only(keeps);
+                }
+                round.handle_answer(id(peer), self.answer(node, peer, group));
+            } else if !self.has(Flaw::LostReplicasAreSilent) {
+                let lost = PeerState { condition: LogCondition::Lost, ..PeerState::default() };
+                round.handle_answer(id(peer), lost);
+            }
+        }
+        self.replica(node, group).1.round = Some((round, asked, changes));
+    }
+
+    fn end_round(&mut self, node: Node, group: usize, round: &Round, changes: u64) {
+        let silent = round.silent_voters();
+        let is_alone = self.has(Flaw::ProofNeedsNoMajority)
+            && self.state(node, group).condition == LogCondition::Complete
+            || self.has(Flaw::AbandoningNeedsNoMajority)
+                && self.abandoned.1.contains(&node)
+                && !round.members().configs.is_empty();
+        let random = self.random.random();
+        let starts = &self.process(node).starts;
+        let is_complete = round.is_complete() && starts.is_announced_since(changes) || is_alone;
+        if round.has_enough_answers() || is_alone {
+            starts.take_number(random);
+        } else {
+            self.resume_after_stop(node, round);
+        }
+        let goes_on = !is_complete && round.has_enough_answers();
+        self.replica(node, group).1.kept = goes_on.then(|| round.heard_voters());
+        let is_new =
+            round.is_newer_than_any_crash(|_| Some(self.standing_since_loss(node, PARENT)));
+        if !is_complete && !is_new {
+            return;
+        }
+        if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
+            self.write_off_what_only_the_abandoned_have();
+        }
+        let standing = match self.has(Flaw::AbandoningLeavesNoGap) {
+            true => Standing::Recovered { floor: None },
+            false => self.memory(node, group).standing,
+        };
+        let term = round.term(standing);
+        if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < term {
+            self.adopt_term(node, group, term);
+            self.replica(node, group).0.vote = Some(Node::MAX);
+        }
+        let floor = round.floor().filter(|_| !is_new && !self.has(Flaw::NoFloor));
+        let last = self.replica(node, group).0.last();
+        self.process(node).lineage.lock().note_recovery(key(group), last, floor);
+        self.replica(node, group).1.standing = Standing::Recovered { floor };
+    }
+
+    /// That is the loss which the order accepts. Any other still fails the seed.
+    fn write_off_what_only_the_abandoned_have(&mut self) {
+        let others = self.nodes().filter(|node| !self.abandoned.0.contains(node));
+        let held = others.filter_map(|node| self.stored(node, PARENT)).map(|stored| {
+            stored.log.iter().zip(&self.committed[PARENT]).take_while(|(a, b)| a == b).count()
+        });
+        let longest = held.max().unwrap_or(0);
+        self.committed[PARENT].truncate(longest);
+    }
+}
