@@ -15,6 +15,7 @@ mod allocator;
 mod client;
 mod demo;
 mod dev;
+mod erase_proof;
 mod exit;
 mod inspect;
 mod migrate;
@@ -101,6 +102,11 @@ enum Command {
     Server(server::Args),
     /// Bring stopped nodes' data from an old release to a format that this one runs
     Migrate(migrate::Args),
+    /// For tests: erase stopped nodes' restart proofs, so that their next start is as after a power cut
+    EraseProof {
+        #[arg(required = true, value_name = "DATA_DIR")]
+        data_dirs: Vec<PathBuf>,
+    },
     /// Renew node certificates, or replace the CA
     #[command(subcommand)]
     Pki(setup::pki::Command),
@@ -152,6 +158,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Join(args) => setup::hosts::join(args, out),
         Command::Server(args) => server::run(session.config.clone(), &args),
         Command::Migrate(args) => migrate::run(args, out),
+        Command::EraseProof { data_dirs } => erase_proof::run(&data_dirs, out),
         Command::Pki(command) => wait(setup::pki::run(command, session)),
         Command::RootKey(command) => wait(operate::root_key::run(command, session)),
         Command::Backup(command) => wait(operate::backup::run(command, session)),
