@@ -15,7 +15,7 @@ from .verdicts import expect, require, within
 def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> None:
     lab.found()
     lab.dev("stop", "storage-3")
-    fault = failing(lab, "read", lab.data("storage-3") / "member", "error").begin()
+    fault = failing(lab, "read", lab.data("storage-3") / "superblock", "error").begin()
 
     started = lab.start("storage-3", fault.env).returncode == 0
 

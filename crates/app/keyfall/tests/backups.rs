@@ -6,7 +6,6 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::{Cluster, Node, eventually, read, root_key, write};
-use keyfall_disk::Format;
 use keyfall_keys::{RootKeys, read_key_file};
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
@@ -305,21 +304,17 @@ async fn a_restore_names_the_key_whose_file_is_damaged_and_fails() {
     assert!(!files_under(&nodes[0].data_dir.join("keys")).is_empty());
 }
 
-/// What a key node notes of the volumes in its data directory.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Mounts(usize);
-
-impl Format for Mounts {
-    const MAGIC: [u8; 4] = *b"KFMN";
-    const VERSION: u16 = 1;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_puts_no_key_beneath_a_volume_that_is_not_mounted() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "disk", &nodes[0]);
     cluster.dev("down");
-    Mounts(1).save(&nodes[0].data_dir.join("mounts")).unwrap();
+    // A link to another device counts as a mount.
+    let (keys, volume) =
+        (nodes[0].data_dir.join("keys"), tempfile::tempdir_in("/dev/shm").unwrap());
+    fs::remove_dir_all(&keys).unwrap();
+    std::os::unix::fs::symlink(volume.path(), &keys).unwrap();
+    cluster.run(&backup("restore", "disk", &nodes[0]));
     for (node, volume) in nodes.iter().zip(["keys", ""]) {
         let volume = node.data_dir.join(volume);
         fs::remove_dir_all(&volume).unwrap();

@@ -56,14 +56,19 @@ impl<T: Slotted> SlotFile<T> {
     pub fn read(&self) -> io::Result<Slots<T>> {
         let (mut sound, mut refusals) = (Vec::new(), Vec::new());
         for nth in 0..TURNS * T::COPIES {
-            let mut bytes = vec![0; self.slot_bytes];
-            let read = self.file.read_at(&mut bytes, (nth * self.slot_bytes) as u64);
-            match read.map(|_| unframe::<T>(&mut &bytes[..])) {
-                Ok(Ok(value)) => sound.push((nth % TURNS, value)),
-                Ok(Err(FormatError::Damaged)) => {}
-                Ok(Err(later)) => return Err(later.into()),
-                Err(error) if is_refusal(&error) => refusals.push((nth % TURNS, error)),
-                Err(error) => return Err(error),
+            let (mut bytes, mut refusal) = (vec![0; self.slot_bytes], None);
+            let offsets = ((nth * self.slot_bytes) as u64..).step_by(BLOCK_BYTES);
+            for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip(offsets) {
+                match self.file.read_at(block, offset) {
+                    // It may lie beyond the value.
+                    Err(error) if is_refusal(&error) => refusal = Some((nth % TURNS, error)),
+                    read => _ = read?,
+                }
+            }
+            match unframe::<T>(&mut &bytes[..]) {
+                Ok(value) => sound.push((nth % TURNS, value)),
+                Err(FormatError::Damaged) => refusals.extend(refusal),
+                Err(later) => return Err(later.into()),
             }
         }
         refusals.retain(|(turn, _)| sound.iter().all(|(other, _)| other != turn));
@@ -88,13 +93,6 @@ impl<T: Slotted> SlotFile<T> {
             let nth = copy * TURNS + (value.serial() % TURNS as u64) as usize;
             self.file.write_at(&bytes, (nth * self.slot_bytes) as u64)?;
         }
-        self.file.sync()
-    }
-
-    /// Makes a read show only what outlasts a power cut. The last process may have died before its
-    /// sync, or after one that failed.
-    pub fn make_durable(&self) -> io::Result<()> {
-        self.file.drop_cache()?;
         self.file.sync()
     }
 }

@@ -1,15 +1,11 @@
 //! Keeps the fences in a file that never has to grow in a hurry, so a full disk can still store one.
-//!
-//! The file has two slots, which are overwritten by turns, so a torn write leaves the one before.
 
-use std::cmp::max_by_key;
 use std::io;
 
-use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, frame, unframe};
+use keyfall_disk::{Access, BLOCK_BYTES, Disk, Format, SlotFile, Slotted, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::{FILE_NAME, Fences};
-use crate::format::window::is_about_the_bytes;
 
 /// The file's name until the first fence, so that a disk without any need not be read for them.
 pub const RESERVE: &str = "fences.reserve";
@@ -18,7 +14,6 @@ const SPARE_BYTES_PER_TENANT: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Slot {
-    /// Counts the saves. Even ones go to the first slot.
     serial: u64,
     fences: Fences,
 }
@@ -28,35 +23,26 @@ impl Format for Slot {
     const VERSION: u16 = 1;
 }
 
+impl Slotted for Slot {
+    fn serial(&self) -> u64 {
+        self.serial
+    }
+}
+
 pub struct FenceFile {
     /// Durable.
     saved: Slot,
     is_reserve: bool,
-    /// Zero if there is no file yet, it has a bad block, or it is release 0.1.0's, which has no slots.
-    slot_bytes: usize,
+    /// The file has a bad block, or has no slots.
+    must_be_replaced: bool,
 }
 
-/// Control's view has every fence, and no record enters before a lease under that view.
-fn unless_damaged<T: Default>(decoded: Result<T, FormatError>) -> io::Result<T> {
-    match decoded {
-        Err(FormatError::Damaged) => Ok(T::default()),
-        other => Ok(other?),
+/// A file that has only ever been replaced whole, or `None` if it has slots.
+fn read_unslotted(disk: &dyn Disk, size: u64) -> io::Result<Option<Fences>> {
+    if size.is_multiple_of(2 * BLOCK_BYTES as u64) {
+        return Ok(None);
     }
-}
-
-/// Blocks that the disk refuses read as zeroes, and so as damage. Also returns whether there was none.
-fn read_what_is_left(file: &dyn File) -> io::Result<(Vec<u8>, bool)> {
-    let (mut bytes, mut is_whole) = (vec![0; file.size()? as usize], true);
-    for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
-        match file.read_at(block, offset) {
-            Err(error) if is_about_the_bytes(&error) => {
-                tracing::warn!(file = FILE_NAME, offset, %error, "a block cannot be read");
-                is_whole = false;
-            }
-            other => _ = other?,
-        }
-    }
-    Ok((bytes, is_whole))
+    Ok(Some(disk.load_if_sound(FILE_NAME)?.unwrap_or_default()))
 }
 
 impl FenceFile {
@@ -64,51 +50,52 @@ impl FenceFile {
         Self::read(disk).map_err(disk.naming(FILE_NAME))
     }
 
+    /// Damage costs nothing: control's view has every fence, and no record enters before a lease
+    /// under that view.
     fn read(disk: &dyn Disk) -> io::Result<Self> {
-        let file = match disk.open(FILE_NAME, Access::Cached) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let reserve = disk.open(RESERVE, Access::Cached).and_then(|file| file.size());
-                let slot_bytes = reserve.unwrap_or(0) as usize / 2;
-                return Ok(Self { saved: Slot::default(), is_reserve: true, slot_bytes });
-            }
-            other => other?,
+        let Some(slots) = SlotFile::<Slot>::open(disk, FILE_NAME)? else {
+            return Ok(Self { saved: Slot::default(), is_reserve: true, must_be_replaced: false });
         };
         // The last process may have died before its sync, or after one that failed.
+        let file = disk.open(FILE_NAME, Access::Cached)?;
         file.drop_cache()?;
         file.sync()?;
-        let (bytes, is_whole) = read_what_is_left(&*file)?;
-        if bytes.starts_with(&Fences::MAGIC) || !bytes.len().is_multiple_of(2 * BLOCK_BYTES) {
-            let saved = Slot { serial: 0, fences: unless_damaged(Fences::decode(&bytes))? };
-            return Ok(Self { saved, is_reserve: false, slot_bytes: 0 });
+        if let Some(fences) = read_unslotted(disk, file.size()?)? {
+            let saved = Slot { serial: 0, fences };
+            return Ok(Self { saved, is_reserve: false, must_be_replaced: true });
         }
-        let (mut even, mut odd) = bytes.split_at(bytes.len() / 2);
-        let (even, odd) = (unless_damaged(unframe(&mut even))?, unless_damaged(unframe(&mut odd))?);
-        let saved = max_by_key(even, odd, |slot: &Slot| slot.serial);
-        let slot_bytes = if is_whole { bytes.len() / 2 } else { 0 };
-        Ok(Self { saved, is_reserve: false, slot_bytes })
+        let slots = slots.read()?;
+        if let Some(error) = &slots.refusal {
+            tracing::warn!(file = FILE_NAME, %error, "a block cannot be read");
+        }
+        let (saved, must_be_replaced) = (slots.newest.unwrap_or_default(), slots.refusal.is_some());
+        Ok(Self { saved, is_reserve: false, must_be_replaced })
     }
 
     pub fn fences(&self) -> &Fences {
         &self.saved.fences
     }
 
-    /// Makes `fences` durable, and then room for each of so many tenants to be revoked.
+    /// Makes `fences` durable, and then reserves space for each of so many tenants to be revoked.
     pub fn store(&mut self, disk: &dyn Disk, fences: &Fences, tenants: usize) -> io::Result<()> {
-        let is_news = fences != self.fences();
-        let slot = Slot { serial: self.saved.serial + u64::from(is_news), fences: fences.clone() };
-        let bytes = frame(&slot);
-        let roomy_bytes = bytes.len() + tenants * SPARE_BYTES_PER_TENANT;
-        if is_news && bytes.len() > self.slot_bytes {
-            self.is_reserve = false;
-            self.replace(disk, &bytes, roomy_bytes)?;
-        } else if is_news {
-            self.overwrite(disk, &bytes, slot.serial % 2 * self.slot_bytes as u64)?;
+        if fences != self.fences() {
+            let slot = Slot { serial: self.saved.serial + 1, fences: fences.clone() };
+            match self.file_for(disk, &slot, 0)? {
+                Some(file) => self.overwrite(disk, &file, &slot)?,
+                None => {
+                    self.is_reserve = false;
+                    self.replace(disk, &slot, tenants * SPARE_BYTES_PER_TENANT)?;
+                }
+            }
+            self.saved = slot;
         }
-        self.saved = slot;
-        if roomy_bytes > self.slot_bytes
-            && let Err(error) = self.replace(disk, &bytes, 2 * roomy_bytes)
-        {
-            tracing::warn!(%error, "cannot reserve room for later fences");
+        let (slot, spare_bytes) = (self.saved.clone(), tenants * SPARE_BYTES_PER_TENANT);
+        let reserved = match self.file_for(disk, &slot, spare_bytes) {
+            Ok(None) => self.replace(disk, &slot, frame(&slot).len() + 2 * spare_bytes),
+            found => found.map(drop),
+        };
+        if let Err(error) = reserved {
+            tracing::warn!(%error, "cannot reserve space for later fences");
         }
         Ok(())
     }
@@ -117,10 +104,19 @@ impl FenceFile {
         if self.is_reserve { RESERVE } else { FILE_NAME }
     }
 
-    fn overwrite(&mut self, disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let file = disk.open(self.file_name(), Access::Cached)?;
-        file.write_at(bytes, offset)?;
-        file.sync()?;
+    /// `None` unless the file can take `slot` in place, and `spare_bytes` more.
+    fn file_for(
+        &self,
+        disk: &dyn Disk,
+        slot: &Slot,
+        spare_bytes: usize,
+    ) -> io::Result<Option<SlotFile<Slot>>> {
+        let file = SlotFile::open(disk, self.file_name())?;
+        Ok(file.filter(|file| !self.must_be_replaced && file.fits(slot, spare_bytes)))
+    }
+
+    fn overwrite(&mut self, disk: &dyn Disk, file: &SlotFile<Slot>, slot: &Slot) -> io::Result<()> {
+        file.write(slot)?;
         if self.is_reserve {
             disk.rename(RESERVE, FILE_NAME)?;
             self.is_reserve = false;
@@ -128,15 +124,9 @@ impl FenceFile {
         disk.sync_dir()
     }
 
-    fn replace(&mut self, disk: &dyn Disk, bytes: &[u8], least_bytes: usize) -> io::Result<()> {
-        let mut slot = bytes.to_vec();
-        slot.resize(least_bytes.next_multiple_of(BLOCK_BYTES), 0);
-        let replaced = disk.replace_file(self.file_name(), &slot.repeat(2));
-        // After an error the name may lead to either file.
-        let size = disk.open(self.file_name(), Access::Cached).and_then(|file| file.size());
-        if size.is_ok_and(|size| size == 2 * slot.len() as u64) {
-            self.slot_bytes = slot.len();
-        }
-        replaced
+    fn replace(&mut self, disk: &dyn Disk, slot: &Slot, spare_bytes: usize) -> io::Result<()> {
+        SlotFile::create(disk, self.file_name(), slot, spare_bytes)?;
+        self.must_be_replaced = false;
+        Ok(())
     }
 }

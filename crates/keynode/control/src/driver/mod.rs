@@ -7,7 +7,6 @@
 mod abandon;
 mod chores;
 mod clocks;
-mod cluster_check;
 mod deletion;
 mod directories;
 mod eras;
@@ -48,7 +47,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use self::cluster_check::{check_cluster, tell_cluster};
 use self::directories::Directories;
 use self::founding::Offer;
 use self::restore::Staged;
@@ -75,11 +73,6 @@ pub enum StartError {
     Disk(#[from] io::Error),
     #[error("control's files are damaged, and no other key node has them ({0}); restore a backup")]
     Damaged(String),
-    #[error(
-        "this data directory belongs to another cluster than the other key nodes' do; mount this \
-         node's own disk, or an empty one"
-    )]
-    OtherCluster,
     #[error("the cluster cannot be founded: {0}")]
     Genesis(String),
     #[error(transparent)]
@@ -106,7 +99,7 @@ struct Shared {
 }
 
 impl Control {
-    /// Opens this node's replica and serves control's calls. A disk that has run waits for one other voter.
+    /// Opens this node's replica and serves control's calls. Call [`Applicant::check_cluster`] first.
     pub async fn start(net: Net, mut config: ControlConfig) -> Result<Self, StartError> {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
@@ -116,7 +109,6 @@ impl Control {
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
-        check_cluster(&net, &applicant).await?;
         let directories = Directories(config.member.disk.clone());
         let found = directories.find().await?;
         if found.is_none() {
@@ -168,7 +160,6 @@ impl Control {
             member = join => member?,
             never = warn_while_recovering(&service) => never,
         };
-        tell_cluster(&shared.net, Some(member.cluster()));
         if shared.staged.is_some() {
             Staged::discard(&shared.config.member.disk).await?;
         }

@@ -134,6 +134,14 @@ impl Service {
             }
             opened => Arc::new(opened.map_err(OpenError::Io)?),
         };
+        // Its volume may have no superblock to say so.
+        let clusters =
+            replica.with(|state| state.cluster).zip(shared.applicant.volumes().cluster());
+        if clusters.is_some_and(|(its, mine)| its != mine) {
+            let whose =
+                "`control` holds the state of another cluster; mount this node's own volume";
+            return Err(io::Error::other(whose).into());
+        }
         let checkpointed = replica.with(milestone);
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();

@@ -92,15 +92,19 @@ impl Cluster {
     }
 
     pub fn config(&self, id: u32) -> MemberConfig {
+        self.try_config(id).unwrap()
+    }
+
+    fn try_config(&self, id: u32) -> io::Result<MemberConfig> {
         let Founder { name, kind, address, zone, .. } = founder(id);
         let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
-        let volumes = Volumes::open(self.disk(id), &name, kind).unwrap();
-        MemberConfig { disk: self.disk(id), volumes, name, kind, address, zone, key_nodes }
+        let volumes = Volumes::open(self.disk(id), &name, kind)?;
+        Ok(MemberConfig { disk: self.disk(id), volumes, name, kind, address, zone, key_nodes })
     }
 
     pub fn start(&mut self, id: u32) {
         self.disks.entry(id).or_insert_with(|| MemoryDisk::new(1 << 30));
-        let config = self.config(id);
+        let config = self.try_config(id);
         let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
         serve_keys(&net, self.audit.clone());
         let (fences, holds_keys) = (Arc::<Fences>::default(), Arc::new(AtomicBool::new(true)));
@@ -194,11 +198,15 @@ fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
 
 async fn run(
     net: Net,
-    config: MemberConfig,
+    config: io::Result<MemberConfig>,
     fences: Arc<Fences>,
     holds_keys: Arc<AtomicBool>,
     joined: watch::Sender<Option<Member>>,
 ) -> StartError {
+    let config = match config {
+        Ok(config) => config,
+        Err(refusal) => return refusal.into(),
+    };
     let (member, control) = if config.kind == NodeKind::Storage {
         (Member::join(net.clone(), config).await.unwrap(), None)
     } else {
