@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keyfall_admin::bodies::AbandonNodes;
-use keyfall_proto::operator::Abandonment;
+use keyfall_proto::operator::{Abandonment, NodeInfo, NodeState};
+use keyfall_proto::view::NodeKind;
 use tokio::time::{Instant, sleep};
 
 use super::Session;
 use crate::client::Api;
 use crate::output;
+use crate::setup::attestation::attest_departure;
 
 /// The voters elect a leader within seconds of the order.
 const LEADER_PATIENCE: Duration = Duration::from_mins(1);
+const EVICTION_PATIENCE: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -36,6 +39,9 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     api.prefer_ready().await;
     let done = if args.dry_run { args.send(&api, true).await } else { args.order(&api).await };
     let done = session.naming_blockers("abandoning those nodes", done)?;
+    if !args.dry_run {
+        attest_former_voters(&api, &done, session).await;
+    }
     session.out.report(&done, || {
         if args.dry_run {
             return consequences(&done);
@@ -45,6 +51,25 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
             output::plain(&done.nodes.join(", "))
         )
     })
+}
+
+/// Control evicts an abandoned voter as soon as the others have all its keys and its audit.
+async fn attest_former_voters(api: &Api, done: &Abandonment, session: &Session) {
+    let give_up_at = Instant::now() + EVICTION_PATIENCE;
+    while Instant::now() < give_up_at {
+        let Ok(mut nodes) = api.get::<Vec<NodeInfo>>("/nodes").await else { break };
+        nodes.retain(|node| node.kind == NodeKind::KeyVoter && done.nodes.contains(&node.name));
+        if nodes.is_empty() {
+            return;
+        } else if nodes.iter().all(|node| node.state == NodeState::Evicted) {
+            return attest_departure(session).await;
+        }
+        sleep(ASK_EVERY).await;
+    }
+    eprintln!(
+        "An abandoned voter's identity can still sign certificates. Once `keyfall node list` shows \
+         it as evicted, run `keyfall pki attest --dir D` with the cluster's folder."
+    );
 }
 
 impl Args {
