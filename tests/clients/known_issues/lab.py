@@ -141,6 +141,10 @@ class Lab(Cluster):
     def kill(self, name: str) -> None:
         self.dev("stop", name, "--kill")
 
+    def cut_power(self, name: str) -> None:
+        """Leaves the node nothing that was only in its machine's memory."""
+        self.kill(name)
+
     # Looking at nodes
 
     def home(self, name: str) -> Path:

@@ -9,7 +9,7 @@ import signal
 from cluster import run
 
 from .lab import STORAGE, Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 ROLLED_BACK, INTACT, ABSENT = STORAGE[:2], STORAGE[2], ("storage-4", "storage-5")
 
@@ -51,7 +51,7 @@ def value_after_rollback(lab: Lab) -> str:
 
     require(within(25, overwrite_after_images), "the images were never of the right age")
     for name in STORAGE:
-        lab.kill(name)
+        lab.cut_power(name)
     for name in ROLLED_BACK:
         shutil.rmtree(lab.data(name))
         (lab.scratch / name).rename(lab.data(name))
@@ -67,7 +67,6 @@ def value_after_rollback(lab: Lab) -> str:
     return reader.must("HEAD", "x").headers["x-amz-meta-value"]
 
 
-@open_bug("short-rollbacks-and-an-eviction")
 def test_an_eviction_does_not_let_two_old_disks_undo_a_write(lab: Lab) -> None:
     value = value_after_rollback(lab)
 

@@ -37,15 +37,14 @@ def test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open(lab: Lab) -
     expect(ended, "the job stays open, and no destruction is ordered", sign=forgotten)
 
 
-@open_bug("repeat-skips-later-recovery")
 def test_a_repeated_skip_recovery_does_not_skip_a_later_recovery(lab: Lab) -> None:
     lab.found()
     lab.kill("key-1")
 
     def crash_and_skip() -> int:
-        lab.kill("key-2")
+        lab.cut_power("key-2")
         lab.dev("start", "key-2", "--no-wait")
-        waits = within(30, lambda: "skip-recovery key-2" in lab.attempt("status").stdout)
+        waits = within(30, lambda: "node abandon key-1" in lab.attempt("status").stdout)
         require(waits, "key-2 does not wait")
         same_key = {"Idempotency-Key": "once"}
         answer = lab.api("/nodes/key-2/skip-recovery", {}, same_key, lab.connect("key-2"))

@@ -176,8 +176,8 @@ async fn key_nodes_that_all_stopped_go_on_once_the_lost_one_starts_on_an_empty_d
 async fn a_crashed_storage_node_skips_recovery_when_another_is_lost() {
     let cluster = Cluster::up(3);
     let client = fill(&cluster).await.remove(0);
-    cluster.dev("stop storage-2 --kill");
-    cluster.dev("stop storage-3 --kill");
+    cluster.cut_power("storage-2");
+    cluster.cut_power("storage-3");
     cluster.dev("start storage-2");
     let advises = || cluster.run("status").contains("keyfall node abandon storage-3");
     eventually("the advice", || advises().then_some(()));

@@ -30,6 +30,7 @@ fn random_shape() -> Shape {
     });
     shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
     shape.zones = one_of([None, None, Some(3), Some(4)]);
+    shape.settings.trust_syncs = rand::random_bool(0.05);
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
     shape
 }

@@ -110,6 +110,11 @@ impl Cluster {
         self.run(&format!("dev {line} --dir ."))
     }
 
+    /// Kills the node, and leaves it nothing that was only in its machine's memory.
+    pub fn cut_power(&self, name: &str) {
+        self.dev(&format!("stop {name} --kill"));
+    }
+
     pub fn nodes(&self) -> Vec<Node> {
         serde_json::from_str(&self.dev("nodes --json")).unwrap()
     }

@@ -210,6 +210,7 @@ async fn answers_match_the_description() {
     check("GET", "/v1/tenants/{tenant}/usage", Value::Null, 200);
     check("POST", "/v1/audit/verify", json!({}), 200);
     check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
+    check("POST", "/v1/nodes/abandon", json!({ "nodes": ["storage-1"], "dry_run": true }), 409);
     check("POST", "/v1/rebuild-ranges", json!({ "dry_run": true }), 200);
     check("POST", "/v1/nodes/{node}/skip-recovery", Value::Null, 200);
     check("POST", "/v1/revoke", json!({ "tenants": ["acme"], "version": [1] }), 422);

@@ -21,7 +21,7 @@ async fn status_needs_no_leader_and_names_the_way_out() {
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
     cluster.dev("stop key-1 --kill");
-    cluster.dev("stop key-2 --kill");
+    cluster.cut_power("key-2");
     cluster.dev("start key-2");
     let step = "keyfall node abandon key-1";
     assert_says(cluster.try_run("status"), 1, &["does not answer. Start it", step]);

@@ -248,6 +248,11 @@ impl Cluster {
         self.cli.run(&format!("dev stop {}", node.name)).await.map(drop)
     }
 
+    /// Of every node.
+    pub async fn cut_power(&self) -> Result<()> {
+        self.kill_all().await
+    }
+
     /// Kills every node at nearly the same moment.
     pub async fn kill_all(&self) -> Result<()> {
         let processes = self.processes().await?;

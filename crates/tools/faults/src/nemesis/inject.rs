@@ -35,6 +35,7 @@ pub async fn inject(
         Kind::Kill => cluster.kill(node).await?,
         Kind::Stop => cluster.stop(node).await?,
         Kind::RestartAll => cluster.kill_all().await?,
+        Kind::PowerCut => cut_power(context, rng).await?,
         Kind::EmptyDisk => {
             cluster.kill(node).await?;
             disk::empty(&node.data_dir)?;
@@ -246,6 +247,30 @@ async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result
         confirm_kept_out(context, node).await?;
     }
     resume(context, node).await
+}
+
+/// The order is given only if `status` names it. The node then returns after all, with its disk.
+async fn cut_power(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    super::await_every_node(context).await?;
+    let dead =
+        cluster.nodes_of(Role::Storage).into_iter().choose(rng).context("there are nodes")?;
+    context.note(format!("{} does not survive the power cut", dead.name));
+    cluster.cut_power().await?;
+    let survivors = Vec::from_iter(cluster.nodes().into_iter().filter(|it| it.name != dead.name));
+    let order = format!("node abandon {}", dead.name);
+    let follow_status = async || {
+        try_join_all(survivors.iter().map(|node| cluster.start(node))).await?;
+        let status = cluster.cli.run("status").await?;
+        if String::from_utf8_lossy(&status).contains(&format!("`keyfall {order}`")) {
+            cluster.cli.run(&format!("{order} --yes")).await?;
+            context.tally("nodes abandoned", 1);
+        }
+        context.recorder.list_every_bucket().await
+    };
+    context.eventually("every range to serve", follow_status).await?;
+    sleep(draw_outage(rng)).await;
+    resume(context, &dead).await
 }
 
 /// No operator evicts the node, and none takes it back.

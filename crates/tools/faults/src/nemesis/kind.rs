@@ -36,6 +36,8 @@ pub enum Kind {
     ClockJump,
     /// Every node is killed at once
     RestartAll,
+    /// Every node loses power, and a storage node stays dead until the operator has followed `status`
+    PowerCut,
     /// A storage node is drained, and then put back to use
     Drain,
     /// A storage node is evicted, dead or alive, and then returns with its old disk
@@ -154,6 +156,7 @@ impl Kind {
             | Self::StalePair
             | Self::StaleTrio
             | Self::RestartAll
+            | Self::PowerCut
             | Self::MissingMounts
             | Self::Commands
             | Self::KillPair
@@ -172,6 +175,7 @@ impl Kind {
             || matches!(
                 self,
                 Self::RestartAll
+                    | Self::PowerCut
                     | Self::KillPair
                     | Self::HastyEviction
                     | Self::StalePair
@@ -190,7 +194,7 @@ impl Kind {
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
         self.family() == Family::Sickness
-            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
+            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction | Self::PowerCut)
     }
 
     /// Whether the operator puts other files in the node's data directory.

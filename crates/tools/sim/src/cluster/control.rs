@@ -20,7 +20,7 @@ use crate::oracle;
 pub struct Control {
     pub views: watch::Sender<Arc<ClusterView>>,
     furthest: Mutex<AppliedState>,
-    /// The last view in which each node was evicted, or under an order to be.
+    /// The last view in which each node was evicted, under an order to be, or abandoned.
     evicted: Mutex<BTreeMap<NodeId, Revision>>,
 }
 
@@ -68,7 +68,8 @@ impl Cluster {
             let (old, new) = (self.control.view(), views.borrow_and_update().clone());
             if new.revision > old.revision {
                 self.control.views.send_replace(new.clone());
-                let evicted = new.nodes.keys().filter(|id| new.is_denied_keys(**id));
+                let is_out = |id: &&NodeId| new.is_denied_keys(**id) || new.is_abandoned(**id);
+                let evicted = new.nodes.keys().filter(is_out);
                 self.control.evicted.lock().extend(evicted.map(|id| (*id, new.revision)));
                 self.note_changes(&old, &new);
                 oracle::check_new_view(&self, &old, &new);

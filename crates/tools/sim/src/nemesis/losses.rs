@@ -37,6 +37,8 @@ pub enum Loss {
     FlippedBitsInLogs,
     /// The disk of a node that Keyfall calls drained or evicted.
     TakenDisk,
+    /// Of every node. One stays dead until the operator has abandoned it, if `status` says so.
+    PowerCut,
 }
 
 pub struct Losses<'a> {
@@ -134,6 +136,10 @@ impl<'a> Losses<'a> {
             return flip_last_frames(cluster).await;
         } else if kind == Loss::TakenDisk {
             return take_disks_that_have_left(cluster).await;
+        } else if kind == Loss::PowerCut {
+            has_no_last_copy(cluster, node).then_some(())?;
+            cluster.losses.lock().insert(node.id);
+            return super::power_cut::cut_power(cluster, node).await;
         }
         voters_allow(cluster, node).await?;
         let recent = node.drive.lock().repaired();

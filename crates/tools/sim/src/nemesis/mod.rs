@@ -3,6 +3,7 @@
 mod losses;
 mod outage;
 mod passing;
+mod power_cut;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +34,11 @@ fn some_kinds<T: ValueEnum>(share: f64) -> Vec<T> {
 /// Each run has its own few kinds, since a rare race needs many faults of the kinds that cause it.
 pub async fn inject_faults(cluster: Arc<Cluster>) {
     let passing = some_kinds::<Passing>(one_of([0.1, 0.2, 0.4]));
-    let losses = some_kinds::<Loss>(one_of([0.0, 0.3, 0.6]));
+    let mut losses = some_kinds::<Loss>(one_of([0.0, 0.3, 0.6]));
+    // That setting promises nothing once a disk loses what it has synced.
+    if cluster.shape().settings.trust_syncs {
+        losses = vec![Loss::PowerCut];
+    }
     let longest_gap_ms = one_of([500, 2000, 5000]);
     let key_share = one_of([0.0, 0.0, 0.3, 0.7, 1.0]);
     if passing.contains(&Passing::WrongDisk) {

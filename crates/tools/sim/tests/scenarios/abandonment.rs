@@ -197,7 +197,8 @@ fn a_voter_that_missed_the_removal_of_a_token_obeys_no_order_with_it() {
         let (voter, order) = (cluster.node(stale), Order { token_hash: hash, ..Order::by("dana") });
         let skip = SkipOwnRecovery { order: order.clone(), node: voter.name() };
         assert_eq!(ask_itself(&voter, skip).await, Some(Err(OverrideError::TokenWithdrawn)));
-        let abandon = AbandonWithoutLeader(Abandon { order, ..order_to_abandon(cluster, &[NodeId(1)]) });
+        let abandon =
+            AbandonWithoutLeader(Abandon { order, ..order_to_abandon(cluster, &[NodeId(1)]) });
         assert_eq!(ask_itself(&voter, abandon).await, Some(Err(OverrideError::TokenWithdrawn)));
         assert!(!scene.serves_within(A_WHILE).await);
     });
@@ -274,7 +275,8 @@ fn a_range_is_rebuilt_without_an_abandoned_majority_that_runs_on_and_is_never_re
         let counted = asked.clone();
         cluster.network.watch(move |message| {
             let is_read = message.method == "catalog.read" && !message.is_reply;
-            let is_stale = is_read && cut_off.contains(&message.to) && !cut_off.contains(&message.from);
+            let is_stale =
+                is_read && cut_off.contains(&message.to) && !cut_off.contains(&message.from);
             counted.fetch_add(is_stale.into(), std::sync::atomic::Ordering::Relaxed);
             Duration::ZERO
         });

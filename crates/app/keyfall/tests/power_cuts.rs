@@ -1,0 +1,99 @@
+//! Nodes that never come back, and `keyfall node abandon`.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{Cluster, eventually};
+use keyfall_s3_client::Client;
+use serde_json::{Value, json};
+
+const BUCKET: &str = "files";
+const OBJECTS: usize = 30;
+
+async fn fill(cluster: &Cluster) -> Client {
+    let client = cluster.tenant("acme").pop().unwrap();
+    client.create_bucket(BUCKET).await.unwrap();
+    for key in (0..OBJECTS).map(|number| number.to_string()) {
+        client.put(BUCKET, &key, key.clone().into()).await.unwrap();
+    }
+    cluster.wait_until_settled();
+    client
+}
+
+async fn assert_serves(client: &Client) {
+    let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(60) };
+    polling.until("the ranges to serve", async || client.list(BUCKET, "").await.is_ok()).await;
+    for key in (0..OBJECTS).map(|number| number.to_string()) {
+        assert_eq!(client.get(BUCKET, &key, None).await.unwrap().body, key);
+    }
+}
+
+fn cut_power_for_all_and_start_all_but(cluster: &Cluster, dead: &[&str]) {
+    let names = Vec::from_iter(cluster.nodes().into_iter().map(|node| node.name));
+    names.iter().for_each(|name| cluster.cut_power(name));
+    for name in names.iter().filter(|name| !dead.contains(&name.as_str())) {
+        cluster.dev(&format!("start {name} --no-wait"));
+    }
+}
+
+fn await_advice(cluster: &Cluster, command: &str) {
+    let advice = format!("`keyfall {command}`");
+    eventually(command, || cluster.try_run("status").1.contains(&advice).then_some(()));
+}
+
+/// The actor and the node of each entry.
+fn abandonments(cluster: &Cluster) -> Vec<Value> {
+    let mut entries = cluster.json_lines("audit list");
+    entries.retain(|entry| entry["action"] == "abandon");
+    entries.iter().map(|entry| json!([entry["actor"], entry["detail"]])).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_ends_a_power_cut_that_a_key_voter_and_a_storage_node_do_not_survive() {
+    let cluster = Cluster::up(5);
+    let client = fill(&cluster).await;
+    cut_power_for_all_and_start_all_but(&cluster, &["key-1", "storage-1"]);
+    await_advice(&cluster, "node abandon key-1");
+    let plan = cluster.json("node abandon key-1 storage-1 --dry-run");
+    assert_eq!((&plan["nodes"], &plan["nodes_left"]), (&json!(["key-1"]), &json!(["storage-1"])));
+
+    let (code, said) = cluster.try_run("node abandon key-1 storage-1 --yes");
+    assert_eq!(code, 0, "{said}");
+    for loss in ["Control: ", "The catalog: ", "Objects: "] {
+        assert!(said.contains(loss), "{said}");
+    }
+    assert_serves(&client).await;
+    cluster.run("node abandon key-1 storage-1 --yes");
+    cluster.run("reprotect acme --yes");
+    assert_eq!(abandonments(&cluster), [json!(["admin", "key-1"]), json!(["admin", "storage-1"])]);
+    let certificate = cluster.run("certificate show acme");
+    assert!(certificate.contains("key-1") && certificate.contains("storage-1"), "{certificate}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_order_is_refused_for_a_node_that_is_up_and_without_most_voters() {
+    let cluster = Cluster::up(3);
+    let exit = |line: &str, code: i32, phrase: &str| {
+        let outcome = cluster.try_run(&format!("node abandon {line}"));
+        assert!(outcome.0 == code && outcome.1.contains(phrase), "{line}: {outcome:?}");
+    };
+    exit("--yes", 2, "NAME");
+    exit("storage-9 --yes", 1, "no node is named");
+    exit("--zone nowhere --yes", 1, "no node is in the zone");
+    exit("storage-1 --yes", 3, "node-up");
+    cluster.dev("stop storage-1");
+    exit("storage-1", 2, "--yes");
+    assert_eq!(abandonments(&cluster), Vec::<Value>::new());
+    cut_power_for_all_and_start_all_but(&cluster, &["key-1", "key-2"]);
+    exit("key-1 key-2 --yes", 3, "Most voting key nodes must run");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_trusted_syncs_such_a_power_cut_ends_unaided() {
+    let cluster = Cluster::up(5);
+    let client = fill(&cluster).await;
+    cluster.run("settings set trust_syncs=true");
+    cut_power_for_all_and_start_all_but(&cluster, &["key-1", "storage-1"]);
+    assert_serves(&client).await;
+}
