@@ -45,6 +45,9 @@ pub struct KeyParts {
 impl KeyParts {
     pub(crate) async fn start(config: MemberConfig, host: Host, net: Net) -> Result<Self> {
         let (data, lookup) = (host.data, host.root_key.context("a key node needs `root_key`")?);
+        if config.kind == NodeKind::KeyVoter {
+            keyfall_control::refuse_orders_until_open(&net);
+        }
         Applicant::new(net.clone(), config.clone()).await?.check_cluster().await?;
         let volumes = config.volumes.clone();
         if let Err(error) = volumes.run(Volumes::note_mounts).await {

@@ -15,4 +15,6 @@ pub mod rebuilds;
 pub mod report;
 pub mod state;
 
-pub use driver::{Control, ControlConfig, StartError, salvage, stage_restore};
+pub use driver::{
+    Control, ControlConfig, StartError, refuse_orders_until_open, salvage, stage_restore,
+};

@@ -49,6 +49,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::directories::Directories;
 use self::founding::Offer;
+pub use self::overrides::refuse_orders_until_open;
 use self::restore::Staged;
 pub use self::restore::{salvage, stage_restore};
 use self::service::Service;
@@ -104,7 +105,6 @@ impl Control {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
-        overrides::refuse_until_open(&net);
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);

@@ -106,8 +106,8 @@ fn abandoned_by(order: &Administer) -> &[NodeId] {
     }
 }
 
-/// A voter opens its replica only once it has heard from another.
-pub(super) fn refuse_until_open(net: &Net) {
+/// A voter calls this first, since it opens its replica only once it has heard from another.
+pub fn refuse_orders_until_open(net: &Net) {
     net.handle(|_, _: AbandonWithoutLeader| ready(Err(too_few_voters().into())));
     net.handle(|_, _: SkipOwnRecovery| ready(Err(too_few_voters().into())));
 }

@@ -229,6 +229,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
 fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evicted() {
     simulate(async {
         let scene = trusting_syncs(6).await;
+        scene.put_off_evictions().await;
         let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
         let chunk = scene.put(&object).await;
         scene.come_to_rest().await;
@@ -244,7 +245,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evi
         scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
         let survivors = scene.nodes.iter().filter(|node| !dead.contains(&node.id));
         survivors.for_each(|node| node.start(cluster));
-        sleep(view.settings.evict_after + LONG).await;
+        sleep(LONG).await;
         let membership = cluster.control.view().nodes[&dead[1]].membership;
         assert_eq!(membership, Membership::Member, "its eviction was not held back");
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
