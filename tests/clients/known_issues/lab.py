@@ -144,6 +144,7 @@ class Lab(Cluster):
     def cut_power(self, name: str) -> None:
         """Leaves the node nothing that was only in its machine's memory."""
         self.kill(name)
+        self.order("erase-proof", str(self.data(name)))
 
     # Looking at nodes
 

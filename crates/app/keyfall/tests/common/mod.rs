@@ -113,6 +113,8 @@ impl Cluster {
     /// Kills the node, and leaves it nothing that was only in its machine's memory.
     pub fn cut_power(&self, name: &str) {
         self.dev(&format!("stop {name} --kill"));
+        let node = self.nodes().into_iter().find(|node| node.name == name).unwrap();
+        self.run(&format!("erase-proof {}", node.data_dir.display()));
     }
 
     pub fn nodes(&self) -> Vec<Node> {

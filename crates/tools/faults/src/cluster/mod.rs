@@ -250,7 +250,9 @@ impl Cluster {
 
     /// Of every node.
     pub async fn cut_power(&self) -> Result<()> {
-        self.kill_all().await
+        self.kill_all().await?;
+        let data_dirs = self.nodes().into_iter().map(|node| node.data_dir);
+        cli::execute(self.cli.command("erase-proof").args(data_dirs)).await?.success().map(drop)
     }
 
     /// Kills every node at nearly the same moment.
