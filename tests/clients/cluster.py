@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 MIB = 1 << 20
 PORTS_PER_CLUSTER = 30
+PORTS_PER_WORKER = 10 * PORTS_PER_CLUSTER
 
 # Nothing of the user's own AWS set-up may change what the clients send, or where.
 for name in [name for name in os.environ if name.startswith(("AWS_", "RCLONE_", "RESTIC_"))]:
@@ -55,6 +56,8 @@ def is_free(port: int) -> bool:
 
 def free_ports() -> int:
     first = int(os.environ.get("KEYFALL_TEST_PORT", "16000"))
+    # Workers that look at the same moment must not find the same ports.
+    first += PORTS_PER_WORKER * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     while not all(is_free(port) for port in range(first, first + PORTS_PER_CLUSTER)):
         first += PORTS_PER_CLUSTER
     return first

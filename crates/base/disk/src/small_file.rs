@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use keyfall_types::FormatVersion;
@@ -105,12 +105,27 @@ pub fn unframe<T: Format>(bytes: &mut &[u8]) -> Result<T, FormatError> {
 /// After a crash the file holds the old bytes or the new. Only its owner may read it.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
-    let mut file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    let mut file = lock_draft(&draft)?;
+    file.set_len(0)?;
     file.write_all(bytes)?;
     file.sync_data()?;
     fs::rename(&draft, path)?;
     sync_parent(path)
+}
+
+/// A node and a command may replace the same file, so writers take turns at its draft.
+fn lock_draft(draft: &Path) -> io::Result<File> {
+    loop {
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(draft)?;
+        file.lock()?;
+        // The writer before this one may have renamed the file that this one opened.
+        match fs::metadata(draft) {
+            Ok(named) if named.ino() == file.metadata()?.ino() => return Ok(file),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
 }
 
 /// Unlinks a file for good. One that is already gone is no error.
@@ -159,6 +174,22 @@ mod tests {
         assert_eq!(Note::<1>::load(&path).unwrap(), Some(Note("kept".into())));
         remove(&path).unwrap();
         assert_eq!(Note::<1>::load(&path).unwrap(), None);
+    }
+
+    #[test]
+    fn writers_that_replace_one_file_at_once_all_succeed_and_mix_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = &dir.path().join("note");
+        std::thread::scope(|scope| {
+            for length in 1..=4 {
+                scope.spawn(move || {
+                    for _ in 0..25 {
+                        Note::<1>("a".repeat(length)).save(path).unwrap();
+                        assert!(Note::<1>::load(path).unwrap().is_some());
+                    }
+                });
+            }
+        });
     }
 
     #[test]

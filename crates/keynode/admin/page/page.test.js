@@ -108,7 +108,7 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
   await page.locator("#rate-chart figcaption").getByText("MB/s").waitFor();
 
   keyfall("dev stop storage-7 --kill --dir .");
-  await page.locator("#attention code").getByText("keyfall node evict storage-7").waitFor();
+  await page.locator("#attention .job code").getByText("keyfall node evict storage-7").waitFor();
   assert.match(await page.locator(".node.bad").innerText(), /storage-7\s+down/);
   await page.getByLabel("Kind of entry").selectOption("all");
   await page.locator("#audit").getByText("custodian-unwrap").first().waitFor();
@@ -193,7 +193,7 @@ test("on a phone a blocked job comes first, and a name finds its own tenant", as
   keyfall("reprotect umbrella --no-wait --yes");
   const page = await signIn();
   await page.setViewportSize({ width: 390, height: 740 });
-  const advice = page.locator("#attention code").getByText("keyfall node evict storage-9");
+  const advice = page.locator("#attention .job code").getByText("keyfall node evict storage-9");
   assert.ok(((await advice.boundingBox())?.y ?? Infinity) < 600);
   await page.locator("#job").getByText("unknown on 1 node").waitFor();
   await page.locator("#job").getByText("has passed").waitFor();
