@@ -14,7 +14,6 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::boot::BootTime;
-use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory};
@@ -178,12 +177,9 @@ impl Applicant {
         member.follow_format(self.volumes().clone()).await?;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
         if self.config.kind == NodeKind::Storage {
-            let memory =
-                Arc::new(KeyMemory::recall(self.config.disk.clone(), &member.view()).await?);
-            member.add_fence_keeper(memory.clone());
             *member.shared.view_keeper.lock() =
                 Some(ViewKeeper::new(self.config.disk.clone(), member.me()));
-            member.spawn(|shared| memory.tell_control(shared));
+            member.report_known_keys(self.config.disk.clone()).await?;
             member.get_sealing_key(self.config.disk.clone()).await?;
         }
         Ok(member)

@@ -90,6 +90,10 @@ impl Node {
                  have left the cluster since, or are lost with their disks, run {skip}",
                 awaited.join(", ")
             ),
+            Ok(Some(NoVote::BackupsDiffer)) => "the voters have different backups, which are too \
+                old to show which is the newest. Stop the voters, and run `keyfall backup restore \
+                --control` on each with the same one"
+                .into(),
             Ok(None) | Err(_) => reason?,
         })
     }

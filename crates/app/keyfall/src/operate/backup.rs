@@ -221,6 +221,25 @@ fn lock_folder(dir: &Path) -> Result<File> {
     Ok(folder)
 }
 
+fn check_may_replace(Backup(earlier): &Backup, Backup(later): &Backup, dir: &Path) -> Result<()> {
+    let shown = dir.display();
+    ensure!(
+        earlier.cluster == later.cluster,
+        "{shown} is another cluster's backup; give another folder"
+    );
+    ensure!(
+        earlier.progress().is_comparable_to(later.progress()),
+        "the backup in {shown} is too old to show whether this node knows more, and is unchanged; \
+             give another folder"
+    );
+    ensure!(
+        !earlier.is_later_than(later),
+        "the backup in {shown} is newer than what this node knows, and is unchanged; restore from \
+             it as it is, or give another folder"
+    );
+    Ok(())
+}
+
 async fn create(places: &Places, offline: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
@@ -246,16 +265,8 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         Err(error) if is_damage(&error) => (None, true),
         loaded => (loaded?, false),
     };
-    if let Some(Backup(earlier)) = &earlier {
-        ensure!(
-            earlier.cluster == backup.0.cluster,
-            "{shown} is another cluster's backup; give another folder"
-        );
-        ensure!(
-            !earlier.is_later_than(&backup.0),
-            "the backup in {shown} is newer than what this node knows, and is unchanged; restore from \
-             it as it is, or give another folder"
-        );
+    if let Some(earlier) = &earlier {
+        check_may_replace(earlier, &backup, &dir)?;
     }
     let has_state = earlier.is_some();
     check_is_there(&dir, &place, &backup)?;

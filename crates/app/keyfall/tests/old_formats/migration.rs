@@ -10,7 +10,7 @@ use keyfall_testing::files_under;
 use keyfall_types::FormatVersion;
 
 use crate::common::{Cluster, Node, eventually};
-use crate::{fixtures_dir, unpack_as_is};
+use crate::{fixtures_dir, unpack, unpack_as_is};
 
 fn contents(node: &Node) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = files_under(&node.data_dir).into_iter();
@@ -74,4 +74,19 @@ fn the_previous_format_needs_no_migration() {
     let reports = cluster.json("migrate --dir .");
     assert!(reports.as_array().unwrap().iter().all(|it| it["migrated"] == false), "{reports}");
     assert!(cluster.nodes().iter().map(contents).eq(before));
+}
+
+#[test]
+fn an_offline_backup_of_an_old_format_replaces_no_other() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
+    let create = |folder: &str| {
+        format!("backup create {folder} --node nodes/key-1/keyfall.toml --backup-key backup.key")
+    };
+    let state = || fs::read(cluster.dir().join("backup/control.state")).unwrap();
+    let before = state();
+    let (code, said) = cluster.try_run(&format!("{} --offline", create("backup")));
+    assert!(code == 1 && said.contains("too old to show") && state() == before, "{code}: {said}");
+    cluster.run(&format!("{} --offline", create("another")));
+    cluster.dev("up");
+    cluster.run(&create("backup"));
 }

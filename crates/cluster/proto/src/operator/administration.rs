@@ -79,6 +79,8 @@ pub enum NoVote {
     Unfounded { awaited: Vec<String>, is_restored: bool },
     /// As `Restarted`, but most voters have answered, and only those of these names are silent.
     Awaits { names: Vec<String>, can_abandon: bool },
+    /// The voters were given backups that are too old to show which is the newest.
+    BackupsDiffer,
 }
 
 requests! {

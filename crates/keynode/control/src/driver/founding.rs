@@ -59,6 +59,8 @@ pub(super) struct Candidate {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Step {
     Wait,
+    /// Only an operator can say which of the backups is the newest.
+    WaitForOneBackup,
     Join,
     FoundTogether,
     FoundAlone,
@@ -73,6 +75,10 @@ pub(super) fn next_step(
         return Step::Join;
     }
     let newest = heard.values().map(|it| it.offer.backup).max().flatten();
+    let mut backups = heard.values().filter_map(|it| it.offer.backup);
+    if newest.is_some_and(|newest| backups.any(|it| !it.is_comparable_to(newest))) {
+        return Step::WaitForOneBackup;
+    }
     let has_newest = |id: &&NodeId| heard.get(id).is_some_and(|it| it.offer.backup == newest);
     if !has_newest(&&me) {
         return Step::Wait;
@@ -113,8 +119,11 @@ mod tests {
     /// The `unaware` have not heard the last node.
     fn steps_beside(unaware: &[u32], backups: &[u64], told: Option<u32>) -> Vec<Step> {
         let candidate = |(id, revision): (u32, &u64)| {
-            let backup = (*revision > 0)
-                .then(|| Progress { revision: Revision(*revision), ..Progress::default() });
+            let backup = (*revision > 0).then(|| Progress {
+                term: 1,
+                revision: Revision(*revision),
+                ..Progress::default()
+            });
             let gives_way = backups.iter().any(|it| it > revision) && !unaware.contains(&id);
             let offer = Offer { backup, founders: 3, gives_way };
             (NodeId(id), Candidate { is_founded: false, offer, is_told_to_found: told == Some(id) })

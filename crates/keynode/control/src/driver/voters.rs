@@ -108,8 +108,9 @@ impl Service {
             let heard: BTreeMap<_, _> =
                 join_all(asked.iter().map(ask)).await.into_iter().flatten().collect();
             offer.after_hearing(&heard).tell(&self.net);
-            match next_step(me, &founders, &heard) {
-                Step::Wait => {}
+            let step = next_step(me, &founders, &heard);
+            match step {
+                Step::Wait | Step::WaitForOneBackup => {}
                 Step::Join => break Vec::new(),
                 Step::FoundTogether => {
                     if let Some(founders) = self.founding_replicas(founders.iter()).await {
@@ -123,7 +124,10 @@ impl Service {
             }
             let silent = voters.iter().filter(|(id, _)| !heard.contains_key(id));
             let awaited = silent.map(|(_, name)| name.to_string()).collect();
-            self.founding_wait.send_replace(Some(NoVote::Unfounded { awaited, is_restored }));
+            self.founding_wait.send_replace(Some(match step {
+                Step::WaitForOneBackup => NoVote::BackupsDiffer,
+                _ => NoVote::Unfounded { awaited, is_restored },
+            }));
             sleep(ASK_EVERY).await;
         };
         if let Some(first_leader) = members.first().map(|founder| founder.node) {

@@ -36,6 +36,14 @@ pub struct Progress {
     pub actions: u64,
 }
 
+impl Progress {
+    /// Before format 4 a state had no term. Of two that differ, the one with more revisions may then
+    /// be a deposed leader's, and nothing shows that.
+    pub fn is_comparable_to(self, other: Self) -> bool {
+        self == other || self.era != other.era || self.term.max(other.term) > 0
+    }
+}
+
 impl State {
     pub fn backup_infos(&self) -> Vec<BackupInfo> {
         let newest_key = self.newest_key_revision();

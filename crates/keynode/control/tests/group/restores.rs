@@ -158,15 +158,30 @@ async fn rival_backups() -> (Cluster, u32, Backup, Backup) {
     (cluster, leader, older, newer)
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cut-off leader's backup counts as the newer")]
 async fn a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors() {
-    let (_cluster, _, mut older, mut newer) = rival_backups().await;
+    let (mut cluster, leader, mut older, mut newer) = rival_backups().await;
     for Backup(state) in [&mut older, &mut newer] {
         (state.view.format, state.term) = (FormatVersion::V3, 0);
     }
-    assert!(newer.0.is_later_than(&older.0), "the cut-off leader's backup counts as the newer");
+    for id in KEY_NODES {
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), if id == leader { &older } else { &newer }).unwrap();
+    }
+    KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+    sleep(LEASE * 4).await;
+    for id in KEY_NODES {
+        let why = cluster.nodes[&id].net.call(NodeId(id), WhyNoVote, LEASE).await.unwrap();
+        assert!(matches!(why, Some(NoVote::BackupsDiffer)), "node {id}: {why:?}");
+    }
+
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+        stage_restore(&*cluster.disk(id), &newer).unwrap();
+    }
+    KEY_NODES.into_iter().for_each(|id| cluster.start(id));
+    cluster.settle().await;
+    assert_eq!(cluster.call(ListAccessKeys { tenant: "beta".into() }).await.unwrap().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
