@@ -90,7 +90,7 @@ paths:
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/access-keys/confirm:
     post:
-      summary: Accept the access keys of a backup from before format 4, which a restored control refuses
+      summary: Accept the access keys of a restored backup that no disk could bring up to date
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/keys:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
@@ -108,7 +108,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
       summary: Revoke those of these versions that are retired, to be destroyed on proof. Irreversible
-      description: A tenant with an open job, or with none of these versions retired, is left as it is, and reported as `attached`. Answers 409 before format 4
+      description: A tenant with an open job, or with none of these versions retired, is left as it is, and reported as `attached`
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody:
         required: true
@@ -165,7 +165,7 @@ paths:
                 type: object
                 properties:
                   job: { type: integer }
-                  lacks_marks: { type: boolean, description: "The job ended before format 4, so a version may be late and not be marked" }
+                  lacks_marks: { type: boolean, description: "An old release ended the job, so a version may be late and not be marked" }
                   predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
                   next: { type: [string, "null"] }
                   versions:
