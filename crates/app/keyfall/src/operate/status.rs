@@ -65,7 +65,7 @@ async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
                       `keyfall backup create --offline` there, and restore every voter from that.";
         problems.push(Blocker::new("no-leader", advice));
     }
-    out.report(&json!({ "leader": null, "problems": problems }), || {
+    out.report(&json!({ "leader": null, "problems": problems, "warnings": [] }), || {
         let effect =
             "Without a majority of the voting key nodes, no node gets a lease or serves clients.";
         format!("{effect}\n  {}", describe(&problems).join("\n  "))

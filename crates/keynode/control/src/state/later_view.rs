@@ -155,26 +155,32 @@ impl State {
         }
         self.view.groups = later.groups.clone();
         for (&id, node) in &later.nodes {
-            if self.format() >= FormatVersion::V5 {
-                self.take_node(id, later);
-            }
+            // A departure goes by some marks, and clears others, so they are taken on both sides of it.
+            self.take_condition(id, later);
             match node.kind {
                 NodeKind::Storage => self.take_storage_node(id, later),
                 _ if later.is_evicted(id) => self.take_former_key_node(id),
                 _ => {}
             }
+            self.take_condition(id, later);
+            self.take_node(id, later);
         }
         self.void_surveys();
     }
 
+    fn take_condition(&mut self, id: NodeId, later: &ClusterView) {
+        if self.format() >= FormatVersion::V5 {
+            self.change_condition(id, |mine| {
+                let Condition { barred, draining, .. } = *mine;
+                *mine = Condition { barred, draining, ..later.condition(id).lasting() };
+            });
+        }
+    }
+
     /// Its disk and its departure are left to the steps that keep control's records with them.
     fn take_node(&mut self, id: NodeId, later: &ClusterView) {
-        self.change_condition(id, |mine| {
-            let Condition { barred, draining, .. } = *mine;
-            *mine = Condition { barred, draining, ..later.condition(id).lasting() };
-        });
         // A voter that has registered since the restore has told control better.
-        if !self.has_started_since_restore(id) {
+        if self.format() >= FormatVersion::V5 && !self.has_started_since_restore(id) {
             let Node { incarnation, start, membership, .. } = self.view.nodes[&id];
             self.view.nodes[&id] =
                 Node { incarnation, start, membership, ..later.nodes[&id].lasting() };

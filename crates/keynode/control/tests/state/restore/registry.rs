@@ -111,3 +111,25 @@ fn a_certificate_after_a_restore_has_the_true_revocation_or_says_that_it_is_unkn
         assert_eq!((made.created_at, made.is_creation_undated), (expected.1, !has_view));
     }
 }
+
+/// Each mark is set in the lost control's view, so that none needs an order of its own here.
+#[test]
+fn every_lasting_mark_of_a_node_comes_back() {
+    let mut world = World::new(5);
+    let backup = world.state.clone();
+    world.change_node(15, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    world.change_node(14, NodeChange::Evict).unwrap();
+    let mut last = world.state.view.clone();
+    last.conditions[&NodeId(14)].gets_names = true;
+    last.conditions[&NodeId(14)].abandoned = true;
+    last.conditions.entry(NodeId(15)).or_default().has_erased_all = true;
+    assert!(last.is_news_to(NodeId(11), &world.state.view));
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    assert!(!world.state.awaits_disks());
+    for (id, node) in last.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage) {
+        assert_eq!(world.state.view.nodes[id].lasting(), node.lasting());
+        assert_eq!(world.state.view.condition(*id), last.condition(*id), "node {id}");
+    }
+}
