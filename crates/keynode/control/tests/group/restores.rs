@@ -180,6 +180,9 @@ async fn a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_succ
         stage_restore(&*cluster.disk(id), &newer).unwrap();
     }
     KEY_NODES.into_iter().for_each(|id| cluster.start(id));
+    sleep(LEASE * 4).await;
+    let confirm = Administer { order: order(), change: Administration::ConfirmAccessKeys(()) };
+    cluster.member(1).await.call_control(confirm).await.unwrap();
     cluster.settle().await;
     assert_eq!(cluster.call(ListAccessKeys { tenant: "beta".into() }).await.unwrap().len(), 1);
 }
