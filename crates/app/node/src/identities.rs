@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use keyfall_net::pki::Identity;
+use keyfall_net::pki::{HOST_KEY_FILE, HostKey, Identity};
 use keyfall_net::{Net, Role};
 use keyfall_proto::view::NodeKind;
 use tokio::net::TcpListener;
@@ -57,6 +57,7 @@ impl Identities {
             return erase(&dir).and(Err(HasLeft.into()));
         }
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
+        let identity = identity.with_host_key(load_or_make_host_key(&dir)?);
         let custodian = stores.then(|| load(&dir, Role::Custodian)).transpose()?;
         ensure!(
             custodian.as_ref().is_none_or(|it| it.peer().node == identity.peer().node),
@@ -111,9 +112,22 @@ pub(crate) fn erase(dir: &Path) -> Result<()> {
             file.write_all(&vec![0; file.metadata()?.len() as usize])?;
             file.sync_data()?;
         }
+        keyfall_disk::remove(&dir.join(HOST_KEY_FILE))?;
         keyfall_disk::remove(&path)
     };
     erase().with_context(|| format!("{HasLeft}, but cannot erase {}", path.display()))
+}
+
+/// `keyfall join` makes one too. A folder that was copied, or that an earlier release installed, has none.
+fn load_or_make_host_key(dir: &Path) -> Result<Option<HostKey>> {
+    let path = dir.join(HOST_KEY_FILE);
+    let make = || {
+        let made = HostKey::create(&path).inspect_err(|error| {
+            tracing::warn!(%error, "cannot make this host's key, so the node's old join tokens stay valid");
+        });
+        made.ok()
+    };
+    Ok(HostKey::load(&path)?.or_else(make))
 }
 
 fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
@@ -129,5 +143,5 @@ fn load(dir: &Path, role: Role) -> Result<Identity> {
     let (path, found) = (path.display(), identity.peer().role);
     ensure!(found == role, "{path} has the role {}, not {}; {ADVICE}", found.name(), role.name());
     ensure!(identity.expires() > SystemTime::now(), "{path} has expired; see `keyfall pki renew`");
-    Ok(identity)
+    Ok(identity.with_host_key(HostKey::load(&dir.join(HOST_KEY_FILE))?))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keyfall_disk::Disk;
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, TokenUse, WhichProcess};
+use keyfall_proto::lease::{DiskMark, Register, Registered, WhichProcess};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
@@ -204,9 +204,7 @@ impl Applicant {
     async fn register(&self, nonce: u64, disk: Option<DiskMark>) -> Result<Registered, JoinError> {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
         let (reads, follows) = (FormatVersion::NEWEST, Some(Start(0)));
-        let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
-        let host = self.finder.net().identity().and_then(|identity| identity.host());
-        let token = TokenUse { join_by: None, host };
+        let (identity, token, host_proof) = crate::host::show(self.finder.net(), nonce);
         let steady = self.volumes().clocks().map(|clocks| clocks.steady);
         let steady = steady.filter(|reading| *reading > Timestamp(0));
         let mut request = Register {
@@ -220,6 +218,7 @@ impl Applicant {
             follows,
             identity,
             token,
+            host_proof,
             steady,
             doubts_folder: self.doubts_folder,
         };

@@ -135,6 +135,9 @@ impl Shared {
             self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
             self.finder().set_voters(view.key_voters().collect());
         }
+        if !old.pins.ptr_eq(&view.pins) {
+            crate::take_pins(self.finder().net(), &view);
+        }
         for (id, _) in changes(&old.conditions, &view.conditions) {
             let Condition { sick, behind, .. } = view.condition(*id);
             self.finder().net().set_behind(*id, *sick || *behind);

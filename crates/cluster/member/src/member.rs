@@ -221,6 +221,7 @@ impl Member {
             self.spawn(|shared| async move { shared.keep_fences().await });
             self.spawn(|shared| async move { shared.send_acknowledgements().await });
             self.spawn(|shared| async move { shared.keep_renewing().await });
+            self.spawn(|shared| async move { shared.keep_pinned().await });
         }
     }
 

@@ -139,6 +139,7 @@ impl Shared {
                 let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
                 *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
                 self.want(revision);
+                self.finder().net().confirm_pins(time);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.note_attendance();
                 self.lease.send_modify(|lease| lease.grant(revision, until, lease::now()));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use keyfall_net::pki::Signature;
+use keyfall_net::pki::{HostKeyId, HostProof, Signature};
 use keyfall_net::requests;
 use keyfall_types::{
     DiskCounter, FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId,
@@ -61,6 +61,9 @@ pub struct Register {
     /// One of its folders may be old or empty, so what the disk has proven no longer counts.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub doubts_folder: bool,
+    /// The host key's signature of [`host_challenge`] for `nonce`.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub host_proof: HostProof,
 }
 
 /// Which host starts with the identity from which join token.
@@ -70,9 +73,25 @@ pub struct TokenUse {
     pub join_by: Option<Timestamp>,
     /// Drawn by `keyfall join`, and in no token. `None` if an earlier release installed the identity.
     pub host: Option<u64>,
+    /// The host's own key, which control reads from the proof. `None` if the host has none.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub host_key: Option<HostKeyId>,
+}
+
+/// Has control pin the host of a node that runs. The proofs are as in [`Register`], with `start` for the nonce.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinHost {
+    pub start: Start,
+    pub identity: Option<Signature>,
+    pub token: TokenUse,
+    pub host_proof: HostProof,
 }
 
 pub const REGISTERS: &[u8] = b"keyfall register";
+
+pub fn host_challenge(nonce: u64) -> Vec<u8> {
+    [REGISTERS, &nonce.to_le_bytes()].concat()
+}
 
 /// The nonce of the process that answers, unless that is about to end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,9 +222,10 @@ pub struct ViewPiece {
 pub struct ListVoters;
 
 requests! {
-    WhichProcess => Option<u64>, "member.which-process", Consensus, [Key, Storage], OPEN_TO_EVICTED;
-    ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_EVICTED;
-    Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    WhichProcess => Option<u64>, "member.which-process", Consensus, [Key, Storage], OPEN_TO_ANY_HOST;
+    ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_ANY_HOST;
+    Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_ANY_HOST;
+    PinHost => ControlResult<()>, "control.pin-host", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     RelayRenewal => ControlResult<Grant>, "control.relay-renewal", Consensus, [Storage, Key];
     RenewFor => ControlResult<Grant>, "control.renew-for", Consensus, [Key];

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keyfall_net::pki::{HOST_KEY_FILE, HostKey};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 use rustix::process::{Uid, geteuid};
 use serde_json::json;
 
-use super::bundle::Bundle;
+use super::bundle::{Bundle, IDENTITY_DIR};
 use super::inventory::{Placement, check_host};
 use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
 use crate::output::{self, Output};
@@ -241,6 +242,10 @@ pub fn join(args: Join, out: Output) -> Result<()> {
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.exists();
     bundle.install(&args.dir)?;
+    let host_key = args.dir.join(IDENTITY_DIR).join(HOST_KEY_FILE);
+    if HostKey::load(&host_key)?.is_none() {
+        HostKey::create(&host_key)?;
+    }
     if let Some(root_key) = bundle.config.root_key.as_ref().filter(|_| !joined_before) {
         keyfall_keys::create_root_key(&args.dir.join(root_key))
             .context("cannot write a root key")?;

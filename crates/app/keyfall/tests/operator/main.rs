@@ -10,6 +10,7 @@ mod deletion;
 mod errors;
 mod exposure;
 mod figures;
+mod hosts;
 mod lost_disks;
 mod machines;
 mod orders;

@@ -17,6 +17,9 @@ use zeroize::Zeroizing;
 
 use super::{PkiError, files, invalid};
 
+/// Beside the identities.
+pub const HOST_KEY_FILE: &str = "host.key";
+
 const SIGNING_CONTEXT: &[u8] = b"keyfall host key v1\0";
 const PUBLIC_KEY_BYTES: usize = 32;
 

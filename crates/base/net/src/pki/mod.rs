@@ -16,7 +16,7 @@ use keyfall_types::{NodeId, Timestamp};
 use rustls::pki_types::{CertificateDer, ServerName};
 
 pub use authority::{Authority, IDENTITY_LIFE};
-pub use host_key::{HostKey, HostKeyId, HostProof, Pin, Shown};
+pub use host_key::{HOST_KEY_FILE, HostKey, HostKeyId, HostProof, Pin, Shown};
 pub use identity::Identity;
 pub use trust::{Signature, Trust};
 

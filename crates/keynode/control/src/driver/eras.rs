@@ -25,7 +25,7 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct WhichEra;
 
 requests! {
-    WhichEra => Option<(ClusterId, Era)>, "control.which-era", Consensus, [Key], OPEN_TO_EVICTED;
+    WhichEra => Option<(ClusterId, Era)>, "control.which-era", Consensus, [Key], OPEN_TO_ANY_HOST;
 }
 
 pub(super) fn era_of(state: &State) -> Option<(ClusterId, Era)> {

@@ -16,7 +16,7 @@ use crate::state::Progress;
 pub(super) struct WhichBackup;
 
 requests! {
-    WhichBackup => Offer, "control.which-backup", Consensus, [Key], OPEN_TO_EVICTED;
+    WhichBackup => Offer, "control.which-backup", Consensus, [Key], OPEN_TO_ANY_HOST;
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

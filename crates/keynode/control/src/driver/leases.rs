@@ -57,14 +57,18 @@ fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
 }
 
 /// A former key node may have kept the credential key, and the view has what else goes into
-/// the secrets of later access keys. So it hears nothing more.
+/// the secrets of later access keys. So it hears nothing more. A node that has never joined may be
+/// anyone with an expired token.
 pub(super) fn may_see_view(state: &State, node: NodeId) -> bool {
-    !state.view.is_former_key_node(node) && !state.has_outlived_its_control(node)
+    state.view.nodes.contains_key(&node)
+        && !state.view.is_former_key_node(node)
+        && !state.has_outlived_its_control(node)
 }
 
 impl Service {
     pub fn serve_leases(self: &Arc<Self>) {
         self.handle_relayed(Self::register);
+        self.handle_relayed(Self::pin_host);
         self.handle(|service, peer, request| service.renew(peer.node, request));
         self.handle(Self::relay_renewal);
         self.handle(Self::renew_for);

@@ -9,7 +9,7 @@ use keyfall_proto::control::{
     PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
-use keyfall_proto::lease::{Register, Registered, StopCleanly};
+use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
 use keyfall_types::{Fingerprint, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ pub(super) struct Relayed<R>(Peer, R);
 
 requests! {
     Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
+    Relayed<PinHost> => ControlResult<()>, "control.relayed-pin-host", Consensus, [Key];
     Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
     Relayed<CatalogsErased> => ControlResult<()>, "control.relayed-catalogs-erased", Foreground, [Key];

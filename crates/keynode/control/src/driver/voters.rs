@@ -47,9 +47,9 @@ pub(super) struct IsVoter(pub Incarnation);
 
 requests! {
     // A voter that joined after a restored backup is not in the view.
-    IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_EVICTED;
-    FoundsAlone => bool, "control.founds-alone", Consensus, [Key], OPEN_TO_EVICTED;
-    FoundsAs => Incarnation, "control.founds-as", Consensus, [Key], OPEN_TO_EVICTED;
+    IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_ANY_HOST;
+    FoundsAlone => bool, "control.founds-alone", Consensus, [Key], OPEN_TO_ANY_HOST;
+    FoundsAs => Incarnation, "control.founds-as", Consensus, [Key], OPEN_TO_ANY_HOST;
     IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
 }
 

@@ -3,7 +3,7 @@
 use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{GroupFilled, SurveyFinding};
-use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly};
+use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly, TokenUse};
 use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{COPIES, Move, Rights};
@@ -118,6 +118,8 @@ pub enum Command {
     ResumeClock((Start, Timestamp)),
     #[serde(with = "keyfall_types::only_v5")]
     CatalogsErased((NodeId, Start)),
+    #[serde(with = "keyfall_types::only_v5")]
+    PinHost((NodeId, Start, TokenUse)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -26,6 +26,7 @@ mod later_keys;
 mod later_view;
 mod nodes;
 mod pairings;
+mod pins;
 mod recall;
 mod repeats;
 mod restore;
@@ -192,6 +193,7 @@ impl State {
             Command::Register(node, request) => {
                 return self.register(node, request).map(Outcome::Registered);
             }
+            Command::PinHost((node, start, token)) => self.pin_running(node, start, token)?,
             Command::Renew(renewals) => return Ok(self.renew(renewals)),
             Command::Stop(node, stop) => self.stop(node, &stop),
             Command::Expire(nodes) => self.expire(&nodes),

@@ -175,6 +175,7 @@ impl State {
         }
         (record.registration, record.closed) = (Some((nonce, answer)), false);
         record.is_outdated = false;
+        self.pin(id, token);
         if is_unconfirmed {
             self.bar_unconfirmed(id);
         }
@@ -218,8 +219,7 @@ impl State {
                 // It may have moved to this host after the backup that control was restored from.
                 let may_have_moved =
                     self.recall.is_some() && request.disk.is_some() && latest < self.least_start;
-                let record = self.nodes.get(&id).filter(|_| !may_have_moved);
-                record.map_or(Ok(()), |it| it.tokens.check(request.token, self.now))?;
+                self.check_host(id, request.token, may_have_moved)?;
                 self.check_returning_disk(id, request.disk)
             }
         }

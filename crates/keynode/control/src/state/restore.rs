@@ -114,6 +114,7 @@ impl State {
             record.former_groups = None;
             self.void_disk_reports(id);
         }
+        self.outdate_pins();
         // It may have been abandoned since, and the tenant used again.
         for (id, tenant) in self.view.tenants.clone() {
             if tenant.deletion == Some(Deletion::Emptying) {

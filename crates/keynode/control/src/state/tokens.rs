@@ -19,7 +19,11 @@ pub fn refuse_token(why: String) -> ControlError {
 }
 
 impl UsedTokens {
-    pub fn check(&self, TokenUse { join_by, host }: TokenUse, now: Timestamp) -> ControlResult<()> {
+    pub fn check(
+        &self,
+        TokenUse { join_by, host, .. }: TokenUse,
+        now: Timestamp,
+    ) -> ControlResult<()> {
         let Some(deadline) = join_by else { return Ok(()) };
         // A running node takes a renewed identity from a token, and shows it only at its next start.
         let may_be_renewal =
@@ -35,14 +39,22 @@ impl UsedTokens {
         }
     }
 
+    pub fn knows_host(&self, host: Option<u64>) -> bool {
+        host.is_some() && self.0.values().any(|known| *known == host)
+    }
+
+    pub fn deadlines(&self) -> impl Iterator<Item = Timestamp> {
+        self.0.keys().copied()
+    }
+
     /// A start with no token is on a host that has no number yet, as after a folder was copied.
     pub fn note_unnumbered_host(&mut self, now: Timestamp) {
         if !self.0.is_empty() {
-            self.note(TokenUse { join_by: Some(Timestamp(0)), host: None }, now);
+            self.note(TokenUse { join_by: Some(Timestamp(0)), ..TokenUse::default() }, now);
         }
     }
 
-    pub fn note(&mut self, TokenUse { join_by, host }: TokenUse, now: Timestamp) {
+    pub fn note(&mut self, TokenUse { join_by, host, .. }: TokenUse, now: Timestamp) {
         if let Some(deadline) = join_by {
             self.0.retain(|other, _| *other >= now);
             self.0.insert(deadline, host);
@@ -58,7 +70,7 @@ mod tests {
     fn a_token_admits_one_host_and_a_renewal_outlasts_its_deadline() {
         let mut used = UsedTokens::default();
         let mut starts = |deadline, host, now| {
-            let token = TokenUse { join_by: Some(Timestamp(deadline)), host };
+            let token = TokenUse { join_by: Some(Timestamp(deadline)), host, host_key: None };
             used.check(token, Timestamp(now)).map(|()| used.note(token, Timestamp(now))).is_ok()
         };
         assert!(

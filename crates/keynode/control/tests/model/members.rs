@@ -59,6 +59,7 @@ impl World<'_> {
                 reads,
                 follows,
                 identity: None,
+                host_proof: Default::default(),
                 token: Default::default(),
             },
         );

@@ -10,6 +10,7 @@ mod key_nodes;
 mod keys;
 mod nodes;
 mod outages;
+mod pins;
 mod placement;
 mod restore;
 mod safety;

@@ -121,6 +121,7 @@ impl World {
             ),
             reads: FormatVersion::NEWEST,
             identity: None,
+            host_proof: Default::default(),
             token: Default::default(),
         }
     }

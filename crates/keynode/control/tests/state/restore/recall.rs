@@ -372,7 +372,8 @@ fn nodes_that_joined_after_the_backup_hold_up_a_proof_or_are_named_in_its_certif
 fn a_node_that_moved_after_the_backup_starts_though_its_token_has_expired() {
     let mut world = World::new(3);
     let start_on = |world: &mut World, host, deadline| {
-        let token = TokenUse { join_by: Some(Timestamp(deadline)), host: Some(host) };
+        let token =
+            TokenUse { join_by: Some(Timestamp(deadline)), host: Some(host), host_key: None };
         world.apply(Command::Register(NodeId(11), Register { token, ..world.registration(11) }))
     };
     start_on(&mut world, 1, 2000).unwrap();
@@ -418,7 +419,7 @@ fn rule_14_no_disk_is_read_before_a_voter_has_started() {
 fn a_node_that_was_set_up_by_copying_restarts_after_a_delivery() {
     let mut world = World::new(3);
     let mut start_with = |deadline: Option<u64>, host, now| {
-        let token = TokenUse { join_by: deadline.map(Timestamp), host };
+        let token = TokenUse { join_by: deadline.map(Timestamp), host, host_key: None };
         world.now = Timestamp(now);
         world.apply(Command::Register(NodeId(11), Register { token, ..world.registration(11) }))
     };

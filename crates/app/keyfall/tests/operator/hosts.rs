@@ -1,0 +1,114 @@
+//! A join token is an identity only on the host that has used it.
+
+use std::fs;
+use std::time::Duration;
+
+use keyfall_net::pki::Identity;
+use keyfall_net::{Net, RpcError};
+use keyfall_node::NodeConfig;
+use keyfall_proto::lease::WatchView;
+use keyfall_types::Revision;
+use rustix::process::Signal;
+
+use crate::common::{Cluster, eventually};
+use crate::{assert_filled, assert_says, audited, fill};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What each voter says to a call from `host`, which has joined with a token but runs no node.
+async fn answers_to(cluster: &Cluster, host: &str) -> Vec<Option<RpcError>> {
+    let config = NodeConfig::load(&cluster.dir().join(host).join("keyfall.toml")).unwrap();
+    let dir = &config.identity_dir;
+    let identity = Identity::load(&dir.join("node.pem"), &dir.join("ca.pem")).unwrap();
+    let net = Net::listen(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), identity);
+    let mut answers = Vec::new();
+    for voter in &config.key_nodes {
+        net.set_address(voter.id, &voter.address);
+        answers.push(net.call(voter.id, WatchView { have: Revision(0) }, CALL_TIMEOUT).await.err());
+    }
+    net.shutdown();
+    answers
+}
+
+async fn until_refused(cluster: &Cluster, host: &str) {
+    let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(30) };
+    let refused = vec![Some(RpcError::OtherHost); 3];
+    polling.until("the refusals", async || answers_to(cluster, host).await == refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peers_refuse_a_token_once_it_is_used_or_has_expired() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    let token = cluster.run("node token storage-1 --dir .");
+    cluster.run(&format!("join {token} --dir other"));
+    assert_eq!(answers_to(&cluster, "other").await, [None, None, None], "it is still unused");
+
+    cluster.run(&format!("join {token} --dir nodes/storage-1"));
+    cluster.signal("storage-1", Signal::HUP);
+    until_refused(&cluster, "other").await;
+
+    let unused = cluster.run("node token storage-2 --valid-for 5s --dir .");
+    cluster.run(&format!("join {unused} --dir late"));
+    until_refused(&cluster, "late").await;
+    assert_filled(&client).await;
+    eventually("the audit", || {
+        cluster.run("audit list --json").contains("expired join token").then_some(())
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_from_tokens_outlast_their_deadlines_an_empty_disk_a_renewal_and_new_hosts() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    let nodes = cluster.nodes();
+    let deliver = |valid_for: &str| {
+        for node in &nodes {
+            let token =
+                cluster.run(&format!("node token {} --valid-for {valid_for} --dir .", node.name));
+            cluster.run(&format!("join {token} --dir nodes/{}", node.name));
+        }
+    };
+    // No node is told of these tokens before they expire.
+    deliver("3s");
+    cluster.dev("down");
+    std::thread::sleep(Duration::from_secs(3));
+    fs::remove_dir_all(&cluster.storage_nodes()[2].data_dir).unwrap();
+    cluster.dev("up");
+    cluster.wait_until_settled();
+
+    cluster.run("pki renew --dir .");
+    deliver("1h");
+    cluster.dev("reload");
+    cluster.run("reprotect acme --yes");
+
+    // Every node takes its disk to a new host at once, so the voters start with outdated pins.
+    cluster.dev("down");
+    let earlier = cluster.dir().join("earlier");
+    keyfall_testing::copy_dir(&nodes[0].dir().join("identity"), &earlier.join("identity"));
+    fs::copy(nodes[0].config_path(), earlier.join("keyfall.toml")).unwrap();
+    for node in &nodes {
+        fs::remove_file(node.dir().join("identity/host.key")).unwrap();
+    }
+    deliver("2h");
+    cluster.dev("up");
+    cluster.wait_until_settled();
+    assert_filled(&client).await;
+    audited(&cluster, "cluster", "node-new-host");
+    until_refused(&cluster, "earlier").await;
+}
+
+#[test]
+fn a_voter_is_told_that_its_token_was_used_on_another_host() {
+    let cluster = Cluster::up(3);
+    let token = cluster.run("node token key-3 --dir .");
+    cluster.dev("stop key-3");
+    cluster.run(&format!("join {token} --dir nodes/key-3"));
+    cluster.dev("start key-3");
+    cluster.wait_until_settled();
+    cluster.dev("stop key-3");
+    cluster.run(&format!("join {token} --dir other"));
+    assert_says(cluster.try_run("server --config other/keyfall.toml"), 1, &["already used"]);
+}

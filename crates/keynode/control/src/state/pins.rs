@@ -1,0 +1,102 @@
+//! Pinning each node to its host's key, so that other nodes refuse its spent join tokens.
+
+use keyfall_net::pki::{Pin, Shown};
+use keyfall_proto::control::ControlResult;
+use keyfall_proto::lease::TokenUse;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{FormatVersion, NodeId, Start};
+
+use super::tokens::refuse_token;
+use super::{About, CLUSTER_ACTOR, State, invalid};
+
+impl State {
+    /// Refuses a host that has only a used or expired token. `may_have_moved` is true if control was
+    /// restored, and has forgotten the tokens that were used since the backup.
+    pub(super) fn check_host(
+        &self,
+        id: NodeId,
+        token: TokenUse,
+        may_have_moved: bool,
+    ) -> ControlResult<()> {
+        let (Some(record), pin) = (self.nodes.get(&id), self.view.pins.get(&id)) else {
+            return Ok(());
+        };
+        let TokenUse { join_by, host_key, .. } = token;
+        if host_key.is_some() && pin.is_some_and(|pin| pin.host_key == host_key) {
+            return Ok(());
+        }
+        if !may_have_moved {
+            record.tokens.check(token, self.now)?;
+        }
+        // A host that has lost only its key still has the number in its identity's file.
+        if pin.is_none_or(|pin| pin.admits(Shown { join_by, host_key }, self.now))
+            || record.tokens.knows_host(token.host)
+        {
+            return Ok(());
+        }
+        Err(refuse_token("was already used on another host, or has expired".into()))
+    }
+
+    /// Call this once the host has been checked, and its token noted.
+    pub(super) fn pin(&mut self, id: NodeId, token: TokenUse) {
+        if self.format() < FormatVersion::V5 {
+            return;
+        }
+        let earlier = self.view.pins.get(&id).cloned();
+        let has_left_a_host = |pin: &Pin| pin.host_key.is_some() && pin.host_key != token.host_key;
+        if earlier.as_ref().is_some_and(has_left_a_host) {
+            let name = self.view.nodes[&id].name.clone();
+            self.audit(CLUSTER_ACTOR, "node-new-host", About::Cluster, name);
+        }
+        if token.host_key.is_none() {
+            if earlier.is_some() {
+                self.view.pins.remove(&id);
+            }
+            return;
+        }
+        if self.view.pins.is_empty() && !self.was_restored() {
+            // Founders are members before they start, so their tokens would never expire.
+            let unstarted = self.view.nodes.iter().filter(|(_, node)| node.start == Start(0));
+            self.view.pins = unstarted.map(|(id, _)| (*id, Pin::default())).collect();
+        }
+        let pin = Pin {
+            host_key: token.host_key,
+            pinned_at: self.now,
+            used_tokens: self.nodes[&id].tokens.deadlines().collect(),
+            may_be_outdated: false,
+        };
+        if earlier.is_none_or(|earlier| Pin { pinned_at: self.now, ..earlier } != pin) {
+            self.view.pins.insert(id, pin);
+        }
+    }
+
+    /// For a node that runs. Only a start, which is refused while the node runs, moves it to another host.
+    pub(super) fn pin_running(
+        &mut self,
+        id: NodeId,
+        start: Start,
+        token: TokenUse,
+    ) -> ControlResult<()> {
+        let is_other_host = self.view.pins.get(&id).is_some_and(|it| it.host_key != token.host_key)
+            && !self.nodes[&id].tokens.knows_host(token.host);
+        if !self.is_present_start(id, start) || token.host_key.is_none() || is_other_host {
+            return invalid("the node last started on another host; restart it");
+        }
+        self.check_host(id, token, false)?;
+        self.nodes[&id].tokens.note(token, self.now);
+        self.pin(id, token);
+        Ok(())
+    }
+
+    /// After a restore. The voters found control anew, on whichever hosts they have.
+    pub(super) fn outdate_pins(&mut self) {
+        for (id, pin) in self.view.pins.clone() {
+            let node = &self.view.nodes[&id];
+            if node.kind == NodeKind::KeyVoter && node.start == Start(0) {
+                self.view.pins.remove(&id);
+            } else {
+                self.view.pins.insert(id, Pin { may_be_outdated: true, ..pin });
+            }
+        }
+    }
+}
