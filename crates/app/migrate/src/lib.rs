@@ -3,12 +3,16 @@
 //! Each directory is migrated by itself, in any order. Nothing here decides what is replicated: the
 //! voters replay their old logs by the rules that wrote them, and their leader then logs the rise.
 
+mod rows;
+
 use std::io;
 
 use anyhow::{Result, bail, ensure};
 use keyfall_disk::{Disk, Format, FormatError};
 use keyfall_types::FormatVersion;
 use serde::{Deserialize, Serialize};
+
+pub use self::rows::seal_rows;
 
 const OWNER: &str = "owner";
 /// Is there from a migration's first step until its last.

@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::Result;
-use keyfall_catalog::RowsIn;
 use keyfall_control::Control;
 use keyfall_disk::{Disk, Queue};
 use keyfall_keys::RootKeyFile;
@@ -25,7 +24,6 @@ pub type RootKeyLookup = Pin<Box<dyn Future<Output = io::Result<RootKeyFile>> + 
 pub struct Host {
     /// The data directory.
     pub data: Arc<dyn Disk>,
-    pub rows: RowsIn,
     /// Where the gateway cuts a body.
     pub chunk_bytes: usize,
     /// Founding voters only.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_admin::Admin;
-use keyfall_catalog::RowsIn;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
 use keyfall_store::segments_dir;
@@ -85,7 +84,6 @@ fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result
     Ok(Host {
         on_control: Box::new(|_| ()),
         data: pins.open(&config.data_dir, config.s3.is_some().then_some("catalog"))?,
-        rows: RowsIn::Fjall,
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,
         root_key: root_key.transpose()?,

@@ -59,9 +59,16 @@ impl StorageParts {
         let folder = segments.clone();
         applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
         let member = applicant.join().await?;
+        let (data, incarnation, key) =
+            (host.data.clone(), member.incarnation(), member.sealing_key().clone());
+        let seal = move || keyfall_migrate::seal_rows(&data, incarnation, &key);
+        host.data
+            .run(keyfall_disk::Queue::Writes, seal)
+            .await
+            .context("cannot seal the catalog's rows, which needs their size in free space")?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments.clone(), member.clone()),
-            Ranges::start(net.clone(), member.clone(), host.data.clone(), host.rows),
+            Ranges::start(net.clone(), member.clone(), host.data.clone()),
         )?;
         member.stamp_folder(VolumeKind::Segments, segments).await?;
         let keys = KeyClient::new(net.clone(), member.clone());

@@ -32,12 +32,8 @@ impl Format for SealedUnder {
 
 impl Member {
     /// Storage nodes only. They have it from the moment that they join.
-    pub fn sealing_key(&self) -> Option<&Arc<SealingKey>> {
-        self.shared.sealing_key.get()
-    }
-
-    pub async fn wait_for_sealing_key(&self) -> Arc<SealingKey> {
-        self.shared.sealing_key.wait().await.clone()
+    pub fn sealing_key(&self) -> &Arc<SealingKey> {
+        self.shared.sealing_key.get().expect("a storage node does not join without it")
     }
 
     pub(crate) async fn get_sealing_key(&self, disk: Arc<dyn Disk>) -> io::Result<()> {

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_catalog::{Catalog, Ranges, RowsIn};
+use keyfall_catalog::{Catalog, Ranges};
 use keyfall_disk::MemoryDisk;
 use keyfall_member::Member;
 use keyfall_net::Role;
@@ -120,8 +120,7 @@ async fn main() {
         stand_ins::serve_store(&net, &world);
         let (member, _) = Member::fake_calling(net.clone(), CONTROL, view.clone());
         let disk = Arc::new(MemoryDisk::new(1 << 32));
-        servers
-            .push(Ranges::start(net.clone(), member.clone(), disk, RowsIn::Memory).await.unwrap());
+        servers.push(Ranges::start(net.clone(), member.clone(), disk).await.unwrap());
         catalogs.push(Catalog::new(net.clone(), member));
         nets.push(net);
     }

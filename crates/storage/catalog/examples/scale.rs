@@ -54,12 +54,10 @@ async fn run() {
     let net = network.join(NODE, Role::Storage);
     net.handle(|_, call: ConfirmCopies| ready(Ok(vec![true; call.chunks.len()])));
     let (member, control) = Member::fake_calling(net.clone(), CONTROL, view.clone());
-    control.give_sealing_key(&Default::default());
     let ranges = Ranges::start(
         net.clone(),
         member.clone(),
         Arc::new(keyfall_disk::RealDisk::new(dir.as_ref()).unwrap()),
-        keyfall_catalog::RowsIn::Fjall,
     )
     .await
     .unwrap();

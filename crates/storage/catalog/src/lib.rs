@@ -7,23 +7,22 @@
 //! | `server` | [`Ranges`]: hosts this node's replicas and answers those calls |
 //! | `machine` | What a log entry does to a range. Pure: no disk, socket or clock |
 //! | `disk` | The machine's rows in the node's database, and snapshots of them |
-//! | `store` | What that database is kept in: fjall, or memory in the simulation |
+//! | `store` | What that database is kept in: sorted runs, sealed under the node's key |
 //! | `leader` | What a leader does unasked: splits, moves, garbage, surveys |
 //!
 //! The catalog knows nothing of S3: `keyfall_objects` gives commands and queries their meaning.
 
 mod client;
-mod disk;
+pub mod disk;
 mod leader;
 pub mod machine;
 mod server;
-mod store;
+pub mod store;
 pub mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket};
 pub use leader::{find_lacking, higher_floors};
 pub use server::Ranges;
-pub use store::RowsIn;
 pub use wire::Warrant;
 
 /// Between three and five quarters of `period`, so that nodes and ranges do not act in step.

@@ -33,7 +33,6 @@ impl Task for Compaction {
         let (store, member) = (&rewriter.opener.store, &rewriter.opener.member);
         rewriter.buffers.shrink();
         let (job_store, view) = (store.clone(), member.view());
-        let can_hide = member.sealing_key().is_some();
         // With tens of thousands of keys this takes too long for a thread that serves clients.
         let plan = store.disk().run(Queue::Background, move || {
             let (mut segments, is_fenced) = (job_store.segment_infos(), job_store.fenced());
@@ -47,7 +46,7 @@ impl Task for Compaction {
             stranded
                 .retain(|s| is_fenced(s.name.key) || !job_store.damaged_in(s.name.id).is_empty());
             segments.retain(|s| !is_fenced(s.name.key));
-            let hiding = plan::hiding(if can_hide { &segments } else { &[] }, segment_bytes);
+            let hiding = plan::hiding(&segments, segment_bytes);
             io::Result::Ok((stranded, plan::compaction(segments, segment_bytes, fullness), hiding))
         });
         let (stranded, plan, hiding) = plan.await?;

@@ -70,7 +70,7 @@ pub(crate) fn store_error(error: io::Error) -> StoreError {
 }
 
 pub(crate) fn hiding_of(name: SegmentName, member: &Member) -> Hiding<'_> {
-    name.hiding(member.sealing_key().map(Arc::as_ref))
+    name.hiding(Some(member.sealing_key()))
 }
 
 /// Each start leaves a file for the fences. So a witness whose folder is empty at a later start has
@@ -187,7 +187,7 @@ impl Shared {
         let live = live.filter(|_| !view.restoration.doubts_key(key.tenant, key.version));
         let fingerprint = live.map(|key| key.fingerprint);
         let fingerprint = fingerprint.filter(|it| *it != keyfall_types::Fingerprint::UNKNOWN);
-        let hidden_by = self.member.sealing_key().map(|key| key.id());
+        let hidden_by = Some(self.member.sealing_key().id());
         let mut inventory = self.inventory.lock();
         let name = SegmentName { id: inventory.next_id(), key, fingerprint, hidden_by };
         inventory.add_segment(name, phase);

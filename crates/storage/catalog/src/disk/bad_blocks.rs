@@ -29,12 +29,12 @@ impl Reader {
 
 impl LocalReplicas {
     pub fn has_bad_blocks(&self) -> bool {
-        self.database.sealed().is_some_and(|store| !store.bad_blocks().is_empty())
+        !self.database.store.bad_blocks().is_empty()
     }
 
-    /// Reads every block of the sealed rows once. Damage that is not confined fails the node.
+    /// Reads every block of the rows once. Damage that is not confined fails the node.
     pub async fn scrub(self: &Arc<Self>) -> io::Result<()> {
-        let mut rest = self.database.sealed().map(|store| store.scrub());
+        let mut rest = Some(self.database.store.scrub());
         while let Some(mut scrub) = rest {
             let step = move || -> io::Result<io::Result<Option<Scrub>>> {
                 match scrub.step() {
@@ -51,19 +51,18 @@ impl LocalReplicas {
 
     /// Writes again whatever a start needs and would not find. Returns the bytes that it read.
     pub async fn mend_vital_parts(self: &Arc<Self>) -> io::Result<u64> {
-        let Some(store) = self.database.sealed() else { return Ok(0) };
         let home = self.clone();
         let check = move || {
-            let bytes = store.check_runs();
-            if store.has_run_to_rewrite() {
+            let bytes = home.database.store.check_runs();
+            if home.has_run_to_rewrite() {
                 home.database.write_back_soon();
             }
-            Ok((bytes, home.database.has_lost_small_file(&store)))
+            Ok((bytes, home.database.has_lost_small_file()))
         };
         let (bytes, is_lost) = self.run_on(Queue::BulkReads, check).await?;
         if is_lost {
             tracing::warn!("the catalog's manifest or mark is damaged; writing both again");
-            // A sealed store's sync may fail, as on a full disk, and be made again.
+            // A sync may fail, as on a full disk, and be made again.
             let home = self.clone();
             self.blocking(move || Ok(home.database.sync())).await??;
         }
@@ -71,14 +70,13 @@ impl LocalReplicas {
     }
 
     pub fn has_run_to_rewrite(&self) -> bool {
-        self.database.sealed().is_some_and(|store| store.has_run_to_rewrite())
+        self.database.store.has_run_to_rewrite()
     }
 
     /// Lets merges drop the bad blocks, if no replica has rows in any, nor would after a crash.
     pub async fn write_off_bad_blocks(self: &Arc<Self>) -> io::Result<()> {
-        let Some(store) = self.database.sealed() else { return Ok(()) };
         // An install that begins after this has a shelf that none of them can hold.
-        let blocks = store.bad_blocks();
+        let blocks = self.database.store.bad_blocks();
         if !self.installs.is_empty() {
             return Ok(());
         }
@@ -92,7 +90,7 @@ impl LocalReplicas {
                 }
             }
             home.database.sync()?;
-            store.write_off(blocks);
+            home.database.store.write_off(blocks);
             home.database.write_back_soon();
             Ok(())
         };

@@ -11,15 +11,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::{damage, keys};
-use crate::store::{RowStore, RowView, Sealed, Writes};
+use crate::store::{Layers, Sealed, Writes};
 
 /// Has a folder for each incarnation's catalog.
 pub const FOLDER: &str = "catalog";
+/// In an incarnation's folder.
+pub const LOG_FOLDER: &str = "raft";
 /// In the data directory and not beside the rows, so that losing their whole folder is noticed too.
-const MARK_FILE: &str = "catalog.mark";
+pub const MARK_FILE: &str = "catalog.mark";
 
-/// Counts syncs. It is written among the rows before each sync and to a file of its own after, as a
-/// store silently drops everything behind a damaged spot in its journal.
+/// Counts syncs. It is written among the rows before each sync and to a file of its own after, so
+/// that a store which is missing, or has gone back, is noticed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Mark {
     incarnation: Incarnation,
@@ -32,7 +34,7 @@ impl Format for Mark {
 }
 
 pub struct Database {
-    store: Arc<dyn RowStore>,
+    pub(super) store: Arc<Sealed>,
     /// Locked during a sync.
     mark: Mutex<Mark>,
     data_dir: Arc<dyn Disk>,
@@ -41,7 +43,7 @@ pub struct Database {
     write_back_due: Notify,
 }
 
-pub type View = Arc<dyn RowView>;
+pub type View = Arc<Layers>;
 
 /// Writes that apply together. Each key may appear once.
 #[derive(Default)]
@@ -49,15 +51,14 @@ pub struct Batch(Writes);
 
 impl Database {
     pub fn open(
-        store: Box<dyn RowStore>,
+        store: Sealed,
         data_dir: Arc<dyn Disk>,
         incarnation: Incarnation,
     ) -> io::Result<Self> {
-        let store: Arc<dyn RowStore> = store.into();
         let stored = store.view().get(keys::MARK)?;
         let syncs = stored.map(|row| Mark::decode(&row)).transpose()?.map_or(0, |mark| mark.syncs);
-        // A sealed store has no journal, so one that opens has lost nothing in silence.
-        let saved = match syncs > 0 && store.clone().sealed().is_some() {
+        // The store has no journal, so one that opens with rows has lost nothing in silence.
+        let saved = match syncs > 0 {
             true => data_dir.load_if_sound::<Mark>(MARK_FILE)?,
             false => data_dir.load(MARK_FILE)?,
         };
@@ -66,7 +67,7 @@ impl Database {
         }
         let mark = Mutex::new(Mark { incarnation, syncs });
         let catalogs = data_dir.folder(FOLDER)?;
-        Ok(Self { store, mark, data_dir, catalogs, write_back_due: Notify::new() })
+        Ok(Self { store: Arc::new(store), mark, data_dir, catalogs, write_back_due: Notify::new() })
     }
 
     /// Before an incarnation's first database is made: a damaged mark is about an earlier one.
@@ -81,12 +82,13 @@ impl Database {
         Ok(data_dir.load::<Mark>(MARK_FILE)?.is_some_and(|mark| mark.incarnation == incarnation))
     }
 
-    /// The mark, or the manifest of `store`.
-    pub fn has_lost_small_file(&self, store: &Sealed) -> bool {
+    /// The mark, or the store's manifest.
+    pub fn has_lost_small_file(&self) -> bool {
         // A sync that is under way writes both.
         let was_synced = self.mark.try_lock().is_some_and(|mark| mark.syncs > 0);
         was_synced
-            && (self.data_dir.check_small_file(MARK_FILE).is_none() || store.has_lost_manifest())
+            && (self.data_dir.check_small_file(MARK_FILE).is_none()
+                || self.store.has_lost_manifest())
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
@@ -102,10 +104,6 @@ impl Database {
             self.write_back_due.notify_one();
         }
         Ok(())
-    }
-
-    pub fn sealed(&self) -> Option<Arc<Sealed>> {
-        self.store.clone().sealed()
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -146,7 +144,7 @@ impl Database {
     }
 }
 
-impl dyn RowView {
+impl Layers {
     /// The rows whose keys start with `prefix`, without it.
     pub fn under(&self, prefix: &[u8]) -> io::Result<Vec<(Bytes, Bytes)>> {
         let span = keyfall_proto::catalog::Span::starting_with(prefix.to_vec());

@@ -14,7 +14,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
-pub use database::{Database, FOLDER};
+pub use database::{Database, FOLDER, LOG_FOLDER, MARK_FILE};
 pub use keys::OBJECT_ROWS;
 pub use replica::{Reader, Replica};
 pub use replicas::LocalReplicas;

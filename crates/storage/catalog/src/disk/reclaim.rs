@@ -26,15 +26,15 @@ impl LocalReplicas {
     /// The usable bytes that the rows in memory will leave. It blocks.
     pub fn room_left(&self) -> u64 {
         let usable = self.space().map_or(0, usable_bytes);
-        let store = self.database.sealed().filter(|_| usable < AMPLE_BYTES);
-        usable.saturating_sub(store.map_or(0, |store| store.unflushed_bytes()))
+        let unflushed =
+            if usable < AMPLE_BYTES { self.database.store.unflushed_bytes() } else { 0 };
+        usable.saturating_sub(unflushed)
     }
 
     /// Syncs if that may help, since rows take less in a run than in memory.
     pub(super) fn make_room_for(&self, bytes: u64) -> bool {
-        let may_help =
-            || self.database.sealed().is_some_and(|it| it.unflushed_bytes() >= bytes / 2);
-        // A sealed store's sync may fail, and be made again.
+        let may_help = || self.database.store.unflushed_bytes() >= bytes / 2;
+        // A sync may fail, and be made again.
         bytes <= self.room_left()
             || may_help() && self.database.sync().is_ok() && bytes <= self.room_left()
     }
@@ -42,16 +42,16 @@ impl LocalReplicas {
     /// Returns whether it freed anything. Deletes free nothing while `replicas` or the store hold them
     /// in memory, so those are synced first.
     pub async fn reclaim(self: &Arc<Self>, replicas: Vec<Replica>) -> io::Result<bool> {
-        let Some(store) = self.database.sealed() else { return Ok(false) };
-        let (home, sealed) = (self.clone(), store.clone());
+        let (home, store) = (self.clone(), &self.database.store);
         let is_due = move || {
-            if !sealed.is_cramped().unwrap_or(false) {
+            let store = &home.database.store;
+            if !store.is_cramped().unwrap_or(false) {
                 return Ok(false);
             }
             // Any failure but that of a replica with a bad block fails the node.
             replicas.iter().for_each(|replica| _ = home.watch_over(replica.write_out()));
-            // A sealed store's sync may fail, and be made again.
-            Ok(sealed.is_worth_reclaiming().unwrap_or(false) && home.database.sync().is_ok())
+            // A sync may fail, and be made again.
+            Ok(store.is_worth_reclaiming().unwrap_or(false) && home.database.sync().is_ok())
         };
         if !self.blocking(is_due).await? {
             return Ok(false);

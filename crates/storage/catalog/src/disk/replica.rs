@@ -520,7 +520,7 @@ impl Machine for Replica {
     }
 
     fn awaits_room(&self) -> bool {
-        self.0.home.database.sealed().is_some_and(|store| store.is_backed_up())
+        self.0.home.database.store.is_backed_up()
     }
 
     async fn erase(&self) -> io::Result<()> {

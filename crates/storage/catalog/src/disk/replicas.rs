@@ -268,15 +268,14 @@ impl LocalReplicas {
         self.run_on(Queue::Writes, work).await
     }
 
-    /// The same for a sync or a write-back. A sealed store that lacks room keeps its rows in memory, so
+    /// The same for a sync or a write-back. A store that lacks room keeps its rows in memory, so
     /// that fails with [`NoRoom`], and the node runs on.
     pub(super) async fn repeatable(
         &self,
         work: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let is_sealed = self.database.sealed().is_some();
         let work = move || match work() {
-            Err(error) if is_sealed && error.kind() == io::ErrorKind::StorageFull => {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 Ok(Err(io::Error::new(error.kind(), NoRoom(error))))
             }
             done => done.map(Ok),
@@ -324,8 +323,8 @@ impl LocalReplicas {
         self.failure.wait().await
     }
 
-    /// After a failure: would a restart meet it again? fjall does not say why a compaction stopped
-    /// it, so its files are read to tell a bad block from a full disk.
+    /// After a failure: would a restart meet it again? The first error may have hidden damage, so
+    /// the rows are read.
     pub async fn is_damaged(self: &Arc<Self>) -> bool {
         let Some(failure) = self.failure.get() else { return false };
         let home = self.clone();
@@ -362,23 +361,21 @@ fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Head
 
 #[cfg(test)]
 mod tests {
-    use keyfall_disk::{Disk, MemoryDisk};
+    use keyfall_disk::MemoryDisk;
     use keyfall_proto::catalog::Span;
     use keyfall_raft::{GroupKey, Machine};
     use keyfall_types::NodeId;
 
     use super::*;
-    use crate::RowsIn;
 
     /// Otherwise, once it is added to the child, it has a replica that was announced too early to be served.
     #[tokio::test]
     async fn a_node_keeps_the_child_of_a_split_only_if_it_is_a_founder() {
-        let (disk, first) =
-            (Arc::new(MemoryDisk::new(1 << 20)) as Arc<dyn Disk>, Incarnation::FIRST);
-        let database = Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, first);
+        let (database, first) =
+            (crate::disk::tests::open_on(&MemoryDisk::new(1 << 20)), Incarnation::FIRST);
         let founder = |node| ReplicaId::founder(NodeId(node), first);
         let (home, mut arrivals) =
-            LocalReplicas::load(database.unwrap(), founder(1), Handle::current()).unwrap();
+            LocalReplicas::load(database, founder(1), Handle::current()).unwrap();
         let child = |id, founders| {
             let (span, voters) = (Span::everything(), Vec::new());
             let range = Range::new(RangeDescriptor {

@@ -82,7 +82,7 @@ pub async fn install(
     };
     let _installing = home.installs.token();
     let header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
-    home.database.sealed().inspect(|store| store.note_unused(&header.shelf.prefix()));
+    home.database.store.note_unused(&header.shelf.prefix());
     let mut batch = Batch::default();
     batch.put(&header.abandoned().key(), &header.abandoned().encode());
     home.commit(batch).await?;

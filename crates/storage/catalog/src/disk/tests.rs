@@ -1,5 +1,4 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_disk::{Disk, Format, MemoryDisk};
 use keyfall_objects::{BucketName, BucketState, Command, Phase, Table};
@@ -9,44 +8,13 @@ use keyfall_types::{Incarnation, NodeId, RangeId, TenantId, Timestamp};
 
 use super::*;
 use crate::machine::{RangeOrder, Split, Stamp};
-use crate::store::{RowScan, RowStore, RowView, RowsIn, Writes};
+use crate::store::tests::{open_store, sealing_key};
 use crate::wire::{Commit, Progress, encode};
 
 const ME: NodeId = NodeId(1);
 
-/// Rows in memory whose lookups can be made to fail.
-struct Unreliable(Box<dyn RowStore>, Arc<AtomicBool>);
-
-struct Unreadable;
-
-impl RowStore for Unreliable {
-    fn view(&self) -> Arc<dyn RowView> {
-        if self.1.load(Ordering::SeqCst) { Arc::new(Unreadable) } else { self.0.view() }
-    }
-
-    fn commit(&self, writes: Writes) -> io::Result<bool> {
-        self.0.commit(writes)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-}
-
-impl RowView for Unreadable {
-    fn get(&self, _: &[u8]) -> io::Result<Option<bytes::Bytes>> {
-        Err(io::Error::other("unreadable"))
-    }
-
-    fn scan(&self, _: std::ops::Range<Vec<u8>>) -> RowScan {
-        Box::new(std::iter::once(Err(io::Error::other("unreadable"))))
-    }
-}
-
-fn found(fails_reads: &Arc<AtomicBool>) -> (Arc<LocalReplicas>, Replica) {
-    let (disk, first) = (Arc::new(MemoryDisk::new(1 << 30)) as Arc<dyn Disk>, Incarnation::FIRST);
-    let store = Unreliable(RowsIn::Memory.open(&disk).unwrap(), fails_reads.clone());
-    found_in(Database::open(Box::new(store), disk, first).unwrap())
+fn found() -> (Arc<LocalReplicas>, Replica) {
+    found_in(open_on(&MemoryDisk::new(1 << 30)))
 }
 
 fn found_in(database: Database) -> (Arc<LocalReplicas>, Replica) {
@@ -106,7 +74,7 @@ async fn epoch_in(reader: &Reader, bucket: BucketName) -> Option<u64> {
 
 #[tokio::test]
 async fn a_reader_keeps_its_moment_while_rows_change_and_are_written_out() {
-    let (home, replica) = found(&Arc::default());
+    let (home, replica) = found();
     let mut readers = Vec::new();
     // Several times what is written out at once.
     for epoch in 1..=10_000 {
@@ -124,7 +92,7 @@ async fn a_reader_keeps_its_moment_while_rows_change_and_are_written_out() {
 
 #[tokio::test]
 async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
-    let (home, replica) = found(&Arc::default());
+    let (home, replica) = found();
     let stored = |prefix: &[u8]| home.database.view().under(prefix).unwrap().len();
     for epoch in 1..=10 {
         install(&replica, bucket(epoch), epoch).await;
@@ -140,23 +108,29 @@ async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
 
 #[tokio::test]
 async fn rule_9_after_a_failed_apply_no_rows_are_written_without_their_ledger() {
-    let fails_reads = Arc::default();
-    let (home, replica) = found(&fails_reads);
-    install(&replica, bucket(1), 1).await;
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, replica) = found_in(open_on(&disk));
+    // So many that some blocks are not kept in memory.
+    for number in 1..=2000 {
+        install(&replica, bucket(number), number).await;
+    }
     replica.make_durable().await.unwrap();
-    install(&replica, bucket(2), 2).await;
-    fails_reads.store(true, Ordering::SeqCst);
-    assert!(try_install(&replica, bucket(1), 3).await.is_err());
+    install(&replica, bucket(2), 2001).await;
+    home.database.store.empty_cache();
+    disk.at("sealed-rows").fail_reads(true);
+    assert!(try_install(&replica, bucket(1000), 2002).await.is_err());
+    disk.at("sealed-rows").fail_reads(false);
     assert!(replica.make_durable().await.is_err());
     home.close().await;
 }
 
-/// Raft cuts its log once `make_durable` has returned. The copy lacks what fjall has only buffered.
+/// Raft cuts its log once `make_durable` has returned.
 #[tokio::test]
-async fn fjall_has_synced_all_that_was_applied_before_the_log_may_be_cut() {
+async fn real_files_have_all_that_was_applied_before_the_log_may_be_cut() {
     let open = |dir: &tempfile::TempDir| {
         let disk: Arc<dyn Disk> = Arc::new(keyfall_disk::RealDisk::new(dir.path()).unwrap());
-        let store = RowsIn::Fjall.open(&disk.folder("rows").unwrap()).unwrap();
+        let store =
+            crate::store::Sealed::open(&disk.folder("rows").unwrap(), &sealing_key(1)).unwrap();
         found_in(Database::open(store, disk, Incarnation::FIRST).unwrap())
     };
     let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
@@ -184,9 +158,9 @@ fn had_unsynced_bytes(path: &std::path::PathBuf) -> bool {
     cancelled() != before
 }
 
-fn open_on(disk: &MemoryDisk) -> Database {
-    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
-    Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, Incarnation::FIRST).unwrap()
+pub fn open_on(disk: &MemoryDisk) -> Database {
+    Database::open(open_store(disk, 1).unwrap(), Arc::new(disk.clone()), Incarnation::FIRST)
+        .unwrap()
 }
 
 async fn split(replica: &Replica) -> io::Result<()> {
@@ -245,7 +219,7 @@ fn a_damaged_mark_that_was_forgotten_stays_gone_after_a_power_cut() {
 
 #[tokio::test]
 async fn a_log_with_permits_replays_as_it_was_first_applied() {
-    let (home, replica) = found(&Arc::default());
+    let (home, replica) = found();
     let (incarnation, pairing) = (Incarnation::FIRST, Default::default());
     let permit = crate::machine::Permit { leader: ME, incarnation, term: 2, pairing };
     // The commits are all of term 1, so they apply only while no permit of term 2 stands.
@@ -263,20 +237,15 @@ async fn a_log_with_permits_replays_as_it_was_first_applied() {
     home.close().await;
 }
 
-fn open_sealed(disk: &MemoryDisk) -> Database {
-    let store = crate::store::tests::open_moving(disk, Some(1)).unwrap();
-    Database::open(Box::new(store), Arc::new(disk.clone()), Incarnation::FIRST).unwrap()
-}
-
 #[tokio::test]
 async fn a_bad_block_is_dropped_only_once_no_crash_can_bring_its_replica_back() {
     let disk = MemoryDisk::new(1 << 30);
-    let (home, replica) = found_in(open_sealed(&disk));
+    let (home, replica) = found_in(open_on(&disk));
     for number in 2..3000 {
         install(&replica, bucket(number), number).await;
     }
     replica.make_durable().await.unwrap();
-    while home.database.sealed().unwrap().write_back().unwrap() {}
+    while home.database.store.write_back().unwrap() {}
     let (run, bytes) = disk.files().into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     disk.flip_bit(&run, bytes.len() / 2, 0);
     home.scrub().await.unwrap();
@@ -288,54 +257,39 @@ async fn a_bad_block_is_dropped_only_once_no_crash_can_bring_its_replica_back() 
     batch.delete(&keys::header(replica.id()));
     home.database.commit(batch).unwrap();
     home.write_off_bad_blocks().await.unwrap();
-    while home.database.sealed().unwrap().write_back().unwrap() {}
+    while home.database.store.write_back().unwrap() {}
     assert!(!disk.files().contains_key(&run));
-    assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap(), []);
+    assert_eq!(open_on(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap(), []);
     home.close().await;
 }
 
 #[tokio::test]
 async fn a_rotten_manifest_is_replaced() {
     let disk = MemoryDisk::new(1 << 30);
-    let (home, _) = found_in(open_sealed(&disk));
-    while home.database.sealed().unwrap().write_back().unwrap() {}
+    let (home, _) = found_in(open_on(&disk));
+    while home.database.store.write_back().unwrap() {}
     disk.flip_bit("sealed-rows/manifest", 8, 0);
     home.mend_vital_parts().await.unwrap();
-    open_sealed(&disk.power_loss(0));
+    open_on(&disk.power_loss(0));
     home.close().await;
-}
-
-#[test]
-fn rows_that_have_just_been_sealed_are_not_said_to_have_lost_their_manifest() {
-    let disk = MemoryDisk::new(1 << 30);
-    let store = crate::store::tests::open_moving(&disk, None).unwrap();
-    let database = Database::open(Box::new(store.clone()), Arc::new(disk), Incarnation::FIRST);
-    let (database, key) = (database.unwrap(), crate::store::tests::sealing_key(1));
-    database.sync().unwrap();
-    while database.sealed().is_none() {
-        store.seal_some(&key).unwrap();
-    }
-    assert!(!database.has_lost_small_file(&database.sealed().unwrap()));
 }
 
 #[tokio::test]
 async fn sealed_rows_open_beside_a_damaged_or_unreadable_mark() {
     for is_unreadable in [false, true] {
         let disk = MemoryDisk::new(1 << 30);
-        found_in(open_sealed(&disk)).0.close().await;
+        found_in(open_on(&disk)).0.close().await;
         match is_unreadable {
             true => disk.spoil_block("catalog.mark", 0),
             false => disk.flip_bit("catalog.mark", 8, 0),
         }
-        assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 1);
+        assert_eq!(open_on(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 1);
     }
 }
 
 /// A sealed store with 300 KB of rows in memory, and their keys.
 fn with_unflushed_rows(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Vec<Vec<u8>>) {
-    let store = crate::store::tests::open_moving(disk, Some(1)).unwrap();
-    let database = Database::open(Box::new(store), Arc::new(disk.clone()), Incarnation::FIRST);
-    let (home, _) = found_in(database.unwrap());
+    let (home, _) = found_in(open_on(disk));
     let keys: Vec<_> = (0..300).map(|number| format!("z{number}").into_bytes()).collect();
     let mut batch = database::Batch::default();
     for key in &keys {
@@ -349,7 +303,7 @@ fn with_unflushed_rows(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Vec<Vec<u8>>) 
 async fn rows_in_memory_are_written_out_before_room_is_refused() {
     let (home, _) = with_unflushed_rows(&MemoryDisk::new(500_000));
     assert!(!home.make_room_for(400_000));
-    assert_eq!(home.database.sealed().unwrap().unflushed_bytes(), 0);
+    assert_eq!(home.database.store.unflushed_bytes(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -376,7 +330,7 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
 
 /// The rows in memory do not fit.
 fn with_no_room_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
-    let (home, replica) = found_in(open_sealed(disk));
+    let (home, replica) = found_in(open_on(disk));
     let mut batch = database::Batch::default();
     batch.put(b"z", &Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())));
     home.database.commit(batch).unwrap();
@@ -394,7 +348,7 @@ async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_room(
 
     disk.set_capacity(1 << 30);
     split(&replica).await.unwrap();
-    assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 2);
+    assert_eq!(open_on(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -408,12 +362,12 @@ async fn an_erasure_on_a_full_disk_fails_no_node_and_ends_once_it_is_durable() {
     disk.set_capacity(1 << 30);
     erasure.await.unwrap();
     assert!(home.is_empty());
-    assert!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().is_empty());
+    assert!(open_on(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later() {
-    let (source, sender) = found_in(open_sealed(&MemoryDisk::new(1 << 30)));
+    let (source, sender) = found_in(open_on(&MemoryDisk::new(1 << 30)));
     install(&sender, bucket(1), 2).await;
     sender.make_durable().await.unwrap();
     // So many that a commit has to flush.
@@ -423,8 +377,8 @@ async fn an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later(
     }
     source.database.commit(batch).unwrap();
     let disk = MemoryDisk::new(1 << 30);
-    let (home, replica) = found_in(open_sealed(&disk));
-    while home.database.sealed().unwrap().write_back().unwrap() {}
+    let (home, replica) = found_in(open_on(&disk));
+    while home.database.store.write_back().unwrap() {}
     let files = disk.files().len();
 
     disk.set_capacity((1 << 30) - disk.space().unwrap().free_bytes + 1000);
@@ -438,7 +392,7 @@ async fn an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later(
     let (_, reopened) = {
         let (me, runtime) =
             (ReplicaId::founder(ME, Incarnation::FIRST), tokio::runtime::Handle::current());
-        LocalReplicas::load(open_sealed(&disk.power_loss(0)), me, runtime).unwrap()
+        LocalReplicas::load(open_on(&disk.power_loss(0)), me, runtime).unwrap()
     };
     let reader = { reopened }.try_recv().unwrap().reader().unwrap();
     assert_eq!(epoch_in(&reader, bucket(1)).await, Some(2));

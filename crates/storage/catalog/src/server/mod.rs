@@ -7,10 +7,10 @@ mod calls;
 mod earlier;
 mod exposure;
 pub mod load;
+mod log_key;
 mod mending;
 mod reclaiming;
 mod relay;
-mod sealing;
 mod space;
 mod tending;
 mod unsettled;
@@ -37,14 +37,11 @@ use tokio_util::task::TaskTracker;
 
 use self::load::Meter;
 pub use self::space::can_take_entries;
-use crate::disk::{self, Database, FOLDER, LocalReplicas, Reader, Replica};
+use crate::disk::{self, Database, FOLDER, LOG_FOLDER, LocalReplicas, Reader, Replica};
 use crate::leader::{self, Leaders};
 use crate::machine::RangeOrder;
-use crate::store::{Moving, RowsIn};
+use crate::store::Sealed;
 use crate::wire::{Declined, Outcome, Submission, decode};
-
-/// In the data directory. It has a folder for each incarnation.
-const LOG_FOLDER: &str = "raft";
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -82,14 +79,9 @@ pub struct Hosted {
 impl Ranges {
     /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
     /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
-    pub async fn start(
-        net: Net,
-        member: Member,
-        data_dir: Arc<dyn Disk>,
-        rows_in: RowsIn,
-    ) -> io::Result<Self> {
+    pub async fn start(net: Net, member: Member, data_dir: Arc<dyn Disk>) -> io::Result<Self> {
         wait_if_folder_is_missing(&member, &data_dir).await?;
-        let error = match Self::open(net, member.clone(), data_dir.clone(), rows_in).await {
+        let error = match Self::open(net, member.clone(), data_dir.clone()).await {
             Ok(ranges) => return Ok(ranges),
             Err(error) => error,
         };
@@ -102,21 +94,12 @@ impl Ranges {
         Err(io::Error::new(io::ErrorKind::Interrupted, format!("{cause}; {advice}")))
     }
 
-    async fn open(
-        net: Net,
-        member: Member,
-        data_dir: Arc<dyn Disk>,
-        rows_in: RowsIn,
-    ) -> io::Result<Self> {
+    async fn open(net: Net, member: Member, data_dir: Arc<dyn Disk>) -> io::Result<Self> {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || {
-            io::Result::Ok((
-                ballast::prepare(&*disk)?,
-                open_replicas(&founder, disk, rows_in, runtime)?,
-            ))
+            io::Result::Ok((ballast::prepare(&*disk)?, open_replicas(&founder, disk, runtime)?))
         };
-        let (own_volume, (log, rows, replicas, arrivals)) =
-            data_dir.run(DiskQueue::Writes, open).await?;
+        let (own_volume, (log, replicas, arrivals)) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
         config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
         config.starts.insert(member.me(), member.start());
@@ -126,7 +109,8 @@ impl Ranges {
         config.is_barred = Arc::new(move |id| viewer.view().condition(id).barred);
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
-        config.log_key = member.sealing_key().cloned().map(sealing::log_key);
+        let log_key = log_key::log_key(member.sealing_key().clone());
+        config.log_key = Some(log_key.clone());
         let spaces = space::Spaces::default();
         let paused = spaces.paused.clone();
         config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
@@ -163,7 +147,9 @@ impl Ranges {
         server.spawn(tending::tend_all(server.clone(), arrivals));
         server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
-        server.spawn(sealing::seal_all(server.clone(), rows));
+        // An old format may have left the log in the clear. One that fails stops the node by itself.
+        let owner = server.clone();
+        server.spawn(async move { _ = owner.host.seal_log(log_key).await });
         server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
@@ -202,7 +188,7 @@ impl Ranges {
     }
 
     /// Lets a test order what the range would not, or not then.
-    #[cfg(feature = "memory-rows")]
+    #[cfg(feature = "replica-access")]
     pub fn replica(&self, range: RangeId) -> Arc<Hosted> {
         self.server.hosted(range).expect("the range has a replica here")
     }
@@ -238,15 +224,10 @@ async fn distrust_disk(member: &Member, data_dir: &Arc<dyn Disk>) {
     data_dir.run(DiskQueue::Writes, move || member.distrust_disk()).await;
 }
 
-/// The folder for the Raft log, the rows, and the replicas.
-type Opened = (Arc<dyn Disk>, Moving, Arc<LocalReplicas>, mpsc::UnboundedReceiver<Replica>);
+/// The folder for the Raft log, and the replicas.
+type Opened = (Arc<dyn Disk>, Arc<LocalReplicas>, mpsc::UnboundedReceiver<Replica>);
 
-fn open_replicas(
-    member: &Member,
-    data_dir: Arc<dyn Disk>,
-    rows_in: RowsIn,
-    runtime: Handle,
-) -> io::Result<Opened> {
+fn open_replicas(member: &Member, data_dir: Arc<dyn Disk>, runtime: Handle) -> io::Result<Opened> {
     let (catalogs, name) = (data_dir.folder(FOLDER)?, member.incarnation().to_string());
     catalogs.finish_removals()?;
     let present = catalogs.folders()?;
@@ -254,24 +235,12 @@ fn open_replicas(
         Database::forget_damaged_mark(&data_dir)?;
     }
     let folder = catalogs.folder(&name)?;
-    let open_rows = || Moving::open(&folder, rows_in, member.sealing_key());
-    let is_unbegun = || -> io::Result<bool> {
-        let has_log = folder.folders()?.iter().any(|name| name == LOG_FOLDER);
-        Ok(!has_log && !Database::was_synced(&data_dir, member.incarnation())?)
-    };
-    let rows = match open_rows() {
-        // A crash cut its making short. As a new incarnation, the node would found no range.
-        Err(error) if disk::is_damage(&error) && is_unbegun()? => {
-            Moving::remove_clear_rows(&folder)?;
-            open_rows()?
-        }
-        opened => opened?,
-    };
-    let database = Database::open(Box::new(rows.clone()), data_dir, member.incarnation())?;
+    let rows = Sealed::open_catalog(&folder, member.sealing_key())?;
+    let database = Database::open(rows, data_dir, member.incarnation())?;
     let log = folder.folder(LOG_FOLDER)?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
     let (replicas, arrivals) = LocalReplicas::load(database, me, runtime)?;
-    Ok((log, rows, replicas, arrivals))
+    Ok((log, replicas, arrivals))
 }
 
 /// Called once the log exists, so that ranges with no log always mean that it was lost.

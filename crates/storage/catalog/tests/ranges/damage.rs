@@ -26,11 +26,8 @@ async fn sealed_among(count: u32, settings: Settings) -> (Cluster, Vec<Stored>) 
         stored.push(put(&cluster.catalog, &format!("{number:06}")).await);
     }
     sleep(Duration::from_secs(5)).await;
-    cluster.is_sealed = true;
     for node in nodes(1..=3) {
-        cluster.kill(node).await;
-        cluster.open_node(node, true).await.unwrap();
-        sleep(Duration::from_secs(3)).await;
+        cluster.sync_and_restart(node).await;
     }
     (cluster, stored)
 }

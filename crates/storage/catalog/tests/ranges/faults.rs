@@ -77,9 +77,8 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     let stored = put_many(&cluster.catalog, 200).await;
     let victim = NodeId(2);
     cluster.kill(victim).await;
-    // fjall takes a journal that is cut short for a torn tail, and opens without a word.
-    let journal = cluster.data_dir(victim).join("catalog/1/rows/0.jnl");
-    std::fs::File::options().write(true).open(journal).unwrap().set_len(0).unwrap();
+    // Without its manifest, the store opens as an empty one.
+    std::fs::remove_file(cluster.data_dir(victim).join("catalog/1/sealed-rows/manifest")).unwrap();
     assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::Interrupted);
 
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
@@ -112,6 +111,8 @@ async fn a_damaged_mark_stops_one_start_and_not_the_next() {
     let victim = NodeId(2);
     cluster.kill(victim).await;
     std::fs::write(cluster.data_dir(victim).join("catalog.mark"), "damaged").unwrap();
+    // Beside a sound store the mark would cost nothing.
+    std::fs::remove_file(cluster.data_dir(victim).join("catalog/1/sealed-rows/manifest")).unwrap();
     assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::Interrupted);
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
     cluster.start_node(victim).await.unwrap();
@@ -147,9 +148,24 @@ async fn a_database_that_the_first_start_left_half_made_is_made_again() {
     let (node, dir) = (NodeId(4), cluster.data_dir(NodeId(4)));
     cluster.kill(node).await;
     std::fs::remove_dir_all(&dir).unwrap();
-    std::fs::create_dir_all(dir.join("catalog/1/rows")).unwrap();
-    std::fs::write(dir.join("catalog/1/rows/lock"), "").unwrap();
+    std::fs::create_dir_all(dir.join("catalog/1/sealed-rows")).unwrap();
+    std::fs::write(dir.join("catalog/1/sealed-rows/0.run"), "").unwrap();
     cluster.start_node(node).await.unwrap();
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clear_rows_that_could_not_be_sealed_are_damage_and_not_an_empty_catalog() {
+    let mut cluster = Cluster::in_memory(4, 3, Settings::default()).await;
+    let (node, disk) = (NodeId(4), keyfall_disk::MemoryDisk::new(1 << 30));
+    cluster.kill(node).await;
+    let folder = ["catalog", "1", "rows"].into_iter();
+    folder.fold(
+        std::sync::Arc::new(disk.clone()) as _,
+        |at: std::sync::Arc<dyn keyfall_disk::Disk>, name| at.folder(name).unwrap(),
+    );
+    cluster.memory_disks.insert(node, disk);
+    assert_eq!(cluster.start_node(node).await.unwrap_err().kind(), ErrorKind::Interrupted);
     cluster.stop().await;
 }
 

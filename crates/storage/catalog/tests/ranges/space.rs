@@ -110,12 +110,9 @@ async fn a_write_whose_answer_was_lost_is_not_refused_once_the_disks_are_full() 
     cluster.stop().await;
 }
 
-async fn seal(cluster: &mut Cluster) {
-    cluster.is_sealed = true;
+async fn restart_each(cluster: &mut Cluster) {
     for node in nodes(1..=3) {
-        cluster.kill(node).await;
-        cluster.open_node(node, true).await.unwrap();
-        sleep(Duration::from_secs(3)).await;
+        cluster.sync_and_restart(node).await;
     }
 }
 
@@ -133,7 +130,7 @@ async fn deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps
         stored.push(put_padded(&cluster.catalog, &number.to_string(), bytes).await.unwrap());
     }
     sleep(Duration::from_secs(5)).await;
-    seal(&mut cluster).await;
+    restart_each(&mut cluster).await;
     let before = run_bytes(&cluster, NodeId(3));
     assert!(before as u64 > HEADROOM_BYTES / 2);
     for (node, eighths) in nodes(1..=3).into_iter().zip([6, 6, 3]) {
@@ -194,7 +191,7 @@ async fn a_replica_whose_deletes_do_not_fit_is_erased_once_they_do() {
         futures::future::join_all(puts).await;
     }
     sleep(Duration::from_secs(5)).await;
-    seal(&mut cluster).await;
+    restart_each(&mut cluster).await;
     sleep(Duration::from_secs(30)).await;
     let before = run_bytes(&cluster, full);
     keep_full(&cluster, full, HEADROOM_BYTES / 4).await;
@@ -210,7 +207,7 @@ async fn a_replica_whose_deletes_do_not_fit_is_erased_once_they_do() {
 }
 
 async fn seal_and_lead_at_first(cluster: &mut Cluster) {
-    seal(cluster).await;
+    restart_each(cluster).await;
     cluster.a_leader().await;
     cluster.lead_at(RangeId(1), NodeId(1)).await;
 }

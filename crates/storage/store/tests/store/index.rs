@@ -83,7 +83,8 @@ async fn a_real_directory_is_inspected_while_in_use_and_loads_again() {
         (&*holding.tenant, holding.key_version, holding.copies),
         ("acme", KeyVersion(1), 120)
     );
-    assert!(all_records(&disk(), None).unwrap() == records);
+    let key = keyfall_crypto::SealingKey::new(&Default::default());
+    assert!(all_records(&disk(), Some(&key)).unwrap() == records);
     drop(store);
     let (store, _) = open(disk(), view(1)).await;
     assert!(!store.has(GROUP, id(0)));

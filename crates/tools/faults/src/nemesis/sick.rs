@@ -121,9 +121,8 @@ async fn add_stray_file(context: &Context<'_>, node: &Node, rng: &mut SmallRng) 
 
     let is_kept = (disk::files(&node.data_dir).iter())
         .any(|(path, size)| *size == 5000 && fs::read(path).is_ok_and(|bytes| bytes == junk));
-    // The catalog's database tidies its own folders, and an evicted node erases all that it has.
-    let is_in_database = stray.components().any(|part| part.as_os_str() == "rows");
-    if !is_kept && !is_in_database && incarnation().await? == incarnation_before {
+    // An evicted node erases all that it has.
+    if !is_kept && incarnation().await? == incarnation_before {
         context.find(Problem::ErasedUnknown, format!("{} is gone", stray.display()));
     }
     if stray.exists() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_admin::AdminConfig;
-use keyfall_catalog::{Catalog, RowsIn};
+use keyfall_catalog::Catalog;
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_gateway::{Gateway, Limits};
 use keyfall_keys::RootKeyFile;
@@ -339,7 +339,6 @@ impl Node {
             }),
             data: Arc::new(data),
             segments,
-            rows: RowsIn::Memory,
             chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
             root_key: self

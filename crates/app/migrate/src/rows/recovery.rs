@@ -6,9 +6,8 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
+use keyfall_catalog::disk::damage;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
-
-use crate::disk::damage;
 
 /// Numbers are skipped only by flushes and compactions.
 const LARGEST_STEP: u64 = 1 << 24;
@@ -55,7 +54,7 @@ fn check_version(database: &Path) -> io::Result<()> {
 }
 
 /// Oldest first. The last is the one being written.
-pub fn journals(database: &Path) -> io::Result<Vec<PathBuf>> {
+fn journals(database: &Path) -> io::Result<Vec<PathBuf>> {
     let mut journals = BTreeMap::new();
     for entry in if_present(fs::read_dir(database))?.into_iter().flatten() {
         let path = entry?.path();
@@ -153,7 +152,7 @@ fn number(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |sum, byte| sum << 8 | u64::from(*byte))
 }
 
-pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),

@@ -43,7 +43,7 @@ impl Scrub {
 
 impl Sealed {
     pub fn scrub(&self) -> Scrub {
-        Scrub { runs: self.layers().runs.iter().map(Arc::downgrade).collect(), next_block: 0 }
+        Scrub { runs: self.view().runs.iter().map(Arc::downgrade).collect(), next_block: 0 }
     }
 
     /// False also if it was never written.
@@ -67,7 +67,7 @@ impl Sealed {
                         && self.has_sound_manifest()
                         && run.check_vital_parts().is_err()
                         && self.has_sound_manifest();
-                if is_lost && self.layers().runs.iter().any(|it| Arc::ptr_eq(it, run)) {
+                if is_lost && self.view().runs.iter().any(|it| Arc::ptr_eq(it, run)) {
                     let file = run.name.file_name();
                     tracing::warn!(file, %error, "the file will be written again");
                     run.flaws.lock().has_bad_vital_part = true;
@@ -75,16 +75,16 @@ impl Sealed {
                 0
             })
         };
-        self.layers().runs.iter().map(check).sum()
+        self.view().runs.iter().map(check).sum()
     }
 
     pub fn has_run_to_rewrite(&self) -> bool {
-        self.layers().runs.iter().any(|run| run.flaws.lock().has_bad_vital_part)
+        self.view().runs.iter().any(|run| run.flaws.lock().has_bad_vital_part)
     }
 
     /// Those that are not written off.
     pub fn bad_blocks(&self) -> Vec<(u64, usize)> {
-        let layers = self.layers();
+        let layers = self.view();
         layers.runs.iter().flat_map(|run| layers.bad_blocks(run)).collect()
     }
 
@@ -95,7 +95,7 @@ impl Sealed {
 
     /// No key with this prefix has been written yet. Reads within it pass the known bad blocks by.
     pub fn note_unused(&self, prefix: &[u8]) {
-        for run in &self.layers().runs {
+        for run in &self.view().runs {
             let mut flaws = run.flaws.lock();
             if !flaws.bad_blocks.is_empty() {
                 flaws.lacked_prefixes.push(prefix.to_vec());

@@ -53,6 +53,11 @@ impl Folder {
             Cache::with_weighter(CACHE_BYTES as usize / BLOCK_BYTES, CACHE_BYTES, BlockBytes);
         Arc::new(Self { disk, key, cache })
     }
+
+    #[cfg(test)]
+    pub fn empty_cache(&self) {
+        self.cache.clear();
+    }
 }
 
 /// All that it takes to open a run.

@@ -84,13 +84,13 @@ impl Sealed {
 
     /// Whether merges lack the room to take in all the runs.
     pub fn is_cramped(&self) -> io::Result<bool> {
-        let bytes: u64 = self.layers().runs.iter().map(|run| run.name.kept_bytes()).sum();
+        let bytes: u64 = self.view().runs.iter().map(|run| run.name.kept_bytes()).sum();
         Ok(bytes > spare_bytes(self.folder.disk.space()?))
     }
 
     /// Whether a round of purges may free something, and there is room for the sync that comes first.
     pub fn is_worth_reclaiming(&self) -> io::Result<bool> {
-        let (space, layers) = (self.folder.disk.space()?, self.layers());
+        let (space, layers) = (self.folder.disk.space()?, self.view());
         let rows: u64 = layers.runs.iter().map(|run| run.name.rows).sum();
         let is_nearly_full = space.free_bytes < 2 * space.headroom_bytes();
         let too_few = if is_nearly_full { 0 } else { rows / DEAD_ONE_IN };
@@ -101,7 +101,7 @@ impl Sealed {
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
-        let layers = self.layers();
+        let layers = self.view();
         let unflushed = layers.recent.iter().chain(&layers.flushing);
         let sizes = unflushed.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
         sizes.sum::<usize>() as u64
@@ -109,7 +109,7 @@ impl Sealed {
 
     /// Write-backs do the work.
     pub fn begin_reclaiming(&self) {
-        let runs = Some(self.layers().runs.iter().map(|run| run.name.id).collect());
+        let runs = Some(self.view().runs.iter().map(|run| run.name.id).collect());
         *self.reclaiming.lock() = Reclaiming { deletes: 0, runs, has_freed: false };
     }
 
@@ -127,7 +127,7 @@ impl Sealed {
 
     pub(super) fn next_purge(&self) -> io::Result<Option<Merge>> {
         while let Some(id) = self.next_candidate() {
-            let layers = self.layers();
+            let layers = self.view();
             let mut sound = layers.runs.iter().take_while(|run| layers.can_merge(run));
             let Some(nth) = sound.position(|run| run.name.id == id) else { continue };
             let dead = match layers.dead_bytes(nth) {
@@ -162,7 +162,7 @@ impl Sealed {
     fn piece_of(&self, run: &Run) -> io::Result<Option<Purge>> {
         // While a reader holds on to the last piece's blocks, another would only take more room.
         if self.has_holes_to_punch()
-            || self.layers().runs.len() >= MOST_RUNS
+            || self.view().runs.len() >= MOST_RUNS
             || run.is_flawed()
             || !can_punch(run)
         {
