@@ -34,7 +34,7 @@ def value_after_rollback(lab: Lab) -> str:
             os.kill(pids[name], number)
 
     def renewals() -> list[bytes]:
-        return [(lab.data(name) / "member").read_bytes() for name in ROLLED_BACK]
+        return [(lab.data(name) / "superblock").read_bytes() for name in ROLLED_BACK]
 
     def overwrite_after_images() -> bool:
         tell(signal.SIGCONT)
