@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use keyfall_disk::{Disk, SlotFile};
+use keyfall_disk::{Disk, SlotFile, is_refusal};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{Incarnation, NodeId, VolumeId};
@@ -20,6 +20,14 @@ fn volumes_of(node_kind: NodeKind) -> &'static [VolumeKind] {
         NodeKind::Storage => &[VolumeKind::Segments, VolumeKind::Catalog, VolumeKind::CatalogLog],
         NodeKind::KeyVoter | NodeKind::KeyLearner => &KEY_NODES_VOLUMES,
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Stranger(String);
+
+pub(super) fn is_about_a_stranger(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Stranger>())
 }
 
 fn differ<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
@@ -41,24 +49,22 @@ pub(super) fn check(
     } else {
         return Ok(());
     };
-    Err(io::Error::other(format!(
+    Err(io::Error::other(Stranger(format!(
         "{} holds {kind} of {}{which}; mount {wanted} of this node, {}, there, or an empty volume",
         path.components().as_path().display(),
         owner.name,
         me.name
-    )))
+    ))))
 }
 
 /// `None` if the volume at `path` has no superblock, or a damaged one. Any sound slot names the owner.
 fn read(data_dir: &dyn Disk, path: &str) -> io::Result<Option<Superblock>> {
-    let name = format!("{path}/{SUPERBLOCK_FILE}");
-    let read = || {
-        let Some(file) = SlotFile::open(data_dir, &name)? else { return Ok(None) };
-        let slots = file.read()?;
-        // The error may pass, and the file then show another owner.
-        slots.newest.map_or_else(|| slots.refusal.map_or(Ok(None), Err), |it| Ok(Some(it)))
+    let Some(file) = SlotFile::open(data_dir, &format!("{path}/{SUPERBLOCK_FILE}"))? else {
+        return Ok(None);
     };
-    read().map_err(data_dir.naming(&name))
+    let slots = file.read()?;
+    // The error may pass, and the file then show another owner.
+    slots.newest.map_or_else(|| slots.refusal.map_or(Ok(None), Err), |it| Ok(Some(it)))
 }
 
 /// Returns `me`, with whatever more the volumes know of it.
@@ -69,6 +75,7 @@ pub(super) fn check_all(
     mut me: Owner,
 ) -> io::Result<Owner> {
     let incarnation = root.map_or(Incarnation::FIRST, |root| root.stamp.incarnation);
+    let has_run = root.is_some_and(|root| root.mark().is_some());
     let mut accept = |wanted: VolumeKind, owner: &Owner, kind| {
         check(&data_dir.path().join(wanted.path(incarnation)), (owner, kind), (&me, wanted))?;
         (me.cluster, me.node) = (me.cluster.or(owner.cluster), me.node.or(owner.node));
@@ -79,7 +86,13 @@ pub(super) fn check_all(
         accept(VolumeKind::Data, &root.owner, root.kind)?;
     }
     for wanted in volumes_of(node_kind).iter().copied() {
-        let found = read(data_dir, &wanted.path(incarnation))?.map(|it| (it.owner, it.kind));
+        let path = wanted.path(incarnation);
+        let found = match read(data_dir, &path) {
+            // A node whose segments do not read still serves its ranges. Each stamp checks them again.
+            Err(error) if is_refusal(&error) && wanted == VolumeKind::Segments && has_run => None,
+            read => read.map_err(data_dir.naming(&format!("{path}/{SUPERBLOCK_FILE}")))?,
+        };
+        let found = found.map(|it| (it.owner, it.kind));
         if let Some((owner, kind)) = found.or_else(|| format_4::owner_of(data_dir, wanted)) {
             accept(wanted, &owner, kind)?;
         }

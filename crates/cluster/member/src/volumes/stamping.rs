@@ -9,6 +9,7 @@ use keyfall_disk::{Disk, Queue};
 use keyfall_types::FormatVersion;
 use tokio::time::sleep;
 
+use super::ownership::is_about_a_stranger;
 use super::stamps::{Age, Stamper, WENT_BACK, went_back};
 use super::{VolumeKind, Volumes};
 use crate::member::{Member, Shared};
@@ -117,6 +118,11 @@ impl Shared {
                     let disowned = volumes.as_ref().map(Volumes::disown).transpose();
                     superseded.cancel();
                     disowned.and(Err(error))
+                }
+                // The next start refuses it.
+                Err(error) if is_about_a_stranger(&error) => {
+                    superseded.cancel();
+                    Err(error)
                 }
                 advanced => advanced,
             };

@@ -163,7 +163,10 @@ impl Stamper {
         let stamp =
             Stamp { incarnation: volumes.incarnation_of(self.kind), counter: counter.next() };
         let known = progress.synced.or(noted.filter(|_| !matches!(reading, Reading::Missing)));
-        let written = self.write(stamp, known.and_then(|note| note.volume));
+        let written = match self.write(stamp, known.and_then(|note| note.volume)) {
+            Err(error) if ownership::is_about_a_stranger(&error) => return Err(error),
+            written => written,
+        };
         let volume = match volumes.is_format_4() {
             true => format_4::write_stamp(folder, stamp).map(|()| written.ok())?,
             false => Some(written?),
@@ -187,7 +190,11 @@ impl Stamper {
         let Some(file) = file.filter(|file| file.fits(&next, 0)) else {
             return SlotFile::create(&*self.folder, SUPERBLOCK_FILE, &next, 0).map(|_| next.volume);
         };
-        let slots = file.read()?;
+        let mut slots = file.read()?;
+        // It may be a stranger's.
+        if let Some(error) = slots.refusal.take_if(|_| slots.newest.is_none()) {
+            return Err(self.folder.naming(SUPERBLOCK_FILE)(error));
+        }
         if let Some(found) = slots.newest {
             let (theirs, mine) = ((&found.owner, found.kind), (&next.owner, self.kind));
             ownership::check(self.folder.path(), theirs, mine)?;

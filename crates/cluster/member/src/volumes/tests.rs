@@ -136,6 +136,19 @@ fn no_read_error_hands_a_volume_to_another_node() {
 }
 
 #[test]
+fn segments_that_do_not_read_stop_no_start_and_get_no_stamp_until_they_say_whose_they_are() {
+    let disk = started(FormatVersion::V5).0;
+    let theirs = started_as((NAME, NODE, ClusterId(8)), NodeKind::Storage, FormatVersion::V5).0;
+    mount(&disk, "segments", &theirs, "segments");
+    disk.at("segments").fail_reads(true);
+    let segments = stamper(&open(&disk), VolumeKind::Segments, 0);
+    assert!(segments.advance().is_err());
+    disk.at("segments").fail_reads(false);
+    assert!(ownership::is_about_a_stranger(&segments.advance().unwrap_err()));
+    assert_eq!(disk.at("segments").files(), theirs.at("segments").files());
+}
+
+#[test]
 fn a_counter_outlasts_a_power_cut_on_a_full_disk_and_a_torn_write_leaves_the_one_before() {
     for (format, file, _) in FORMATS {
         let (disk, volumes) = started(format);
@@ -292,8 +305,9 @@ fn a_start_that_cannot_read_a_stamp_counts_on_from_above_it() {
         let (before, volumes) = (disk.image(), open(&disk));
         disk.fail_reads(true);
         assert_eq!(volumes.age_of(VolumeKind::Segments), Age::Unknown);
-        stamper(&volumes, VolumeKind::Segments, 200).advance().unwrap();
         disk.fail_reads(false);
+        disk.fail_next_reads(if format == FormatVersion::V4 { 1 } else { 4 });
+        stamper(&volumes, VolumeKind::Segments, 200).advance().unwrap();
         assert_eq!(open(&disk).age_of(VolumeKind::Segments), Age::Current);
         // As if it had ended before it noted that stamp.
         mount(&disk, "", &before, "");
