@@ -13,8 +13,9 @@ Suspected by a model that read the code, and shown on the simulated network. It 
 
 **Cost.** A number in the state.
 
-**Open.** Two backups from before format 4 have no terms, since earlier releases made them or must read them, and are compared as before. Giving every voter the same backup avoids it.
+**Backups with no term.** Those from before format 4 have none. Voters with different ones of one era now found nothing, and `status` asks for the same on each. `backup create --offline` from such a state replaces no other.
+That also refuses two ordinary old backups, which used to be ordered rightly.
 Nothing else in them tells a deposed leader from its successor. The time of the last command comes nearest, but it is each leader's own clock and may go back, so it would misorder two ordinary backups.
 
 **Test.** `a_cut_off_leaders_backup_does_not_outrank_its_successors` failed with the fix switched off, and passes with it.
-What is left is expected to fail in `a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors`.
+`a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors` and `an_offline_backup_of_an_old_format_replaces_no_other` both fail if `is_comparable_to` is always true, and pass as it is.

@@ -72,7 +72,6 @@ impl<'a> Job<'a> {
         tenant: &'static str,
         rng: &mut SmallRng,
     ) -> Result<Destroyed> {
-        let lists_exposure = context.format().await? > 1;
         let mut job = Self::prepare(context, tenant, rng).await?;
         let (started, in_steps) = (Instant::now(), job.canaries.is_some() || rng.random_bool(0.5));
         context.note(format!(
@@ -86,7 +85,7 @@ impl<'a> Job<'a> {
             false => Self::reprotect(context, tenant, std::slice::from_ref(&job)).await?,
         }
         let elapsed = started.elapsed();
-        if let Some(canaries) = job.canaries.as_ref().filter(|_| lists_exposure) {
+        if let Some(canaries) = &job.canaries {
             canaries.confirm_exposed(context).await?;
         }
         Self::check_and_count(context, vec![job], elapsed).await
