@@ -15,7 +15,7 @@ A refusal to start: a voter that has lost its keys must fetch them unaided.
 
 **Cost.** Two small writes and three syncs for each change of a key node's report, and one new command in control's log. A folder that was only deleted is listed too, as an emptied disk is.
 
-**Left.** Nothing is stamped before format 4. A copy with the latest stamp passes for the folder itself, as a copy of a whole data directory does, and so does a folder whose stamp cannot be read.
+**Left.** Nothing was stamped before format 4, so an upgraded cluster's certificates now say that such a folder may exist (`an_upgraded_clusters_certificate_says_what_old_formats_may_have_left`). A copy with the latest stamp passes for the folder itself, as a copy of a whole data directory does, and so does a folder whose stamp cannot be read.
 `test_a_keys_folder_that_was_swapped_before_format_4_is_listed` is expected to fail. A stand-in that was gone before the node reached control went unrecorded too, [until a later fix](stand-in-keys-folder-is-unlisted.md).
 
 **Tests.** `a_certificate_lists_a_folder_of_keys_that_was_swapped`, `a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure` and

@@ -287,7 +287,7 @@ impl Member {
     }
 
     /// Control's count of the time that it has run, which no jump of any wall clock moves.
-    /// `None` without a lease, and before format 2.
+    /// `None` without a lease.
     pub fn steady_clock(&self) -> Option<Timestamp> {
         self.shared.steady_clock.lock().now().filter(|_| self.has_lease())
     }

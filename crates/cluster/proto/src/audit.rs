@@ -52,7 +52,7 @@ pub struct ChainHead {
     pub hash: String,
 }
 
-/// The asked node begins a new chain, and replies with its name. Needs format 2.
+/// The asked node begins a new chain, and replies with its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseChain;
 

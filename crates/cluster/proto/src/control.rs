@@ -73,7 +73,7 @@ pub struct PlaceRange {
     pub range: RangeDescriptor,
 }
 
-/// From a node that cannot read a segment under one of these revoked `versions`, from format 4. Has
+/// From a node that cannot read a segment under one of these revoked `versions`. Has
 /// a survey that began after `after` found each of the tenant's chunks on two nodes under unrevoked
 /// keys? Control starts one if need be, so the node asks until the answer is yes.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -273,7 +273,7 @@ pub struct AccessSecret {
     pub revision: Revision,
 }
 
-/// The caller's own key for what it keeps beside the chunks. Needs format 3, and no lease.
+/// The caller's own key for what it keeps beside the chunks. Needs no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeSealingKey {
     /// Of the first credential key.
@@ -281,14 +281,14 @@ pub struct NodeSealingKey {
 }
 
 /// Once in each start: what the disk knows beyond the view. The reply is a revision that has
-/// whatever control took from it. Needs format 2.
+/// whatever control took from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportKnownKeys {
     pub start: Start,
     pub ahead: BTreeMap<TenantId, KnownKeys>,
 }
 
-/// The fingerprints that control has on record for these versions, destroyed or not. Needs format 2.
+/// The fingerprints that control has on record for these versions, destroyed or not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindFingerprints(pub Vec<(TenantId, KeyVersion)>);
 

@@ -58,7 +58,7 @@ pub struct ReadChunk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSealed(pub ChunkRef);
 
-/// Reads a chunk through this node's cache, from whichever node holds it. Since format 3.
+/// Reads a chunk through this node's cache, from whichever node holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayChunk(pub ReadChunk);
 

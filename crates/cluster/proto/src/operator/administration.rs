@@ -8,7 +8,7 @@ use super::Order;
 use crate::control::ControlResult;
 use crate::settings::SettingsChange;
 
-/// Returns once every node has the change, or has lost its lease. Needs format 2.
+/// Returns once every node has the change, or has lost its lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Administer {
     pub order: Order,
@@ -57,7 +57,7 @@ pub enum Administration {
     SkipRecovery(String),
 }
 
-/// A gateway is about to lift a hold or bypass a retention, and may once this is answered. Needs format 2.
+/// A gateway is about to lift a hold or bypass a retention, and may once this is answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordLockRelease {
     pub tenant: TenantId,

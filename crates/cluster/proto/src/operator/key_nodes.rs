@@ -1,4 +1,4 @@
-//! Backups, the audit's archives, and finding a key. Changes need format 2.
+//! Backups, the audit's archives, and finding a key.
 
 use std::collections::BTreeMap;
 

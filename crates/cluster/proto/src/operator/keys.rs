@@ -60,7 +60,7 @@ pub struct Reprotect {
 }
 
 /// Revokes those of `versions` that are retired, and has the cluster destroy them on proof. A tenant
-/// that has an open job is left as it is, and reported as `attached`. From format 4.
+/// that has an open job is left as it is, and reported as `attached`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PruneKeys {
     pub order: Order,

@@ -174,7 +174,7 @@ pub struct NodeEstimate {
     pub milliseconds: u64,
 }
 
-/// Asks a storage node what it has of a tenant. Needs format 2.
+/// Asks a storage node what it has of a tenant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHoldings(pub TenantId);
 

@@ -55,14 +55,14 @@ pub struct RevokeAccessKey {
     pub access_key: String,
 }
 
-/// Begins to delete the tenant, or is `Blocked` while a version is held. Needs format 2.
+/// Begins to delete the tenant, or is `Blocked` while a version is held.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteTenant {
     pub order: Order,
     pub tenant: String,
 }
 
-/// The status of the tenant that `order` meant, whoever has its name now. Needs format 4.
+/// The status of the tenant that `order` meant, whoever has its name now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMeantStatus {
     pub order: Order,
