@@ -10,7 +10,7 @@ import subprocess
 from raw import Answer
 
 from .lab import Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open(lab: Lab) -> None:
@@ -60,7 +60,6 @@ def test_a_repeated_skip_recovery_does_not_skip_a_later_recovery(lab: Lab) -> No
     expect(not (skipped and leads), "the repeat let key-2 vote after its next crash")
 
 
-@open_bug("repeated-order-meets-later-tenant")
 def test_a_repeated_creation_finds_a_tenant_whose_name_was_used_before(lab: Lab) -> None:
     lab.found()
     lab.order("tenant", "create", "acme")

@@ -16,6 +16,7 @@ pub use abandon::*;
 pub use administration::*;
 pub use evidence::*;
 pub use key_nodes::*;
+use keyfall_types::Revision;
 pub use keys::*;
 pub use nodes::*;
 pub use rebuild::*;
@@ -27,7 +28,7 @@ pub use tenants::*;
 pub const MAX_TENANTS_PER_CALL: usize = 10_000;
 
 /// Who asked. The id tells a retry from a second order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub actor: String,
     pub id: u64,
@@ -37,11 +38,17 @@ pub struct Order {
     /// The hash of the admin's token, since the name may have another by the time the order arrives.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub token_hash: Option<String>,
+    /// The revision of the key node's view as it took the order, which bounds how late it may apply.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub taken_at: Option<Revision>,
+    /// Numbers the commands of an order that is too large for one.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub part: u32,
 }
 
 impl Order {
     pub fn by(actor: impl Into<String>) -> Self {
-        Self { actor: actor.into(), id: rand::random(), key: None, token_hash: None }
+        Self { actor: actor.into(), id: rand::random(), ..Self::default() }
     }
 }
 

@@ -77,7 +77,9 @@ pub(super) async fn authenticate(
     if !head.method.is_safe() {
         refuse_ignored_input(&head, &body)?;
     }
-    let order = Order { token_hash: admins.hash_of(&actor).map(String::from), ..Order::by(&actor) };
+    let token_hash = admins.hash_of(&actor).map(String::from);
+    let taken_at = node.member.get().map(|member| member.view().revision);
+    let order = Order { token_hash, taken_at, ..Order::by(&actor) };
     let mut caller = Caller { order, admins: Arc::new(admins), node, is_way_out };
     if !is_way_out {
         caller.have_token_adopted().await?;

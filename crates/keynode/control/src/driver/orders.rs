@@ -32,15 +32,13 @@ pub(super) fn tenant_ids(
     tenants: &Tenants,
 ) -> ControlResult<Vec<TenantId>> {
     match tenants {
-        Tenants::All => {
-            // A repeat spares the tenants that were made since.
-            let since = order.and_then(|order| state.first_key_revision_of(order));
-            let is_meant = |id: &TenantId| {
-                !state.view.tenants[id].is_emptied()
-                    && since.is_none_or(|it| state.tenants[id].first().made_no_earlier() <= it)
-            };
-            Ok(state.tenant_names.values().copied().filter(is_meant).collect())
-        }
+        Tenants::All => Ok(match order {
+            Some(order) => state.all_tenants_meant(order),
+            None => {
+                let ids = state.tenant_names.values().copied();
+                ids.filter(|id| !state.view.tenants[id].is_emptied()).collect()
+            }
+        }),
         Tenants::Named(names) => {
             check_count(names)?;
             let mut seen = BTreeSet::new();
@@ -198,7 +196,7 @@ impl Service {
             let id = state.tenant_named(&tenant)?;
             let record = &state.tenants[&id];
             let access_key = record.access_keys.first().map(|(id, _)| id.clone());
-            let (created, revision) = (record.has_obeyed(&order), state.view.revision);
+            let (created, revision) = (record.has_version_from(&order), state.view.revision);
             // A repeat of the order that made the tenant shows a secret again, and maybe a later one.
             if let Some(key) = access_key.clone().filter(|_| !made.contains(&id)) {
                 shown_again.push(audit_entry(
@@ -232,10 +230,12 @@ impl Service {
             salt: rand::random(),
         };
         // A forgotten order may come again. Under its first id, a restore would bring the first secret back.
-        // One that is remembered keeps its id, by which it is known for a repeat.
+        // One from format 4 keeps its id, by which it is known for a repeat.
         let mut ids = (0..).map(|skip| access_key_id(tenant, order.id.wrapping_add(skip)));
         let id = ids
-            .find(|id| !state.has_ended_access_key(tenant, id) || state.has_obeyed(&add(id)))
+            .find(|id| {
+                !state.has_ended_access_key(tenant, id) || state.obeyed_in_format_4(&add(id))
+            })
             .expect("few have ended");
         if state.view.access_keys.contains_key(&id) {
             let actor = order.actor.clone();
@@ -248,18 +248,32 @@ impl Service {
         added.ok_or_else(|| ControlError::NotFound("the new access key is revoked already".into()))
     }
 
+    /// For an order that nobody repeats.
     pub async fn commit_key_change(
         &self,
         order: &Order,
         ids: &[TenantId],
         change: &KeyOrder,
     ) -> ControlResult<()> {
-        for ids in ids.chunks(MAX_TENANTS_PER_CALL) {
+        let parts = ids.chunks(MAX_TENANTS_PER_CALL).map(Vec::from).collect();
+        self.commit_key_parts(order, parts, change).await
+    }
+
+    async fn commit_key_parts(
+        &self,
+        order: &Order,
+        parts: Vec<Vec<TenantId>>,
+        change: &KeyOrder,
+    ) -> ControlResult<()> {
+        for (part, ids) in (0..).zip(parts).filter(|(_, ids)| !ids.is_empty()) {
             let _turn = self.making_keys.lock().await;
-            let state = self.replica.state();
+            let (state, order) = (self.replica.state(), &Order { part, ..order.clone() });
+            if state.is_done(order) {
+                continue;
+            }
             let spares_open_jobs = *change == KeyOrder::Reprotect { again: false };
             let ids = ids.iter().filter(|id| {
-                !(state.tenants[*id].has_obeyed(order)
+                !(state.tenants[*id].lately_made_by(order).is_some()
                     || spares_open_jobs && state.jobs.contains_key(*id))
             });
             // A job that opens before the commit takes the prepared version, and all starts again.
@@ -290,12 +304,18 @@ impl Service {
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
         let is_incident = *tenants == Tenants::All && change != KeyOrder::Rotate;
-        let tenants = tenant_ids(&self.read().await?, Some(&order), tenants)?;
-        self.commit_key_change(&order, &tenants, &change).await?;
+        let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
+        let tenants = tenant_ids(&state, Some(&order), tenants)?;
+        let parts = if is_all {
+            state.parts_of(&tenants, MAX_TENANTS_PER_CALL)
+        } else {
+            vec![tenants.clone()]
+        };
+        self.commit_key_parts(&order, parts, &change).await?;
         let state = self.replica.state();
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
         if change == (KeyOrder::Reprotect { again: false }) {
-            let refused = tenants.iter().filter(|id| !state.tenants[*id].has_obeyed(&order));
+            let refused = tenants.iter().filter(|id| !state.tenants[*id].has_version_from(&order));
             let entry = |id: &TenantId| {
                 let why = "a job is open".into();
                 audit_entry(order.actor.clone(), "reprotect-refused", Some(*id), why)

@@ -52,7 +52,7 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
         revoked_versions: tenant.revoked_versions().collect(),
         kept_versions: tenant.revoked_versions().filter(|version| !due.contains(version)).collect(),
         job: latest_job(state, id).map(|(job, _)| job),
-        attached: !state.tenants[&id].has_obeyed(order),
+        attached: !state.tenants[&id].has_version_from(order),
     }
 }
 

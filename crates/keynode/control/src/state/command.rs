@@ -146,12 +146,8 @@ impl Command {
         order_of!(self)
     }
 
-    /// `None` if it names no token.
-    pub(super) fn without_token(&self) -> Option<Self> {
-        self.order()?.token_hash.as_ref()?;
-        let mut command = self.clone();
-        order_of!(&mut command)?.token_hash = None;
-        Some(command)
+    pub(super) fn order_mut(&mut self) -> Option<&mut Order> {
+        order_of!(self)
     }
 
     /// Those that an operator named, or meant by "all".

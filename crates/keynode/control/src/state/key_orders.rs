@@ -19,7 +19,7 @@ impl State {
     ) -> ControlResult<Option<KeyVersion>> {
         let (tenant, record) = (self.check_tenant(id)?, &self.tenants[&id]);
         let acts = match change {
-            _ if record.has_obeyed(order) => false,
+            _ if record.lately_made_by(order).is_some() => false,
             KeyOrder::Rotate | KeyOrder::Reprotect { again: true } => true,
             KeyOrder::Revoke(versions) => {
                 self.check_versions(id, versions)?;

@@ -87,7 +87,7 @@ impl State {
     }
 
     pub(super) fn learn_tenants_keys(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
-        let order = Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None, token_hash: None };
+        let order = Order { actor: CLUSTER_ACTOR.into(), ..Order::default() };
         let forgotten_from = match self.view.tenants.get(&id) {
             Some(tenant) => tenant.active.next(),
             None => {

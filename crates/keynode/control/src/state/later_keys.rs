@@ -16,7 +16,7 @@ use super::{About, CLUSTER_ACTOR, FreshKey, State};
 const MAX_TRACED_VERSIONS: u32 = 4096;
 
 fn by_cluster() -> Order {
-    Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None, token_hash: None }
+    Order { actor: CLUSTER_ACTOR.into(), ..Order::default() }
 }
 
 fn is_emptied(known: &KnownKeys) -> bool {

@@ -83,7 +83,7 @@ impl State {
     }
 
     fn withdraw_credentials(&mut self, later: &ClusterView, source: &str) {
-        let order = Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None, token_hash: None };
+        let order = Order { actor: CLUSTER_ACTOR.into(), ..Order::default() };
         let (waits, recall) = (self.awaits_disks(), self.recall_mut().clone());
         let mut valid = later.restoration.lost_access_keys.clone();
         valid.extend(later.access_keys.iter().map(|(id, key)| (id.clone(), key.tenant)));

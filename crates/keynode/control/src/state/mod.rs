@@ -25,10 +25,11 @@ mod known_keys;
 mod later_keys;
 mod later_view;
 mod nodes;
+mod orders;
+mod orders_of_format_4;
 mod pairings;
 mod pins;
 mod recall;
-mod repeats;
 mod restore;
 mod safety;
 mod surveys;
@@ -62,6 +63,7 @@ pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use key_nodes::KeyCommand;
 pub use nodes::NodeRecord;
+pub use orders::ORDERS_KEPT;
 pub use pairings::NextPairing;
 pub use recall::{Era, MemoryPiece};
 pub use restore::{Backup, BackupPiece};
@@ -69,7 +71,7 @@ pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{DestroyOrder, TenantRecord, VersionRecord};
 
-use repeats::{KeysUsed, Obeyed};
+use orders_of_format_4::{KeysUsed, Obeyed};
 
 /// Past this many unrecorded actions, operators must wait for the audit.
 const MAX_UNRECORDED_ACTIONS: usize = 200_000;
@@ -138,6 +140,8 @@ pub struct State {
     /// Raft's term of the latest command, from format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub term: u64,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    orders: orders::Orders,
     /// Reads as format 1 if the cluster was founded before format 5.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub founded_in: FormatVersion,
@@ -165,6 +169,8 @@ impl State {
             || !view.conditions.ptr_eq(&before.conditions)
             || !view.pins.ptr_eq(&before.pins)
             || view.format >= FormatVersion::V5 && *view != before
+            // Otherwise key nodes would take new orders at a revision that is too old.
+            || self.orders.floor > Revision(0) && self.orders.floor >= view.revision
         {
             view.revision = view.revision.next();
         }

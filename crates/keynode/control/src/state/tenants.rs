@@ -13,8 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::{About, FreshKey, NewTenant, State, check_name, invalid};
 
 const MAX_ACCESS_KEYS: usize = 100;
-/// How far back a retried order is recognised.
-const REMEMBERED_ORDERS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DestroyOrder {
@@ -82,9 +80,9 @@ pub struct TenantRecord {
     /// Since `deleted_by` shut its clients out, a count has found no version held or retained.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub(super) is_clear_of_locks: bool,
-    /// The ids of the latest orders about it, oldest first.
+    /// The ids of the latest orders about it in format 4, oldest first.
     #[serde(default, with = "keyfall_types::since_v3")]
-    orders: Vec<u64>,
+    pub(super) orders: Vec<u64>,
 }
 
 impl TenantRecord {
@@ -96,18 +94,8 @@ impl TenantRecord {
         &self.versions.get_min().expect("a tenant is made with a key").1
     }
 
-    /// Whether the order with this id has come before, and another since.
-    pub(super) fn is_overtaken(&self, order: u64) -> bool {
-        self.orders.contains(&order) && self.orders.last() != Some(&order)
-    }
-
-    /// Whether `order` made one of the versions.
-    pub fn has_obeyed(&self, order: &Order) -> bool {
-        self.version_made_by(order).is_some()
-    }
-
-    fn version_made_by(&self, order: &Order) -> Option<&VersionRecord> {
-        self.versions.values().rev().take(REMEMBERED_ORDERS).find(|key| key.order == order.id)
+    pub fn has_version_from(&self, order: &Order) -> bool {
+        self.versions.values().rev().any(|key| key.order == order.id)
     }
 }
 
@@ -120,60 +108,11 @@ impl State {
         })
     }
 
-    /// The tenant that `order` means by `name`. For a repeat that is the one that it meant at first,
-    /// even if the name has passed to another since.
-    pub fn tenant_meant(&self, order: &Order, name: &str) -> ControlResult<TenantId> {
-        let earlier = self.namesakes(name).find(|id| {
-            let TenantRecord { orders, deleted_by, .. } = &*self.tenants[id];
-            orders.contains(&order.id) || deleted_by.as_ref().is_some_and(|it| it.id == order.id)
-        });
-        earlier.map_or_else(|| self.tenant_named(name), Ok)
-    }
-
     /// The tenant that has `name`, and the deleted ones that had it.
-    fn namesakes(&self, name: &str) -> impl Iterator<Item = TenantId> {
+    pub(super) fn namesakes(&self, name: &str) -> impl Iterator<Item = TenantId> {
         let names = self.tenant_names.range(name.to_owned()..);
         let ids = names.take_while(move |(other, _)| other.starts_with(name)).map(|(_, id)| *id);
         ids.filter(move |id| self.view.tenants[id].name == name)
-    }
-
-    /// When `order` first gave any tenant a key version.
-    pub fn first_key_revision_of(&self, order: &Order) -> Option<Revision> {
-        let made = self.tenants.values().filter_map(|record| record.version_made_by(order));
-        made.map(|version| version.created_revision).min()
-    }
-
-    /// Refuses the repeat of an order to create tenants, if one that it made or found may be gone.
-    /// It would make that tenant again, or show the secret of a later one.
-    pub fn check_repeated_creation(&self, order: &Order, names: &[String]) -> ControlResult<()> {
-        let maker = |id: TenantId| self.tenants[&id].first().order;
-        let place = self.place_of_order(order.id);
-        let is_gone = |name: &&String| {
-            let holder = self.tenant_names.get(*name).copied();
-            let holder = holder.filter(|id| !self.view.tenants[id].is_emptied());
-            match (self.namesakes(name).find(|id| maker(*id) == order.id), place) {
-                (Some(made), _) => holder != Some(made),
-                // No record says which of several namesakes it found, but a later one came after it.
-                (None, Some(place)) => holder.is_none_or(|holder| {
-                    self.namesakes(name).any(|id| id != holder)
-                        && self.place_of_order(maker(holder)).is_none_or(|made| made > place)
-                }),
-                (None, None) => false,
-            }
-        };
-        names.iter().find(is_gone).map_or(Ok(()), |name| {
-            invalid(format!(
-                "that order was carried out before, and a tenant named {name:?} has been deleted; \
-                 nothing was done, so give it with a new Idempotency-Key if it still stands"
-            ))
-        })
-    }
-
-    pub(super) fn note_order(&mut self, id: TenantId, order: u64) {
-        if let Some(TenantRecord { orders, .. }) = self.tenants.get_mut(&id).map(Arc::make_mut) {
-            orders.push(order);
-            orders.drain(..orders.len().saturating_sub(REMEMBERED_ORDERS));
-        }
     }
 
     pub(super) fn check_tenant(&self, id: TenantId) -> ControlResult<&Tenant> {

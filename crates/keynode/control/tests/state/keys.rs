@@ -113,13 +113,15 @@ fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused()
 
 #[test]
 fn a_late_copy_of_a_reprotection_orders_no_destruction() {
-    let (mut world, first) = (World::new(3), order());
-    world.change_keys(first.clone(), KeyOrder::Reprotect { again: true }).unwrap();
-    world.destroy(Destruction::Cancel).unwrap();
-    world.revoke();
-    world.change_keys(first, KeyOrder::Reprotect { again: true }).unwrap();
-    world.prove();
-    assert_eq!(world.key_states(), [Revoked, Revoked, Active]);
+    for format in [keyfall_types::FormatVersion::V4, keyfall_types::FormatVersion::NEWEST] {
+        let (mut world, first) = (World::in_format(3, u32::MAX, format), order());
+        world.change_keys(first.clone(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.destroy(Destruction::Cancel).unwrap();
+        world.revoke();
+        world.change_keys(first, KeyOrder::Reprotect { again: true }).unwrap();
+        world.prove();
+        assert_eq!(world.key_states(), [Revoked, Revoked, Active]);
+    }
 }
 
 #[test]
@@ -191,8 +193,8 @@ fn a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name() {
 
 #[test]
 fn a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
-    let (mut world, order) = (World::new(3), order());
-    let steer = |tenants| Command::Steer { order: order.clone(), tenants, steer: Steer::Pause };
+    let (mut world, pause, order) = (World::new(3), order(), order());
+    let steer = |tenants| Command::Steer { order: pause.clone(), tenants, steer: Steer::Pause };
     let give_up = |node| {
         let change =
             Administration::GiveUpDisks { nodes: vec![NodeId(node)], detail: String::new() };

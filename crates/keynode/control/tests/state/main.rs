@@ -9,6 +9,7 @@ mod heirs;
 mod key_nodes;
 mod keys;
 mod nodes;
+mod orders;
 mod outages;
 mod pins;
 mod placement;

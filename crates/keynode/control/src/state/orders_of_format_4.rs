@@ -1,5 +1,11 @@
-//! An order is sent to several voters, and one copy may sit out a partition. When it does arrive, it
-//! must not undo a later order: drain a node that was resumed, or schedule a cancelled destruction.
+//! How repeated orders were told in formats up to 4. It goes when a release no longer reads those.
+//!
+//! A cluster of format 4 must apply each command as the release before does. And an order that it
+//! has seen stays under these rules after the rise, so that a repeat still applies once. The memories
+//! are `State::obeyed`, `State::keys_used`, `TenantRecord::orders`, and the orders that made a
+//! tenant's latest versions or deleted it. Nothing outside this file reads the first three.
+
+use std::sync::Arc;
 
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
@@ -8,10 +14,12 @@ use keyfall_proto::operator::{Administer, BackupStep, Destruction, Order, Record
 use keyfall_types::{FormatVersion, TenantId, to_marked};
 use serde::{Deserialize, Serialize};
 
-use super::{CLUSTER_ACTOR, Command, KeyCommand, Outcome, State, invalid};
+use super::orders::{KEY_REUSED, OVERTAKEN, Subject};
+use super::{Command, KeyCommand, Outcome, State, TenantRecord, VersionRecord, invalid};
 
 /// Far more than operators give while a connection can stay stuck.
 const REMEMBERED: usize = 4096;
+const REMEMBERED_PER_TENANT: usize = 64;
 
 /// The latest orders that were carried out, of the kinds that another order can undo.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,8 +36,11 @@ struct OrderDigest([u8; 16]);
 impl OrderDigest {
     fn of(command: &Command, format: FormatVersion) -> Option<Self> {
         let is_v3 = format >= FormatVersion::V3;
-        // An admin may repeat an order with a later token.
-        let bare = command.without_token();
+        // An admin may repeat an order with a later token, or after the rise.
+        let mut bare = command.order().map(|_| command.clone());
+        if let Some(order) = bare.as_mut().and_then(Command::order_mut) {
+            (order.token_hash, order.taken_at, order.part) = (None, None, 0);
+        }
         let command = bare.as_ref().unwrap_or(command);
         let bytes = match command {
             // Each copy finds its own lost ranges, or its own tenants for "all".
@@ -78,52 +89,57 @@ fn remember<T: Clone>(latest: &mut Vector<T>, item: Option<T>) {
     }
 }
 
+impl TenantRecord {
+    /// Whether the order with this id has come before, and another since.
+    fn is_overtaken(&self, order: u64) -> bool {
+        self.orders.contains(&order) && self.orders.last() != Some(&order)
+    }
+
+    /// The version that `order` made, if it is among the latest.
+    pub fn lately_made_by(&self, order: &Order) -> Option<&VersionRecord> {
+        self.versions.values().rev().take(REMEMBERED_PER_TENANT).find(|key| key.order == order.id)
+    }
+}
+
 impl State {
-    pub fn has_obeyed(&self, command: &Command) -> bool {
+    pub fn obeyed_in_format_4(&self, command: &Command) -> bool {
         let digest = OrderDigest::of(command, self.format());
         digest.is_some_and(|digest| self.obeyed.0.contains(&digest))
     }
 
-    /// Where it stands among the latest orders with an idempotency key, oldest first.
-    pub(super) fn place_of_order(&self, order: u64) -> Option<usize> {
-        self.keys_used.0.iter().position(|(_, id)| *id == order)
+    pub(super) fn is_from_format_4(&self, command: &Command) -> bool {
+        let has_seen = |order: &Order| {
+            let names_it =
+                |id| self.tenants.get(&id).is_some_and(|it| it.orders.contains(&order.id));
+            self.keys_used.0.iter().any(|(key, _)| Some(*key) == order.key)
+                || command.tenants().into_iter().any(names_it)
+        };
+        command.order().is_some_and(has_seen) || self.obeyed_in_format_4(command)
     }
 
-    /// An order may wait for minutes after the key node that took it has checked its token.
-    fn is_withdrawn(&self, Order { actor, token_hash, .. }: &Order) -> bool {
-        let is_another =
-            |now: &Option<String>| now.is_none() || token_hash.is_some() && now != token_hash;
-        self.format() >= FormatVersion::V4
-            && actor != CLUSTER_ACTOR
-            && self.view.admins.get(actor).is_some_and(is_another)
-    }
-
-    pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
+    pub(super) fn dispatch_as_format_4(&mut self, command: Command) -> ControlResult<Outcome> {
         let key = command.order().and_then(|order| Some((order.key?, order.id)));
         let earlier = key.and_then(|(key, _)| self.keys_used.0.iter().find(|used| used.0 == key));
         if earlier.is_some() && earlier != key.as_ref() {
-            return invalid(
-                "that Idempotency-Key was used for another request; nothing was done, so send this one with a new key",
-            );
+            return invalid(KEY_REUSED);
         }
-        if self.has_obeyed(&command) {
+        if self.obeyed_in_format_4(&command) {
             return Ok(Outcome::Done);
         }
-        if let Some(order) = command.order().filter(|order| self.is_withdrawn(order)) {
-            let actor = &order.actor;
-            return invalid(format!("the token of {actor} was removed before this took effect"));
-        }
         let (format, new_key) = (self.format(), key.filter(|_| earlier.is_none()));
+        if let Some(order) = command.order().filter(|_| format >= FormatVersion::V4) {
+            self.check_token(order)?;
+        }
         let (digest, tenants) = (OrderDigest::of(&command, format), command.tenants());
         let order = command.order().map(|order| order.id).filter(|_| format >= FormatVersion::V3);
         let destroys = format >= FormatVersion::V4 && matches!(command, Command::Destroy { .. });
+        // Every order in the table is later, and the table is empty until the rise.
         let is_overtaken = |tenant: &TenantId| {
             self.tenants.get(tenant).zip(order).is_some_and(|(it, id)| it.is_overtaken(id))
+                || self.orders.any_from(0, Subject::Tenant(*tenant))
         };
         if destroys && tenants.iter().any(is_overtaken) {
-            return invalid(
-                "this order was given before, and a later one about the tenant has overtaken it; nothing was done, so give it anew if it still stands",
-            );
+            return invalid(OVERTAKEN);
         }
         let outcome = self.dispatch(command);
         // A copy of a refused destruction may arrive when nothing else would refuse it.
@@ -134,5 +150,43 @@ impl State {
         remember(&mut self.obeyed.0, digest);
         remember(&mut self.keys_used.0, new_key);
         Ok(outcome)
+    }
+
+    fn note_order(&mut self, id: TenantId, order: u64) {
+        if let Some(TenantRecord { orders, .. }) = self.tenants.get_mut(&id).map(Arc::make_mut) {
+            orders.push(order);
+            orders.drain(..orders.len().saturating_sub(REMEMBERED_PER_TENANT));
+        }
+    }
+
+    pub(super) fn tenant_meant_in_format_4(&self, order: &Order, name: &str) -> Option<TenantId> {
+        self.namesakes(name).find(|id| {
+            let TenantRecord { orders, deleted_by, .. } = &*self.tenants[id];
+            orders.contains(&order.id) || deleted_by.as_ref().is_some_and(|it| it.id == order.id)
+        })
+    }
+
+    /// "All" leaves out the tenants that are newer than the first key version that `order` made.
+    pub(super) fn all_meant_in_format_4(&self, order: &Order) -> impl Fn(TenantId) -> bool {
+        let made = self.tenants.values().filter_map(|record| record.lately_made_by(order));
+        let since = made.map(|version| version.created_revision).min();
+        move |id| since.is_none_or(|it| self.tenants[&id].first().made_no_earlier() <= it)
+    }
+
+    /// Whether `order` made or found a tenant of this name that may be gone.
+    pub(super) fn lost_tenant_of_format_4(&self, order: &Order, name: &str) -> bool {
+        let maker = |id: TenantId| self.tenants[&id].first().order;
+        let place_of = |order: u64| self.keys_used.0.iter().position(|(_, id)| *id == order);
+        let holder = self.tenant_names.get(name).copied();
+        let holder = holder.filter(|id| !self.view.tenants[id].is_emptied());
+        match (self.namesakes(name).find(|id| maker(*id) == order.id), place_of(order.id)) {
+            (Some(made), _) => holder != Some(made),
+            // No record says which of several namesakes it found, but a later one came after it.
+            (None, Some(place)) => holder.is_none_or(|holder| {
+                self.namesakes(name).any(|id| id != holder)
+                    && place_of(maker(holder)).is_none_or(|made| made > place)
+            }),
+            (None, None) => false,
+        }
     }
 }

@@ -1,0 +1,261 @@
+//! The table of orders, by which each takes effect once.
+//!
+//! An order is sent to several voters, and one copy may sit out a partition. When it does arrive, it
+//! must not undo a later order, nor meet a tenant that has taken a name since. So logging an order gives
+//! it a number, fixes the tenants that it means, and keeps its outcome for the repeats.
+
+use imbl::OrdMap;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Administer, Administration, BackupStep, Order, RecordBackup};
+use keyfall_types::{FormatVersion, NodeId, Revision, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::{CLUSTER_ACTOR, Command, KeyCommand, Outcome, State, invalid};
+
+/// The table then takes about 4 MB.
+pub const ORDERS_KEPT: usize = 1 << 16;
+
+pub(super) const KEY_REUSED: &str = "that Idempotency-Key was used for another request; nothing was \
+    done, so send this one with a new key";
+pub(super) const OVERTAKEN: &str = "this order was given before, and a later one about the same thing \
+    has overtaken it; nothing was done, so give it anew if it still stands";
+const TOO_OLD: &str = "this order is older than all that control remembers, so it may have been \
+    carried out; see whether it was, and give it anew if it still stands";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Orders {
+    by_number: OrdMap<u64, OrderRecord>,
+    /// By the order's id.
+    numbers: OrdMap<u64, u64>,
+    /// By idempotency key, the id of the one order that was carried out under it.
+    keys: OrdMap<u64, u64>,
+    /// An order that a key node took at this revision or before may have left the table.
+    pub floor: Revision,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct OrderRecord {
+    id: u64,
+    key: Option<u64>,
+    /// It means the tenants that had been made by this revision, under the names that they had then.
+    revision: Revision,
+    subject: Subject,
+    /// Its parts below this one are carried out.
+    next_part: u32,
+    /// Why its latest part was not.
+    refusal: Option<Refusal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Refusal {
+    /// It was not safe yet. A repeat is judged again, unless a later order has overtaken it.
+    Blocked,
+    Invalid(String),
+    NotFound(String),
+}
+
+/// Orders about different subjects do not overtake each other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Subject {
+    Tenant(TenantId),
+    SeveralTenants,
+    Node(NodeId),
+    Cluster,
+}
+
+impl Subject {
+    pub fn of(command: &Command) -> Self {
+        match (command, &command.tenants()[..]) {
+            (Command::ChangeNode { node, .. }, _) => Self::Node(*node),
+            (_, []) => Self::Cluster,
+            (_, [tenant]) => Self::Tenant(*tenant),
+            _ => Self::SeveralTenants,
+        }
+    }
+
+    fn overlaps(self, other: Self) -> bool {
+        use Subject::{SeveralTenants, Tenant};
+        self == other
+            || matches!((self, other), (Tenant(_), SeveralTenants) | (SeveralTenants, Tenant(_)))
+    }
+}
+
+impl Orders {
+    fn get(&self, order: &Order) -> Option<(u64, &OrderRecord)> {
+        self.numbers.get(&order.id).map(|number| (*number, &self.by_number[number]))
+    }
+
+    /// Whether an order about `subject` has been logged under this number or a later one.
+    pub fn any_from(&self, number: u64, subject: Subject) -> bool {
+        self.by_number.range(number..).any(|(_, record)| record.subject.overlaps(subject))
+    }
+
+    /// Gives the order the next number, also if it had one for an earlier part or refusal.
+    fn log(&mut self, mut record: OrderRecord) {
+        let number = self.by_number.get_max().map_or(0, |(last, _)| last + 1);
+        let earlier = self.numbers.insert(record.id, number);
+        if let Some(first) = earlier.and_then(|number| self.by_number.remove(&number)) {
+            (record.revision, record.key) = (first.revision, first.key.or(record.key));
+            record.next_part = record.next_part.max(first.next_part);
+        }
+        self.keys.extend(record.key.map(|key| (key, record.id)));
+        self.by_number.insert(number, record);
+        if self.by_number.len() > ORDERS_KEPT
+            && let Some((number, oldest)) = self.by_number.get_min().cloned()
+        {
+            self.by_number.remove(&number);
+            self.numbers.remove(&oldest.id);
+            oldest.key.inspect(|key| _ = self.keys.remove(key));
+            self.floor = self.floor.max(oldest.revision);
+        }
+    }
+}
+
+/// The order that `command` is logged under, if it must apply only once.
+fn numbered(command: &Command) -> Option<&Order> {
+    match command {
+        // A repeated beginning must count, since its run goes on to write keys.
+        Command::Keys(KeyCommand::Backup(RecordBackup { order, step, .. })) => {
+            (*step != BackupStep::Begin).then_some(order)
+        }
+        // The leader never repeats its chores, which would only crowd the table.
+        Command::Administer(Administer { change: Administration::NoteUsage { .. }, .. }) => None,
+        Command::ChangeKeys { order, .. } if order.actor == CLUSTER_ACTOR => None,
+        _ => command.order(),
+    }
+}
+
+impl State {
+    /// Whether this part of the order has been carried out in format 5 or later.
+    pub fn is_done(&self, order: &Order) -> bool {
+        self.orders.get(order).is_some_and(|(_, record)| order.part < record.next_part)
+    }
+
+    pub fn has_obeyed(&self, command: &Command) -> bool {
+        numbered(command).is_some_and(|order| self.is_done(order))
+            || self.obeyed_in_format_4(command)
+    }
+
+    pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
+        if self.format() < FormatVersion::V5 || self.is_from_format_4(&command) {
+            return self.dispatch_as_format_4(command);
+        }
+        let Some(order) = numbered(&command).cloned() else { return self.dispatch(command) };
+        if order.key.and_then(|key| self.orders.keys.get(&key)).is_some_and(|id| *id != order.id) {
+            return invalid(KEY_REUSED);
+        }
+        if self.is_done(&order) {
+            // Its success says that the key is refused now, even if that was made again meanwhile.
+            return match command {
+                Command::RevokeAccessKey { ref access_key, .. }
+                    if self.view.access_keys.contains_key(access_key) =>
+                {
+                    self.check_token(&order).and_then(|()| self.dispatch(command))
+                }
+                _ => Ok(Outcome::Done),
+            };
+        }
+        self.check_earlier_outcome(&order)?;
+        self.check_token(&order)?;
+        let subject = Subject::of(&command);
+        let makes_tenants = matches!(command, Command::CreateTenants { .. });
+        let revision = if makes_tenants { self.next_revision() } else { self.view.revision };
+        let outcome = self.dispatch(command);
+        let refusal = match &outcome {
+            Ok(_) => None,
+            Err(ControlError::Blocked(_)) => Some(Refusal::Blocked),
+            Err(ControlError::Invalid(why)) => Some(Refusal::Invalid(why.clone())),
+            Err(ControlError::NotFound(why)) => Some(Refusal::NotFound(why.clone())),
+            // The order was not judged, and its sender tries again.
+            Err(_) => return outcome,
+        };
+        // A request that was refused may be mended, and sent under the same key.
+        let key = order.key.filter(|_| outcome.is_ok());
+        let next_part = if outcome.is_ok() { order.part + 1 } else { 0 };
+        self.orders.log(OrderRecord { id: order.id, key, revision, subject, next_part, refusal });
+        outcome
+    }
+
+    fn check_earlier_outcome(&self, order: &Order) -> ControlResult<()> {
+        let Some((number, record)) = self.orders.get(order) else {
+            let is_too_old = order.taken_at.is_some_and(|taken| taken <= self.orders.floor);
+            return if is_too_old { invalid(TOO_OLD) } else { Ok(()) };
+        };
+        let again = |why| {
+            format!("{why} (as when this order first came; a new one needs a new Idempotency-Key)")
+        };
+        match &record.refusal {
+            Some(Refusal::Invalid(why)) => invalid(again(why)),
+            Some(Refusal::NotFound(why)) => Err(ControlError::NotFound(again(why))),
+            Some(Refusal::Blocked) if self.orders.any_from(number + 1, record.subject) => {
+                invalid(OVERTAKEN)
+            }
+            Some(Refusal::Blocked) | None => Ok(()),
+        }
+    }
+
+    /// An order may wait for minutes after the key node that took it has checked its token.
+    pub(super) fn check_token(&self, Order { actor, token_hash, .. }: &Order) -> ControlResult<()> {
+        let is_another =
+            |now: &Option<String>| now.is_none() || token_hash.is_some() && now != token_hash;
+        if actor != CLUSTER_ACTOR && self.view.admins.get(actor).is_some_and(is_another) {
+            return invalid(format!("the token of {actor} was removed before this took effect"));
+        }
+        Ok(())
+    }
+
+    fn made_at(&self, tenant: TenantId) -> Revision {
+        self.tenants[&tenant].first().created_revision
+    }
+
+    /// The tenant that `order` means by `name`. For a repeat that is the one that it meant at first,
+    /// even if the name has passed to another since.
+    pub fn tenant_meant(&self, order: &Order, name: &str) -> ControlResult<TenantId> {
+        let holder = self.tenant_named(name)?;
+        let Some((_, record)) = self.orders.get(order) else {
+            return Ok(self.tenant_meant_in_format_4(order, name).unwrap_or(holder));
+        };
+        let earlier = self.namesakes(name).filter(|id| self.made_at(*id) <= record.revision);
+        // A restore gives several namesakes one revision.
+        Ok(earlier.max_by_key(|id| (self.made_at(*id), *id == holder)).unwrap_or(holder))
+    }
+
+    /// The tenants that `order` means by "all", by name. A repeat leaves out those that were made since.
+    pub fn all_tenants_meant(&self, order: &Order) -> Vec<TenantId> {
+        let made_by = self.orders.get(order).map(|(_, record)| record.revision);
+        let in_format_4 = made_by.is_none().then(|| self.all_meant_in_format_4(order));
+        let is_meant = |id: &TenantId| {
+            !self.view.tenants[id].is_emptied()
+                && made_by.is_none_or(|revision| self.made_at(*id) <= revision)
+                && in_format_4.as_ref().is_none_or(|is_meant| is_meant(*id))
+        };
+        self.tenant_names.values().copied().filter(is_meant).collect()
+    }
+
+    /// Splits `tenants` into parts of at most `most`. Every copy of an order puts a tenant in the
+    /// same part, since that goes by its place among all tenants that were ever made.
+    pub fn parts_of(&self, tenants: &[TenantId], most: usize) -> Vec<Vec<TenantId>> {
+        let mut oldest_first = Vec::from_iter(self.tenants.keys().copied());
+        oldest_first.sort_by_cached_key(|id| (self.made_at(*id), *id));
+        let meant = std::collections::BTreeSet::from_iter(tenants);
+        let part = |all: &[TenantId]| all.iter().copied().filter(|id| meant.contains(id)).collect();
+        oldest_first.chunks(most).map(part).collect()
+    }
+
+    /// Refuses the repeat of an order to create tenants, if one that it made or found is gone.
+    /// It would make that tenant again, or show the secret of a later one.
+    pub fn check_repeated_creation(&self, order: &Order, names: &[String]) -> ControlResult<()> {
+        let is_gone = |name: &&String| match self.is_done(order) {
+            true => {
+                self.tenant_meant(order, name).is_ok_and(|id| self.view.tenants[&id].is_emptied())
+            }
+            false => self.lost_tenant_of_format_4(order, name),
+        };
+        names.iter().find(is_gone).map_or(Ok(()), |name| {
+            invalid(format!(
+                "that order was carried out before, and a tenant named {name:?} has been deleted; \
+                 nothing was done, so give it with a new Idempotency-Key if it still stands"
+            ))
+        })
+    }
+}
