@@ -21,5 +21,10 @@ Control's leader now notes the view's revision whenever a renewal finds its node
 A sound node loses nothing by that, since it cannot use its new lease without that view. To doubt only the first renewal would not do: a node tries several within its lease, and all may arrive.
 `renewals_that_the_network_delivers_after_their_lease_do_not_make_a_node_settled` fails without the fix and passes with it.
 
-**Left,** by reading. The note is in the leader's memory, so a second late renewal counts if it reaches a new leader. So does one that arrives while the lease's end is being committed. Either lasts until the node's next renewal, or for three fifths of a lease.
-To close that, a logged renewal would have to do something else, which takes a new format.
+**A fourth way,** by reading. That note was in the leader's memory, so a second late renewal counted if it reached a new leader. So did one that arrived while the lease's end was being committed.
+From format 5 the state machine keeps the note, and judges each renewal as it applies it. It also discounts one that is older than three fifths of a lease by the least time, which every renewal carries.
+That covers a new leader that has yet to commit the lease's end. The least time was chosen over the steady clock because nodes count it through an election. A cluster of format 4 keeps the leader's note.
+
+`no_renewal_from_before_a_lease_ended_shows_its_node_as_settled` fails in its first case without the note, and in its second without the age.
+
+**What no rule changes.** A node that is cut off just after a timely renewal shows as settled for three fifths of a lease. A late renewal now counts for no more than that one.

@@ -16,8 +16,8 @@ Found by a model-run test of the admin API. Script: `t8clients-repeated_create_r
 - From format 4, a deletion asks for the status of the tenant that it meant.
 - `"all"` leaves out tenants that are newer than the first key version that the order made. It is not only the tenants that have obeyed, since an order of over 10,000 may have been cut short.
 
-**Open.** A repeat that only found a tenant is also refused if the name had an earlier tenant, and the present one was made without an idempotency key, or over 4,096 orders ago. A new key helps.
-A model-run test of this fix showed that (`t9ops-repeat_of_creation_refused.py`). Nothing stored tells it from a later tenant, whose secret the repeat must not get. `test_a_repeated_creation_finds_a_tenant_whose_name_was_used_before` is expected to fail.
-An order about `"all"` that made no key version at all still takes in later tenants.
+**What that left.** A repeat that only found a tenant was also refused if the name had an earlier tenant, and the present one was made without an idempotency key, or over 4,096 orders ago (`t9ops-repeat_of_creation_refused.py`).
+Nothing stored told it from a later tenant, whose secret the repeat must not get. And an order about `"all"` that made no key version still took in later tenants.
+The [table of orders](../table-of-orders.md) mends both from format 5. `test_a_repeated_creation_finds_a_tenant_whose_name_was_used_before` was an expected failure, and passes.
 
 **Tests.** `the_repeat_of_a_creation_neither_revives_its_tenant_nor_shows_a_later_ones_secret`, `the_repeat_of_an_order_about_all_tenants_spares_those_made_since` and `the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name` were seen to fail without the fix and to pass with it, and the script holds.

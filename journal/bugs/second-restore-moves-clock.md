@@ -16,7 +16,27 @@ A node drops its reading as it enters a new era, and a key node's reading only a
 **Not taken.** To set the clock only once every disk is heard would make it leap while nodes have leases.
 
 **Cost.** Retentions end late by the backup's age if control is lost again before any storage node has renewed its lease twice. A restore's state and one logged command have new fields in format 4.
-If a second restore hears no disk of the first one's era before it serves, and its backup is from before that era, nothing tells it of that clock.
 
 **Tests.** `a_second_restore_does_not_catch_up_with_what_the_first_one_missed` gained 80 s without the fix. `a_disk_that_one_restore_gave_up_does_not_put_the_steady_clock_ahead_in_the_next` shows it on real processes.
 Both fail without the fix and pass with it. They measure the clock, and set no retention.
+
+## When the second restore hears no disk of the first one's era
+
+**How it showed.** By reading, and then on the state machine. The second restore gave up every disk of the first one's era, and took a clock that was a day ahead of it. A disk of that era came back, with its retentions.
+
+**Options.**
+
+- Store the era with each deadline, and count an unheard era's period again in full. Each retention would need its era and its period, each range the list of eras, and rows of format 4 have neither. A retention of seven years could double.
+- Set the clock back when such a disk turns up. This was taken. A retention of that era can come back only on a disk of that era, and each such disk passes through control before its node starts. It covers `delete_grace` too, and changes no row.
+
+**Fix.** Each restore notes in the view which era's clock it took up, and at what reading. A disk of an era in between shows what was gained: that reading less its own. Control sets the clock back by this,
+and lets no disk of an earlier era start until every lease with the old reading has ended. A disk with no reading yet counts with the one that its era began with.
+
+**Wrong first ideas.** To set the clock to the disk's reading, as during the gathering, would also have thrown away all the time since the second restore, which may be months.
+And one setback was not enough: a third restore takes the highest reading of an era, which may be from before the setback. So the view has each era's setback, and the next restore applies it again.
+
+**Cost.** Periods that were set after the second restore end late by the setback, which is at most the time that the first restore had missed. A further restore delays them by as much again.
+Two restores that both ran in format 4 have no such note, and are not corrected.
+
+**Tests.** `a_disk_of_an_era_that_a_restore_did_not_hear_starts_only_under_a_clock_that_gained_nothing` and `a_reading_from_before_a_setback_does_not_undo_it_in_the_next_restore` fail when no restore makes the note.
+`a_late_disk_of_the_era_that_was_heard_leaves_the_clock_alone` guards the other side. They measure the clock, and set no retention.

@@ -1,0 +1,23 @@
+# A restore undid a revocation that no disk had stored, with no warning
+
+Scripts: `assume-full_disk_acknowledges_unstored_order` and `limits-revocation_without_storage_nodes_is_forgotten`.
+
+**How it showed.** `access-key revoke` exited 0 while no storage node ran, or while all were full and 106 new tenants had outgrown the view's reserve. After a restore from an earlier backup, the key read again.
+
+**Cause.** A node acknowledged a view that it could not store, so as to keep its lease. Control took that, or the lack of any node to wait for, as the order being on a disk.
+
+**Fix.** There are two parts.
+
+- Each of the view's two files reserves twice its size and 256 KiB, where it had a quarter more and 8 KiB. So a full disk takes a revocation for every tenant, and over a thousand new tenants. A node that still cannot store the view tries again every two seconds.
+- From format 5 nodes say apart which view they have stored. While no storage node has the latest order, and some backup lacks it, the order's answer has a warning, which the CLI prints. `status`, a metric and an alert have it too. Starting a node, freeing space or updating the backups ends it.
+
+**Not taken.**
+
+- To fail the order. It is in force, and a script that stopped there during a leak would do more harm.
+- To store only the withdrawals when the view does not fit. That is a second stored form, with a reserve that can run out too.
+- To withhold the lease. A full disk would then fail reads.
+
+**Left.** With no storage node up, only the key nodes have the order, so nothing can bring it back once they are all lost. The product now says so at the time.
+
+**Tests.** `full_disks_store_orders_within_their_reserve_and_control_says_when_they_cannot` fails with the earlier reserve, and when a node claims a view that it could not store.
+`a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has` shows the warning on real processes, and fails when control never reports it.
