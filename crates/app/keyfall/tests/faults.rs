@@ -13,6 +13,11 @@ struct Line {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_reboots_and_through_kills_beside_dead_nodes() {
+    assert_round_passes("reboot,kill-beside-dead").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_through_a_short_fault_run() {
     assert_round_passes("kill,stop,freeze,empty-disk,old-disk,restart-all").await;
 }

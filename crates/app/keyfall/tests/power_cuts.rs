@@ -1,4 +1,4 @@
-//! Nodes that never come back, and `keyfall node abandon`.
+//! Nodes that never come back, the restarts beside them, and `keyfall node abandon`.
 
 mod common;
 
@@ -47,6 +47,35 @@ fn abandonments(cluster: &Cluster) -> Vec<Value> {
     let mut entries = cluster.json_lines("audit list");
     entries.retain(|entry| entry["action"] == "abandon");
     entries.iter().map(|entry| json!([entry["actor"], entry["detail"]])).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_nodes_serve_again_unaided_beside_a_dead_key_voter_and_a_dead_storage_node() {
+    let cluster = Cluster::up(5);
+    let client = fill(&cluster).await;
+    let dead = ["key-1", "storage-1"];
+    dead.iter().for_each(|name| cluster.cut_power(name));
+    let mut others = Vec::from_iter(cluster.nodes().into_iter().map(|node| node.name));
+    others.retain(|name| !dead.contains(&name.as_str()));
+    for _ in 0..2 {
+        others.iter().for_each(|name| _ = cluster.dev(&format!("stop {name} --kill")));
+        others.iter().for_each(|name| _ = cluster.dev(&format!("start {name} --no-wait")));
+        assert_serves(&client).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_voter_that_stops_cleanly_beside_a_dead_one_votes_again_after_a_reboot() {
+    let cluster = Cluster::up(3);
+    cluster.wait_until_settled();
+    cluster.cut_power("key-1");
+    for voter in &cluster.key_nodes()[1..] {
+        cluster.dev(&format!("stop {}", voter.name));
+        let erased = cluster.json(&format!("erase-proof {}", voter.data_dir.display()));
+        assert_eq!(erased["erased"], true);
+        cluster.dev(&format!("start {}", voter.name));
+        cluster.run(&format!("tenant create after-{}", voter.name));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

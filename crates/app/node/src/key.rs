@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig, StartError};
+use keyfall_disk::Disk;
 use keyfall_keys::{
     Erased, KeyRing, KeyService, SUSPECT_AFTER, erase_unopened_if_it_has_left,
     wait_until_unopened_has_left,
@@ -81,7 +82,7 @@ impl KeyParts {
         };
         let joined = tokio::select! {
             biased;
-            joined = join(&net, config, host.genesis, host.on_control, &ring) => joined,
+            joined = join(&net, config, host.genesis, host.memory, host.on_control, &ring) => joined,
             () = ring.wait_until_it_has_left(&voters) => Err(Evicted.into()),
         };
         let (control, member) = match joined {
@@ -111,6 +112,7 @@ async fn join(
     net: &Net,
     config: MemberConfig,
     genesis: Option<Genesis>,
+    memory: Option<Arc<dyn Disk>>,
     on_control: impl FnOnce(&Control),
     ring: &KeyRing,
 ) -> Result<(Option<Control>, Member)> {
@@ -120,7 +122,8 @@ async fn join(
     let gate = ring.clone();
     let may_vote = Arc::new(move || gate.may_vote());
     let control =
-        Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote }).await?;
+        Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote, memory })
+            .await?;
     on_control(&control);
     ring.follow(control.view());
     let member = tokio::select! {

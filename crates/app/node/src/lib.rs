@@ -15,6 +15,6 @@ use identities::Identities;
 pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use node::{Host, Node};
-pub use restart_proof::{ProofFolder, erase_restart_proof};
+pub use restart_proof::erase_restart_proof;
 pub use run::{Exit, run};
 pub use {key::KeyParts, storage::StorageParts};

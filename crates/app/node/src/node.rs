@@ -24,6 +24,8 @@ pub type RootKeyLookup = Pin<Box<dyn Future<Output = io::Result<RootKeyFile>> + 
 pub struct Host {
     /// The data directory.
     pub data: Arc<dyn Disk>,
+    /// For the restart proof: a folder that outlives the process, but not the machine's boot.
+    pub memory: Option<Arc<dyn Disk>>,
     /// Where the gateway cuts a body.
     pub chunk_bytes: usize,
     /// Founding voters only.

@@ -8,12 +8,14 @@ use anyhow::Result;
 use keyfall_admin::Admin;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
+use keyfall_proto::view::NodeKind;
 use keyfall_store::segments_dir;
 use tokio_util::sync::CancellationToken;
 
 use crate::data_dir::Pins;
 use crate::key::HasLeft;
 use crate::node::RootKeyLookup;
+use crate::restart_proof::ProofFolder;
 use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
 
 /// A disk that hangs must not keep the process from ending.
@@ -39,7 +41,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
         admin.watch_s3_certificate(move || certificate.borrow().expires);
     }
     let mut pins = Pins::default();
-    let host = host(&config, &identities, &mut pins)?;
+    let votes = config.kind != NodeKind::KeyLearner;
+    let proof = votes.then(|| ProofFolder::claim(&config.data_dir, &config.name)).flatten();
+    let host = host(&config, &identities, &mut pins, proof.as_ref())?;
     let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(&identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
@@ -78,12 +82,18 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     Ok(Exit::Stopped)
 }
 
-fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result<Host> {
+fn host(
+    config: &NodeConfig,
+    identities: &Identities,
+    pins: &mut Pins,
+    proof: Option<&ProofFolder>,
+) -> Result<Host> {
     let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), None));
     Ok(Host {
         on_control: Box::new(|_| ()),
         data: pins.open(&config.data_dir, config.s3.is_some().then_some("catalog"))?,
+        memory: proof.map(|proof| proof.disk.clone()),
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,
         root_key: root_key.transpose()?,

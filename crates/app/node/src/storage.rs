@@ -58,7 +58,9 @@ impl StorageParts {
         applicant.look_at_stamp(VolumeKind::CatalogLog).await;
         let folder = segments.clone();
         applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
-        let member = applicant.join().await?;
+        let note_start =
+            |start| host.memory.iter().for_each(|it| keyfall_raft::note_start(&**it, start));
+        let member = applicant.join_and_tell(note_start).await?;
         let (data, incarnation, key) =
             (host.data.clone(), member.incarnation(), member.sealing_key().clone());
         let seal = move || keyfall_migrate::seal_rows(&data, incarnation, &key);
@@ -68,7 +70,7 @@ impl StorageParts {
             .context("cannot seal the catalog's rows, which needs their size in free space")?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments.clone(), member.clone()),
-            Ranges::start(net.clone(), member.clone(), host.data.clone()),
+            Ranges::start(net.clone(), member.clone(), host.data.clone(), host.memory),
         )?;
         member.stamp_folder(VolumeKind::Segments, segments).await?;
         let keys = KeyClient::new(net.clone(), member.clone());

@@ -22,6 +22,7 @@ use crate::wal::Written;
 
 const END: &str = "log-end";
 const LINEAGE: &str = "lineage";
+const DRAFT: &str = "lineage.draft";
 /// In the log's folder.
 const STOP_RECORD: &str = "clean-stop";
 
@@ -49,7 +50,7 @@ pub fn note_start(memory: &dyn Disk, start: Start) {
     if let Ok(Some(mut lineage)) = memory.load::<Lineage>(LINEAGE) {
         lineage.follow_with(start);
         // The next start then finds a gap, which is safe.
-        _ = memory.save(LINEAGE, &lineage);
+        _ = store(memory, &lineage);
     }
 }
 
@@ -84,9 +85,11 @@ impl Proof {
         });
         let kept = memory.as_ref().filter(|_| holds).and_then(|it| it.load(LINEAGE).ok()?);
         let lineage: Lineage = kept.unwrap_or_default();
-        let record = log.load(STOP_RECORD).ok().flatten().filter(|StopRecord(end, _)| {
-            ends.last() == Some(end) && !shows_rollback && lineage.floors.is_empty()
-        });
+        let record = log
+            .load(STOP_RECORD)
+            .ok()
+            .flatten()
+            .filter(|StopRecord(end, _)| ends.last() == Some(end) && lineage.floors.is_empty());
         let keeper = memory.map_or(Keeper::None, |folder| match begin(&*folder, &lineage) {
             Ok(end) => Keeper::Memory { folder, end },
             Err(error) => give_up(&*folder, &error),
@@ -115,7 +118,7 @@ impl Proof {
         change(&mut lineage);
         if *lineage != before {
             // If it is stuck, the log's next write says so and ends the process.
-            _ = self.keep(|folder, _| folder.save(LINEAGE, &*lineage));
+            _ = self.keep(|folder, _| store(folder, &lineage));
         }
     }
 
@@ -125,7 +128,7 @@ impl Proof {
 
     /// The replica is about to be erased or replaced.
     pub fn forget(&self, group: GroupKey) {
-        self.unconfirmed.lock().take();
+        self.distrust_stop_record();
         self.change(|lineage| {
             lineage.floors.remove(&group);
             lineage.shortened.remove(&group);
@@ -134,11 +137,15 @@ impl Proof {
 
     /// The replica is about to drop entries that it may have acknowledged.
     pub fn note_shortened(&self, group: GroupKey) {
-        self.unconfirmed.lock().take();
+        self.distrust_stop_record();
         self.change(|lineage| {
             lineage.floors.remove(&group);
             lineage.shortened.insert(group);
         });
+    }
+
+    pub fn distrust_stop_record(&self) {
+        self.unconfirmed.lock().take();
     }
 
     /// Takes the stop record's lineage, if `is_confirmed` accepts it.
@@ -174,9 +181,16 @@ fn read_end(memory: &dyn Disk) -> Option<Written> {
     keyfall_disk::unframe(&mut &memory.read_file(END).ok()??[..]).ok()
 }
 
+/// A kill leaves the old lineage or the new. Memory needs no sync.
+fn store(memory: &dyn Disk, lineage: &Lineage) -> io::Result<()> {
+    memory.remove(DRAFT)?;
+    memory.create(DRAFT, Access::Cached)?.write_at(&lineage.encode(), 0)?;
+    memory.rename(DRAFT, LINEAGE)
+}
+
 /// Stores the lineage first, so that no earlier one passes for that of a new end.
 fn begin(memory: &dyn Disk, lineage: &Lineage) -> io::Result<Arc<dyn File>> {
-    memory.save(LINEAGE, lineage)?;
+    store(memory, lineage)?;
     memory.open(END, Access::Cached).or_else(|_| memory.create(END, Access::Cached))
 }
 

@@ -120,7 +120,7 @@ async fn main() {
         stand_ins::serve_store(&net, &world);
         let (member, _) = Member::fake_calling(net.clone(), CONTROL, view.clone());
         let disk = Arc::new(MemoryDisk::new(1 << 32));
-        servers.push(Ranges::start(net.clone(), member.clone(), disk).await.unwrap());
+        servers.push(Ranges::start(net.clone(), member.clone(), disk, None).await.unwrap());
         catalogs.push(Catalog::new(net.clone(), member));
         nets.push(net);
     }

@@ -58,6 +58,7 @@ async fn run() {
         net.clone(),
         member.clone(),
         Arc::new(keyfall_disk::RealDisk::new(dir.as_ref()).unwrap()),
+        None,
     )
     .await
     .unwrap();

@@ -117,6 +117,9 @@ impl Wal {
         if proof.shows_rollback {
             replayed.complete.clear();
         }
+        if has_shown_damage {
+            proof.distrust_stop_record();
+        }
         let (has_shown_damage, is_sealed) = (has_shown_damage.into(), files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let written = Mutex::new(files.written());

@@ -37,12 +37,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_disk::Disk;
 use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::OpenError;
-use keyfall_types::Incarnation;
+use keyfall_types::{FormatVersion, Incarnation};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -54,7 +55,7 @@ use self::restore::Staged;
 pub use self::restore::{salvage, stage_restore};
 use self::service::Service;
 use self::voters::IsVoter;
-use crate::state::check_genesis;
+use crate::state::{State, check_genesis};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -66,6 +67,8 @@ pub struct ControlConfig {
     pub genesis: Option<Genesis>,
     /// Whether this node holds every live key file (rule 5). Must be cheap.
     pub may_vote: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// See [`keyfall_raft::HostConfig::memory`].
+    pub memory: Option<Arc<dyn Disk>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -201,7 +204,10 @@ impl Control {
     pub async fn stop(&self) {
         let service = self.service.borrow().clone();
         self.shared.stopped.cancel();
-        service.host.stop().await;
+        match service.replica.with(State::format) >= FormatVersion::V5 {
+            true => service.host.stop_on_record().await,
+            false => service.host.stop().await,
+        }
     }
 }
 

@@ -145,8 +145,8 @@ impl Service {
         let checkpointed = replica.with(milestone);
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();
-        // Control's record of a clean stop cannot be read before control runs, so none is assumed.
         let mut host_config = HostConfig::new(log, incarnation, Role::Key);
+        host_config.memory = config.memory.clone();
         host_config.log_must_exist = !replica.applied().is_empty();
         let configured = config.member.key_nodes.iter().map(|(id, _)| *id).collect();
         let overrides = Arc::new(Overrides::new(configured, views.subscribe()));

@@ -218,13 +218,15 @@ async fn run(
         if let Err(refusal) = applicant.check_cluster().await {
             return refusal.into();
         }
-        let control =
-            match Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote })
-                .await
-            {
-                Ok(control) => control,
-                Err(refusal) => return refusal,
-            };
+        let control = match Control::start(
+            net.clone(),
+            ControlConfig { member: config, genesis, may_vote, memory: None },
+        )
+        .await
+        {
+            Ok(control) => control,
+            Err(refusal) => return refusal,
+        };
         (control.join().await.unwrap(), Some(control))
     };
     member.add_fence_keeper(fences);

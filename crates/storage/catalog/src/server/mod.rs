@@ -79,9 +79,15 @@ pub struct Hosted {
 impl Ranges {
     /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
     /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
-    pub async fn start(net: Net, member: Member, data_dir: Arc<dyn Disk>) -> io::Result<Self> {
+    /// For `memory`, see [`HostConfig::memory`].
+    pub async fn start(
+        net: Net,
+        member: Member,
+        data_dir: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
+    ) -> io::Result<Self> {
         wait_if_folder_is_missing(&member, &data_dir).await?;
-        let error = match Self::open(net, member.clone(), data_dir.clone()).await {
+        let error = match Self::open(net, member.clone(), data_dir.clone(), memory).await {
             Ok(ranges) => return Ok(ranges),
             Err(error) => error,
         };
@@ -94,7 +100,12 @@ impl Ranges {
         Err(io::Error::new(io::ErrorKind::Interrupted, format!("{cause}; {advice}")))
     }
 
-    async fn open(net: Net, member: Member, data_dir: Arc<dyn Disk>) -> io::Result<Self> {
+    async fn open(
+        net: Net,
+        member: Member,
+        data_dir: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
+    ) -> io::Result<Self> {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || {
             io::Result::Ok((ballast::prepare(&*disk)?, open_replicas(&founder, disk, runtime)?))
@@ -107,6 +118,7 @@ impl Ranges {
         config.absence = Arc::new(move |id| absences::absence(&viewer.view(), id));
         let viewer = member.clone();
         config.is_barred = Arc::new(move |id| viewer.view().condition(id).barred);
+        config.memory = memory;
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         let log_key = log_key::log_key(member.sealing_key().clone());

@@ -251,7 +251,12 @@ impl Cluster {
     /// Of every node.
     pub async fn cut_power(&self) -> Result<()> {
         self.kill_all().await?;
-        let data_dirs = self.nodes().into_iter().map(|node| node.data_dir);
+        self.erase_proofs(&self.nodes()).await
+    }
+
+    /// As a reboot does. A killed process keeps its restart proof.
+    pub async fn erase_proofs(&self, nodes: &[Node]) -> Result<()> {
+        let data_dirs = nodes.iter().map(|node| &node.data_dir);
         cli::execute(self.cli.command("erase-proof").args(data_dirs)).await?.success().map(drop)
     }
 

@@ -34,7 +34,13 @@ pub async fn inject(
     match kind {
         Kind::Kill => cluster.kill(node).await?,
         Kind::Stop => cluster.stop(node).await?,
+        Kind::Reboot => {
+            if rng.random() { cluster.stop(node).await } else { cluster.kill(node).await }?;
+            cluster.erase_proofs(victims).await?;
+        }
+        Kind::RestartAll if rng.random() => cluster.cut_power().await?,
         Kind::RestartAll => cluster.kill_all().await?,
+        Kind::KillBesideDead => kill_beside_dead(context, rng).await?,
         Kind::PowerCut => cut_power(context, rng).await?,
         Kind::EmptyDisk => {
             cluster.kill(node).await?;
@@ -95,7 +101,10 @@ pub async fn inject(
         | Kind::StrayFile
         | Kind::CutLink => sick::inject(context, kind, victims, rng).await?,
     }
-    if matches!(kind, Kind::Kill | Kind::Stop | Kind::RestartAll | Kind::EmptyDisk | Kind::Evict) {
+    if matches!(
+        kind,
+        Kind::Kill | Kind::Stop | Kind::Reboot | Kind::RestartAll | Kind::EmptyDisk | Kind::Evict
+    ) {
         sleep(outage).await;
     }
     Ok(Vec::new())
@@ -184,6 +193,9 @@ async fn roll_back(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Re
         sleep(draw_outage(rng)).await;
     }
     if rng.random_bool(0.3) { cluster.stop(node).await } else { cluster.kill(node).await }?;
+    if rng.random() {
+        cluster.erase_proofs(std::slice::from_ref(node)).await?;
+    }
     disk::copy(&image, &node.data_dir).await
 }
 
@@ -247,6 +259,24 @@ async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result
         confirm_kept_out(context, node).await?;
     }
     resume(context, node).await
+}
+
+/// No order is given, and no timer ends a wait for a dead voter. So only the restart proofs can.
+async fn kill_beside_dead(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    super::await_every_node(context).await?;
+    let dead =
+        [Role::Storage, Role::Key].map(|role| cluster.nodes_of(role).into_iter().choose(rng));
+    let dead = Vec::from_iter(dead.into_iter().flatten().map(|node| node.name));
+    context.note(format!("{} stay dead", dead.join(" and ")));
+    cluster.kill_all().await?;
+    let survivors =
+        Vec::from_iter(cluster.nodes().into_iter().filter(|it| !dead.contains(&it.name)));
+    let serves = async || {
+        try_join_all(survivors.iter().map(|node| cluster.start(node))).await?;
+        context.recorder.list_every_bucket().await
+    };
+    context.eventually("every range to serve", serves).await
 }
 
 /// The order is given only if `status` names it. The node then returns after all, with its disk.

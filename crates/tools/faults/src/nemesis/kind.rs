@@ -12,6 +12,8 @@ pub enum Kind {
     Kill,
     /// A clean stop, and a start some time later
     Stop,
+    /// SIGKILL or a clean stop, and its machine loses the restart proof
+    Reboot,
     /// SIGSTOP, and SIGCONT some time later
     Freeze,
     /// The node is cut off from all other nodes, or from some
@@ -34,8 +36,10 @@ pub enum Kind {
     FullDisk,
     /// Its wall clock jumps back and forth, by minutes to years
     ClockJump,
-    /// Every node is killed at once
+    /// Every node is killed at once, or loses power
     RestartAll,
+    /// Every node is killed, and all must serve again while a storage node and a key voter stay dead
+    KillBesideDead,
     /// Every node loses power, and a storage node stays dead until the operator has followed `status`
     PowerCut,
     /// A storage node is drained, and then put back to use
@@ -156,6 +160,7 @@ impl Kind {
             | Self::StalePair
             | Self::StaleTrio
             | Self::RestartAll
+            | Self::KillBesideDead
             | Self::PowerCut
             | Self::MissingMounts
             | Self::Commands
@@ -175,6 +180,7 @@ impl Kind {
             || matches!(
                 self,
                 Self::RestartAll
+                    | Self::KillBesideDead
                     | Self::PowerCut
                     | Self::KillPair
                     | Self::HastyEviction
@@ -194,7 +200,14 @@ impl Kind {
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
         self.family() == Family::Sickness
-            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction | Self::PowerCut)
+            || matches!(
+                self,
+                Self::Evict
+                    | Self::Silence
+                    | Self::HastyEviction
+                    | Self::PowerCut
+                    | Self::KillBesideDead
+            )
     }
 
     /// Whether the operator puts other files in the node's data directory.
@@ -236,13 +249,14 @@ impl Kind {
 
     /// Whether a second storage node may suffer it while the first has any fault.
     pub fn is_passing(self) -> bool {
-        self.is_network() || matches!(self, Self::Kill | Self::Stop | Self::Freeze)
+        self.is_network() || matches!(self, Self::Kill | Self::Stop | Self::Reboot | Self::Freeze)
     }
 
     pub fn weight(self) -> u32 {
         match self {
             Self::Kill | Self::Freeze | Self::Partition | Self::OneWay | Self::Commands => 3,
-            Self::EmptyDisk
+            Self::Reboot
+            | Self::EmptyDisk
             | Self::OldDisk
             | Self::FlipBits
             | Self::FullDisk

@@ -128,7 +128,9 @@ impl Lane<'_> {
         free.retain(|node| !context.was_hit(node, now_us(), |_| true));
         free.shuffle(rng);
         free.truncate(match kind {
-            Kind::RestartAll | Kind::PowerCut | Kind::AllClocks => return context.cluster.nodes(),
+            Kind::RestartAll | Kind::KillBesideDead | Kind::PowerCut | Kind::AllClocks => {
+                return context.cluster.nodes();
+            }
             Kind::FullDisks => free.len(),
             Kind::MissingMounts => rng.random_range(free.len() / 2 + 1..=free.len()),
             Kind::StalePair | Kind::KillPair => 2,

@@ -32,9 +32,9 @@ pub const ROOT_KEY: &str = "root.key";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Crash {
-    /// The page cache lives on.
+    /// The page cache and the restart proof live on.
     Kill,
-    /// Unsynced writes are lost or torn.
+    /// Unsynced writes are lost or torn, and the restart proof is gone.
     PowerLoss,
 }
 
@@ -51,6 +51,8 @@ pub struct Node {
     pub wrong_drive: Mutex<Option<Drive>>,
     /// A key node's root key is on this, which is never lost.
     pub system_disk: Mutex<MemoryDisk>,
+    /// Holds the restart proof.
+    memory: Mutex<MemoryDisk>,
     pub wall: WallClock,
     /// These two are for jobs on the segments.
     pub slowest_job_ms: Mutex<u64>,
@@ -116,6 +118,7 @@ impl Node {
             drive: Mutex::default(),
             wrong_drive: Mutex::default(),
             system_disk: Mutex::new(MemoryDisk::new(1 << 20)),
+            memory: Mutex::new(MemoryDisk::new(1 << 20)),
             wall: WallClock::default(),
             slowest_job_ms: Mutex::new(2),
             stalled_until: Mutex::new(Instant::now()),
@@ -261,6 +264,11 @@ impl Node {
                 Crash::PowerLoss => files.power_loss(rand::random()),
             };
         }
+        let mut memory = self.memory.lock();
+        *memory = memory.crash();
+        if let Crash::PowerLoss = crash {
+            *memory = MemoryDisk::new(1 << 20);
+        }
     }
 
     pub fn freeze(&self, state: State) {
@@ -338,6 +346,7 @@ impl Node {
                 }
             }),
             data: Arc::new(data),
+            memory: Some(Arc::new(self.memory.lock().clone())),
             segments,
             chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),

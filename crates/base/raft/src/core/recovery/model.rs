@@ -3,7 +3,7 @@
 //! A parent group changes its voters and splits off a child, while nodes are killed, lose power, stop
 //! cleanly, go back to old disks, lose them, are copied, and are given up. Each call and its answer are
 //! one step, but leaders, candidates and recovering replicas hold answers for any time.
-//! `MODEL_SEEDS=1000000` searches further.
+//! `MODEL_SEEDS=1000000` searches further, and `MODEL_SEED=7` prints the steps of one seed.
 
 mod events;
 mod machines;
@@ -69,14 +69,14 @@ enum Policy {
     Abandon,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Proposal {
     Write,
     Change,
     Split,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Event {
     Call,
     CallAll,
@@ -369,6 +369,24 @@ impl World {
         if has_split && !is_safe { Err("a child can be lost") } else { Ok(()) }
     }
 
+    fn print(&self, event: Event, group: usize) {
+        let (committed, slow) = (self.committed[group].len(), &self.slow);
+        println!(
+            "{event:?} in {group}: {committed} committed; slow {slow:?}; {:?}",
+            self.forgetful
+        );
+        for (node, stored) in self.nodes().filter_map(|it| Some((it, self.stored(it, group)?))) {
+            let PeerState { term, last, condition, .. } = self.state(node, group);
+            let starts = &self.process(node).starts;
+            let known = Vec::from_iter(self.nodes().map(|it| starts.of(NodeId(it)).0));
+            let voters = Vec::from_iter(stored.members().voters().iter().map(|it| it.node.0));
+            let (standing, own) = (self.memory(node, group).standing, starts.own());
+            println!(
+                "  {node}: {term} {last:?} {condition:?} {standing:?} {voters:?} {own} {known:?}"
+            );
+        }
+    }
+
     /// Once the faults have ended, each group must commit again.
     fn finish(&mut self, group: usize) -> Verdict {
         self.slow.clear();
@@ -423,11 +441,16 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
     let mut world = World::new(seed, flaw);
     let weights = WEIGHTS.map(|(_, weights)| weights[world.random.random_range(0..4)]);
     let events = rand::distr::weighted::WeightedIndex::new(weights).expect("some are positive");
+    let is_traced = std::env::var_os("MODEL_SEED").is_some();
     for _ in 0..STEPS {
         let has_split = world.committed[PARENT].iter().any(|entry| entry.splits);
         let group = if has_split && world.random.random() { CHILD } else { PARENT };
         let (event, _) = WEIGHTS[world.random.sample(&events)];
-        world.step(event, group)?;
+        let verdict = world.step(event, group);
+        if is_traced {
+            world.print(event, group);
+        }
+        verdict?;
     }
     if world.leaders_leave && !world.has(Flaw::LeadersRemoveThemselves) {
         return Ok(());
@@ -447,14 +470,14 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
 }
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
-    0..std::env::var("MODEL_SEEDS").map_or(usual, |count| count.parse().unwrap())
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    number("MODEL_SEED").map_or(0..number("MODEL_SEEDS").unwrap_or(usual), |seed| seed..seed + 1)
 }
 
 #[test]
 fn rule_11_the_model_loses_nothing_and_always_commits_again() {
-    for seed in seeds(3_000) {
-        assert_eq!(run(seed, None), Ok(()), "seed {seed}");
-    }
+    let failed = seeds(3_000).filter_map(|seed| Some((seed, run(seed, None).err()?)));
+    assert_eq!(Vec::from_iter(failed.take(20)), []);
 }
 
 macro_rules! the_model_finds {
@@ -462,7 +485,9 @@ macro_rules! the_model_finds {
         #[test]
         fn $test() {
             let found = seeds(20_000).find_map(|seed| Some((seed, run(seed, Some(Flaw::$flaw)).err()?)));
-            println!("{}: {:?}", stringify!($flaw), found.expect("no seed shows the flaw"));
+            let (seed, failure) = found.expect("no seed shows the flaw");
+            assert_eq!(run(seed, None), Ok(()), "seed {seed} fails without the flaw too");
+            println!("{}: seed {seed}: {failure}", stringify!($flaw));
         }
     )*};
 }

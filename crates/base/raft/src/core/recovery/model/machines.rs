@@ -86,7 +86,8 @@ impl World {
 
     fn start(&mut self, node: Node, mut lineage: Lineage) {
         let (me, record) = (NodeId(node), self.disks[node as usize].stop_record.take());
-        let unconfirmed_stop = record.filter(|_| lineage.floors.is_empty());
+        let is_doubtful = self.disks[node as usize].is_doubtful;
+        let unconfirmed_stop = record.filter(|_| lineage.floors.is_empty() && !is_doubtful);
         if self.has(Flaw::ProofCoversUnfinishedRecoveries) && lineage.start != Start(0) {
             lineage.floors.insert(key(PARENT), None);
         }
