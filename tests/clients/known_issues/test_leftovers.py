@@ -31,9 +31,7 @@ def test_a_keys_folder_that_was_swapped_before_format_4_is_listed(lab: Lab) -> N
     expect(any(it["node"] == "key-3" for it in disks), "the volume with the key is not listed")
 
 
-@open_bug("lost-revoked-key-stops-refills")
-def test_a_refill_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> None:
-    lab.found()
+def revoke_a_lost_key(lab: Lab) -> None:
     bucket = lab.bucket("acme")
     backup = back_up(lab, "backup")
     lab.order("key", "rotate", "acme")
@@ -41,6 +39,21 @@ def test_a_refill_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> 
     restore(lab, backup, backup, backup)
     lab.dev("up")
     require(within(30, lambda: lab.order("key", "revoke", "acme", "--yes")), "orders are refused")
+
+
+def test_a_drain_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> None:
+    lab.found(zones="abcd")
+    revoke_a_lost_key(lab)
+
+    lab.order("node", "drain", "storage-3", "--yes")
+
+    is_drained = within(40, lambda: lab.member("storage-3")["state"] == "drained", every=1)
+    expect(is_drained, f"it waits for {lab.member('storage-3')['blockers']}")
+
+
+def test_a_refill_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> None:
+    lab.found()
+    revoke_a_lost_key(lab)
 
     lab.dev("stop", "storage-3")
     shutil.rmtree(lab.data("storage-3"))

@@ -68,7 +68,11 @@ fn main() {
     time(state, "founding", [Command::Found { cluster: ClusterId(1), genesis }]);
     time(state, "renewals", nodes.clone().map(|node| renewal(node, Vec::new())));
     let began = Instant::now();
-    println!("a plan of {} steps took {:.1?}", planner::plan(state, &Calm).len(), began.elapsed());
+    println!(
+        "a plan of {} steps took {:.1?}",
+        planner::plan(state, &Calm, &Default::default()).len(),
+        began.elapsed()
+    );
 
     let (order, tenants) = (Order::by("me"), ids.iter().copied().map(new_tenant).collect());
     time(state, "tenants", [Command::CreateTenants { order, credential_key: None, tenants }]);

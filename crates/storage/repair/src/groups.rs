@@ -36,6 +36,7 @@ struct GroupTask {
     id: GroupId,
     /// As of the last step.
     seen: Option<Group>,
+    was_due_back: bool,
     until_comparison: Duration,
     is_due: bool,
     attendance: watch::Receiver<Option<Instant>>,
@@ -55,7 +56,14 @@ impl Task for GroupTask {
         let (repair, id, view) = (&self.repair, self.id, self.repair.member.view());
         self.seen = view.groups.get(&id).cloned();
         let Some(group) = &self.seen else { return Ok(Next::Wait) };
+        self.was_due_back = is_due_back(&view, repair.net.me(), id);
         match duty(repair.net.me(), group) {
+            // The members may lack a write that this node has, so the offer does not wait.
+            Duty::HandOver if self.was_due_back => {
+                repair.store.settle(id, group.epoch).await?;
+                repair.offer(id, group).await?;
+                self.until_comparison = view.settings.compare_every;
+            }
             Duty::HandOver => return repair.hand_over(id, group).await.map(|()| Next::Done),
             // Its peers would give it nothing.
             _ if view.is_denied_keys(repair.net.me()) => {
@@ -87,7 +95,9 @@ impl Task for GroupTask {
         let period = member.view().settings.compare_every;
         let pause = self.until_comparison.min(period);
         let has_changed = |view: &ClusterView| {
-            view.groups.get(&id) != seen || view.settings.compare_every != period
+            view.groups.get(&id) != seen
+                || is_due_back(view, member.me(), id) != self.was_due_back
+                || view.settings.compare_every != period
         };
         let mut views = member.watch();
         tokio::select! {
@@ -158,8 +168,15 @@ impl Repair {
         let (scheduler, attendance) =
             (self.member.scheduler().clone(), self.member.watch_attendance());
         let until_comparison = FIRST_COMPARISON_WITHIN;
-        let task =
-            GroupTask { repair: self, id, seen: None, until_comparison, is_due: false, attendance };
+        let task = GroupTask {
+            repair: self,
+            id,
+            seen: None,
+            was_due_back: false,
+            until_comparison,
+            is_due: false,
+            attendance,
+        };
         scheduler.run(task).await;
         id
     }
@@ -348,6 +365,11 @@ impl Repair {
             sleep(SLOWEST_RETRY).await;
         }
     }
+}
+
+/// Whether control means to move the group back to this node, which then keeps its copies.
+fn is_due_back(view: &ClusterView, me: NodeId, id: GroupId) -> bool {
+    view.condition(me).groups_due_back.contains_key(&id)
 }
 
 /// Between a half and one, so that a node's groups drift apart and don't all compare at once.

@@ -258,6 +258,10 @@ pub struct Condition {
     /// It is evicted and has erased its copies and its catalogs, so it is refused its sealing key.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub has_erased_all: bool,
+    /// Groups that moved away while it was down, each with the node that took its place. It keeps
+    /// their copies, so that it needs only the differences when they move back.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub groups_due_back: BTreeMap<GroupId, NodeId>,
 }
 
 /// The nodes that hold the copies of some chunks.

@@ -47,8 +47,8 @@ impl Node {
 impl Condition {
     #[must_use]
     pub fn lasting(&self) -> Self {
-        let (sick, full, behind, ahead, groups_short) = Default::default();
-        Self { sick, full, behind, ahead, groups_short, ..self.clone() }
+        let (sick, full, behind, ahead, groups_short, groups_due_back) = Default::default();
+        Self { sick, full, behind, ahead, groups_short, groups_due_back, ..self.clone() }
     }
 }
 

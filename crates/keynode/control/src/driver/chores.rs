@@ -243,7 +243,8 @@ impl Service {
         });
         let timings = Timings { renewals, moves: moves.collect(), now };
         let planned = Planning { view: state.view.clone(), shares, moves: timings.moves.clone() };
-        let steps = self.replica.compute(move || planner::plan(&state, &timings)).await;
+        let loads = self.loads.lock().clone();
+        let steps = self.replica.compute(move || planner::plan(&state, &timings, &loads)).await;
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;
         }

@@ -2,13 +2,13 @@
 //! what they can of those nodes' leaderships, chunk reads and new copies, and the fastest leave
 //! their clients more room.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::Condition;
 use keyfall_types::NodeId;
 
+use super::Loads;
 use crate::state::{State, Step};
 
 /// How much longer than the median node one must need to count as behind, and to stay so. To count as
@@ -31,8 +31,6 @@ fn time_left(load: &NodeLoad) -> f64 {
     let left: u64 = sweeps().map(|sweep| sweep.bytes_left).sum();
     left as f64 / sweeps().map(|sweep| sweep.bytes_done).sum::<u64>().max(1) as f64
 }
-
-type Loads = BTreeMap<NodeId, Arc<NodeLoad>>;
 
 /// The fit nodes, from the slowest on.
 fn ranking<'a>(state: &State, loads: &'a Loads) -> Vec<(NodeId, &'a NodeLoad)> {

@@ -7,10 +7,14 @@ mod new_groups;
 mod outages;
 mod ranges;
 mod retired;
+mod space;
 mod zones;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_proto::control::NodeLoad;
 use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
@@ -25,19 +29,22 @@ use crate::state::{State, Step, Without};
 /// A move that has lasted this many times `evict_after` is tried afresh.
 const STUCK_AFTER_EVICTIONS: u32 = 6;
 
+/// What each node last told the leader.
+pub type Loads = BTreeMap<NodeId, Arc<NodeLoad>>;
+
 /// What this key node has timed since it started.
 pub trait Ages {
     fn silence(&self, node: NodeId) -> Duration;
     fn move_age(&self, group: GroupId) -> Duration;
 }
 
-pub fn plan(state: &State, ages: &impl Ages) -> Vec<Step> {
+pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let outages = Outages::of(state, ages);
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
     steps.extend(retired::replacements(state));
     steps.extend(more_groups(state, |node| state.view.has_room(node)));
-    if steps.is_empty() { moves::plan_moves(state, &outages) } else { steps }
+    if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
 }
 
 /// Whether a leaving node still does its work. A barred one takes no copies and cannot sweep, so a
@@ -52,12 +59,15 @@ pub fn can_fill(state: &State, node: NodeId) -> bool {
     state.view.has_room(node) && standing.is_none_or(|standing| standing.fill_failure.is_none())
 }
 
-/// A group takes no writes while it moves, so a move that cannot finish must not linger.
+/// A group takes no writes while it moves, so a move that cannot finish must not linger. Nor does
+/// one whose member has come back.
 fn aborts(state: &State, outages: &Outages, ages: &impl Ages) -> Vec<Step> {
     let stuck_after = state.view.settings.evict_after.saturating_mul(STUCK_AFTER_EVICTIONS);
     let hopeless = state.view.groups.iter().filter(|(id, group)| {
         group.moving.is_some_and(|step| {
-            !can_fill(state, step.to)
+            let is_due_back = state.view.condition(step.from).groups_due_back.contains_key(id);
+            is_due_back && state.view.is_fit(step.from)
+                || !can_fill(state, step.to)
                 || !outages.has_sources(group, step.from)
                 || ages.move_age(**id) > stuck_after
         })

@@ -1,14 +1,17 @@
-//! Choosing moves: off leaving, lost and emptied nodes first, then toward each node's share.
+//! Choosing moves: off leaving, lost and emptied nodes first, then back to those that have
+//! returned, then toward each node's share.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move};
+use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
-use super::zones::{Zones, shuffle, without};
-use super::{Outages, can_fill, can_wait};
+use super::space::groups_that_fit;
+use super::zones::{Zones, most_in_a_zone, shuffle, without};
+use super::{Loads, Outages, can_fill, can_wait};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
@@ -35,9 +38,10 @@ struct Mover<'a> {
     planned: BTreeMap<GroupId, Move>,
 }
 
-pub(super) fn plan_moves(state: &State, outages: &Outages) -> Vec<Step> {
+pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
     let mut mover = Mover::new(state);
-    mover.rebuild(outages);
+    mover.rebuild(outages, loads);
+    mover.move_back();
     for cohort in 1..=state.cohorts.len() {
         mover.even_out(cohort);
     }
@@ -93,14 +97,26 @@ impl<'a> Mover<'a> {
             && sources.count() >= sources_needed
     }
 
+    /// The nodes whose groups move before they are overdue, so that a job need not wait for that.
+    /// A part of such a rebuild would fill disks and gain the job nothing.
+    fn rebuilt_early(&self, outages: &Outages, fitting: u64) -> BTreeSet<NodeId> {
+        let early = &outages.awaited_by_jobs() - &outages.overdue();
+        let unmoved = self.state.view.groups.values().flat_map(|group| {
+            group.nodes().filter(|node| group.moving.is_none_or(|step| step.from != *node))
+        });
+        let fits = unmoved.filter(|node| early.contains(node)).count() as u64 <= fitting;
+        if fits { early } else { BTreeSet::new() }
+    }
+
     /// Each group is judged by itself, whether or not its member may be evicted yet.
-    fn rebuild(&mut self, outages: &Outages) {
+    fn rebuild(&mut self, outages: &Outages, loads: &Loads) {
         let (state, view) = (self.state, &self.state.view);
-        let mut lost = BTreeSet::new();
-        if !outages.is_widespread() {
-            // A job's rebuild starts early, so that the eviction need not wait for it.
-            lost.extend(outages.overdue().into_iter().chain(outages.awaited_by_jobs()));
-        }
+        let mut fitting = groups_that_fit(state, loads, &self.ready);
+        let all_fitting = fitting.values().fold(0, |sum: u64, count| sum.saturating_add(*count));
+        let (overdue, early) = match outages.is_widespread() {
+            true => Default::default(),
+            false => (outages.overdue(), self.rebuilt_early(outages, all_fitting)),
+        };
         let has_many_takers = self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
         // A disk that is too small would never end its refill.
         let spreads_refill = |node: NodeId| has_many_takers || view.condition(node).full;
@@ -108,7 +124,8 @@ impl<'a> Mover<'a> {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
             view.nodes[node].membership != Membership::Member
-                || lost.contains(node)
+                || overdue.contains(node)
+                || early.contains(node)
                 || (!filled && spreads_refill(*node) && refills_slowly())
         };
         let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);
@@ -137,11 +154,44 @@ impl<'a> Mover<'a> {
                 true => state.staying_storage().any(|(node, _)| fits(node)),
                 false => self.ready.iter().copied().any(fits),
             };
-            let best = free
-                .filter(|node| !can_keep_apart || fits(*node))
-                .min_by_key(|node| (self.balance.next_weight(cohort, *node), shuffle(*node, id.0)));
+            let has_space = |node: &NodeId| {
+                !early.contains(&from) || fitting.get(node).is_some_and(|count| *count > 0)
+            };
+            let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
+            let best = best.min_by_key(|node| {
+                let has_copies = view.condition(*node).groups_due_back.contains_key(id);
+                (!has_copies, self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
+            });
             if let Some(to) = best {
+                fitting.entry(to).and_modify(|count| *count = count.saturating_sub(1));
                 self.start(*id, Move { from, to });
+            }
+        }
+    }
+
+    /// The groups that the node has copies of and has yet to get back, and who took its place.
+    fn due_back(
+        &self,
+        node: NodeId,
+    ) -> impl Iterator<Item = (GroupId, &'a Group, NodeId)> + use<'a> {
+        let view = &self.state.view;
+        let due = view.condition(node).groups_due_back.iter();
+        let due = due.filter_map(|(id, taker)| Some((*id, view.groups.get(id)?, *taker)));
+        due.filter(move |(_, group, _)| !group.is_kept_on(node))
+    }
+
+    fn move_back(&mut self) {
+        for to in self.ready.clone() {
+            for (id, group, taker) in self.due_back(to) {
+                if !self.has_room(to, MAX_REBUILDS_PER_NODE) || !self.is_idle(id, group, MAJORITY) {
+                    continue;
+                }
+                let from = group.nodes().min_by_key(|from| {
+                    let after = without(group.nodes(), *from).into_iter().chain([to]);
+                    let weight = self.balance.last_weight(cohort_of(self.state, id), *from);
+                    (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
+                });
+                self.start(id, Move { from: from.expect("a group has members"), to });
             }
         }
     }
@@ -158,7 +208,9 @@ impl<'a> Mover<'a> {
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
             targets.retain(|node| {
-                can_fill(self.state, *node) && self.has_room(*node, MAX_BALANCING_PER_NODE)
+                can_fill(self.state, *node)
+                    && self.has_room(*node, MAX_BALANCING_PER_NODE)
+                    && self.due_back(*node).next().is_none()
             });
             targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
             let is_full = |node| self.state.view.condition(node).full;

@@ -136,6 +136,9 @@ impl State {
         self.note_rights(id);
         self.view.nodes[&id].membership = Membership::Leaving;
         self.abort_moves_to(id);
+        if reason != Reason::Silent {
+            self.give_up_returns(id);
+        }
         self.advance_departure(id);
     }
 
@@ -242,6 +245,7 @@ impl State {
         (record.departure, record.closed, record.unerased_since) = (None, true, unerased_since);
         record.former_disks.forbid_resuming();
         self.note_rights(id);
+        self.give_up_returns(id);
         self.view.nodes[&id].membership = Membership::Evicted;
         self.audit(actor, "evicted", About::Cluster, self.view.nodes[&id].name.clone());
         self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());

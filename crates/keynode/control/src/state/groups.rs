@@ -1,5 +1,7 @@
 //! Placement groups: their moves (rule 10) and their refills (rule 11).
 
+mod returns;
+
 use std::collections::BTreeSet;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
@@ -33,6 +35,7 @@ impl State {
                         return self.replace_retired(id, step);
                     }
                     self.change_group(id).moving = Some(step);
+                    self.expect_return(id, step);
                     self.nodes[&step.to]
                         .former_groups
                         .iter_mut()
@@ -41,7 +44,7 @@ impl State {
             }
             Step::AbortMove(id, epoch) => {
                 if self.group_at(id, epoch).is_some() {
-                    self.change_group(id).moving = None;
+                    self.abort_move(id);
                 }
             }
             Step::EvictSilent(node) => self.evict_silent(node),
@@ -132,6 +135,7 @@ impl State {
             *member = GroupMember { node, filled: true };
         }
         if replaced != node {
+            self.end_return(node, id);
             self.nodes[&replaced].former_groups.iter_mut().for_each(|ids| _ = ids.insert(id));
         }
         if filled.in_doubt {
@@ -150,6 +154,7 @@ impl State {
     /// The node may have lost anything, so nothing that it said or was sent counts any more.
     pub(super) fn unfill(&mut self, node: NodeId) {
         self.abort_moves_to(node);
+        self.give_up_returns(node);
         for id in self.groups_kept_on(node).map(|(id, _)| id).collect::<Vec<_>>() {
             for member in self.change_group(id).members.iter_mut().filter(|m| m.node == node) {
                 member.filled = false;
@@ -160,7 +165,13 @@ impl State {
     pub(super) fn abort_moves_to(&mut self, node: NodeId) {
         let arriving = self.groups_kept_on(node).filter(|(_, group)| !group.has_member(node));
         for id in arriving.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.change_group(id).moving = None;
+            self.abort_move(id);
+        }
+    }
+
+    fn abort_move(&mut self, id: GroupId) {
+        if let Some(step) = self.change_group(id).moving.take() {
+            self.end_return(step.from, id);
         }
     }
 }

@@ -54,6 +54,9 @@ impl State {
             (condition.sick, condition.full) = (standing.is_sick(), standing.is_full());
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
+        if standing.is_full() || standing.fill_failure.is_some() {
+            self.give_up_returns(id);
+        }
         let record = &mut self.nodes[&id];
         // Groups move with each change, so the small ones of a shared file system do not count.
         if standing.capacity_bytes.abs_diff(record.capacity_bytes) > record.capacity_bytes / 10

@@ -59,7 +59,7 @@ impl World<'_> {
         (0..10).for_each(|_| _ = self.survey());
         self.spread(false);
         self.certify();
-        self.apply(Command::Plan(planner::plan(&self.state, &LongAgo)));
+        self.apply(Command::Plan(planner::plan(&self.state, &LongAgo, &Default::default())));
         self.check();
     }
 

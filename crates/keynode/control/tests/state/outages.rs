@@ -12,7 +12,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
-use keyfall_types::{ChunkId, GroupId, NodeId};
+use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId};
 
 use crate::world::{TENANT, World, finding, order};
 
@@ -262,4 +262,96 @@ fn status_says_that_copies_share_a_zone_until_the_lost_one_is_back() {
     assert_eq!(problems(&world, "zones-shared"), []);
     let mut groups = world.state.view.groups.values();
     assert!(groups.all(|group| planner::most_in_a_zone(&world.state, group.nodes()) == 1));
+}
+
+fn groups_on(world: &World, id: u32) -> BTreeSet<GroupId> {
+    world.state.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect()
+}
+
+fn groups_due_back(world: &World, id: u32) -> BTreeSet<GroupId> {
+    world.state.view.condition(NodeId(id)).groups_due_back.keys().copied().collect()
+}
+
+/// A job has had node 11 rebuilt, which is down but not evicted.
+fn rebuilt_early(format: FormatVersion) -> World {
+    let mut world = World::in_format(15, 3, format);
+    world.reprotect();
+    world.kill(11);
+    world.pass(MINUTE);
+    assert_eq!(world.settle_groups(), 30);
+    world
+}
+
+#[test]
+fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
+    // Each node has 30 groups, and would have 45.
+    for (disk_bytes, moves) in [(43, 0), (48, 0), (50, 120)] {
+        let mut world = World::in_zones(12, 3);
+        world.disk_bytes = disk_bytes;
+        world.reprotect();
+        in_zone(&world, 0).into_iter().for_each(|id| world.kill(id));
+        world.pass(MINUTE * 9);
+        assert_eq!(world.settle_groups(), moves, "on disks of {disk_bytes}");
+        world.pass(MINUTE);
+        assert_eq!(world.settle_groups(), 120 - moves, "an eviction does not wait");
+    }
+}
+
+#[test]
+fn an_early_rebuild_does_not_fill_the_one_node_that_keeps_the_zones_apart() {
+    let mut world = World::in_zones(6, 3);
+    world.disk_bytes = 50;
+    world.reprotect();
+    world.kill(11);
+    world.pass(MINUTE);
+    world.settle_groups();
+    assert_eq!(groups_on(&world, 14).len(), 45);
+}
+
+#[test]
+fn a_node_that_returns_gets_back_the_groups_that_it_had_and_nothing_else_moves() {
+    let had = groups_on(&World::in_zones(15, 3), 11);
+    let mut world = rebuilt_early(FormatVersion::NEWEST);
+    assert_eq!(groups_due_back(&world, 11), had);
+    world.start(11);
+    assert_eq!(world.settle_groups(), 30);
+    assert_eq!((groups_on(&world, 11), groups_due_back(&world, 11)), (had, [].into()));
+}
+
+#[test]
+fn the_moves_off_a_node_end_when_it_returns() {
+    let mut world = World::in_zones(15, 3);
+    world.reprotect();
+    world.kill(11);
+    world.pass(MINUTE);
+    assert!(world.plan() > 0);
+    world.start(11);
+    assert_eq!((world.settle_groups(), groups_due_back(&world, 11)), (0, [].into()));
+}
+
+#[test]
+fn a_node_keeps_no_copies_for_groups_that_it_cannot_get_back() {
+    let causes: [fn(&mut World); 4] = [
+        |world| _ = world.wipe(11),
+        |world| _ = world.change_node(11, NodeChange::Drain).unwrap(),
+        |world| {
+            world.pass(MINUTE * 9);
+            world.finish_departures();
+        },
+        |world| {
+            world.start(11);
+            let troubles = [(Work::Space, "the disk is full".into())].into();
+            world.stand(11, Standing { troubles, ..Standing::default() });
+        },
+    ];
+    for cause in causes {
+        let mut world = rebuilt_early(FormatVersion::NEWEST);
+        cause(&mut world);
+        assert_eq!(groups_due_back(&world, 11), [].into());
+    }
+}
+
+#[test]
+fn no_group_is_due_back_while_the_cluster_can_go_back_to_the_last_release() {
+    assert_eq!(groups_due_back(&rebuilt_early(FormatVersion::V4), 11), [].into());
 }

@@ -13,7 +13,7 @@ use keyfall_disk::Format;
 use keyfall_member::Memory;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{
-    ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
+    ControlResult, GroupFilled, KeyReport, NodeLoad, SurveyCounts, SurveyFinding, SweepTotals,
 };
 use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Registered, Renewal};
 use keyfall_proto::operator::{Destruction, NodeChange, NodeInfo, Order};
@@ -33,6 +33,8 @@ pub struct World {
     pub waited: Duration,
     /// What each node says with its renewals, if it has anything to say.
     standings: BTreeMap<u32, Standing>,
+    /// Of a storage node's disk, on which each group takes one byte.
+    pub disk_bytes: u64,
     zones: u32,
     /// Kept by deltas alone, and compared after every command.
     pub copy: ClusterView,
@@ -60,7 +62,16 @@ impl World {
 
     pub fn in_format(storage: u32, zones: u32, format: FormatVersion) -> Self {
         let (state, disks, waited, standings, copy) = Default::default();
-        let mut world = Self { state, now: Timestamp(1000), disks, waited, standings, zones, copy };
+        let mut world = Self {
+            state,
+            now: Timestamp(1000),
+            disks,
+            waited,
+            standings,
+            disk_bytes: 1 << 20,
+            zones,
+            copy,
+        };
         let ids = || KEY_NODES.into_iter().chain(11..11 + storage);
         let genesis =
             Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
@@ -322,8 +333,18 @@ impl World {
         ))
     }
 
+    fn loads(&self) -> planner::Loads {
+        let load = |(id, _)| {
+            let held = self.state.groups_kept_on(id).filter(|(_, group)| group.has_member(id));
+            let stored_bytes = held.count() as u64;
+            let free_bytes = self.disk_bytes.saturating_sub(stored_bytes);
+            (id, NodeLoad { stored_bytes, free_bytes, ..NodeLoad::default() }.into())
+        };
+        self.state.storage_members().map(load).collect()
+    }
+
     pub fn plan(&mut self) -> usize {
-        let steps = planner::plan(&self.state, self);
+        let steps = planner::plan(&self.state, self, &self.loads());
         let count = steps.len();
         self.apply(Command::Plan(steps)).unwrap();
         count

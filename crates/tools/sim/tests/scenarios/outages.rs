@@ -1,8 +1,11 @@
 //! Several storage nodes are down at once.
 
+use std::time::Duration;
+
 use keyfall_proto::operator::GetClusterStatus;
 use keyfall_sim::cluster::{Crash, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::{operator, simulate};
+use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name};
 
@@ -71,7 +74,48 @@ fn copies_and_voters_share_zones_only_until_the_lost_zone_is_back() {
         zone.iter().for_each(|node| node.start(cluster));
         scene.come_to_rest().await;
         assert!(!lost.any(|node| is_evicted(node.id)));
-        tokio::time::sleep(LONG).await;
+        sleep(LONG).await;
         assert_eq!(problems(&scene).await, []);
+    });
+}
+
+#[test]
+fn a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_new() {
+    simulate(async {
+        let mut shape = Shape::of(6);
+        shape.settings.evict_after = LONG * 2;
+        let scene = Scene::shaped(shape).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[5]);
+        // The job is another tenant's, so no sweep moves these copies.
+        let put = async |keys: std::ops::Range<u32>| {
+            let mut chunks = Vec::new();
+            for key in keys {
+                chunks.push(scene.put(&name(PLAIN_BUCKET, &key.to_string())).await);
+            }
+            chunks
+        };
+        let mut old = put(0..30).await;
+        old.retain(|chunk| has(node, chunk));
+        let places = || {
+            let store = node.storage().unwrap().store;
+            let entries = old.iter().map(|chunk| store.entry(chunk.group, chunk.id));
+            Vec::from_iter(entries.map(|entry| entry.map(|it| (it.segment, it.offset))))
+        };
+        let groups = || Vec::from_iter(cluster.state().groups_kept_on(node.id).map(|it| it.0));
+        let (places_before, groups_before) = (places(), groups());
+        node.crash(cluster, Crash::Kill);
+        let job = cluster.tenants()[1].id;
+        operator::reprotect(cluster, job).await.unwrap();
+        eventually("the early rebuild", || groups().is_empty()).await;
+        put(30..40).await;
+        scene.clients.delete(&scene.gateway(), &name(PLAIN_BUCKET, "30")).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert!(cluster.control.view().tenants[&job].job.is_some(), "P4: the node is not evicted");
+
+        node.start(cluster);
+        eventually("the return", || groups() == groups_before).await;
+        scene.come_to_rest().await;
+        assert!(!old.is_empty());
+        assert_eq!(places(), places_before, "copies were dropped and fetched again");
     });
 }
