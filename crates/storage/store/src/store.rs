@@ -228,10 +228,7 @@ impl Shared {
             }
             let spare_bytes = *free_bytes.as_ref().unwrap_or(&u64::MAX);
             shared.report_health(spare_bytes);
-            // A job may be waiting for a rebuild, and a leaked key matters more than new writes.
-            let has_job = shared.member.view().tenants.values().any(|tenant| tenant.job.is_some());
-            let counted_bytes = if has_job { 0 } else { stored_bytes };
-            let is_nearly_full = shared.space.keep_from_moves(counted_bytes, spare_bytes);
+            let is_nearly_full = shared.space.keep_from_moves(stored_bytes, spare_bytes);
             shared.member.report_nearly_full(is_nearly_full);
             // Freed here, once the lock is released.
             let _unused_buffers = shared.appenders.lock().shrink();
