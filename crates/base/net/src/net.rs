@@ -328,6 +328,11 @@ impl Net {
         score
     }
 
+    /// Whether a process of that node answers, even one that has yet to start or join.
+    pub async fn is_running(&self, node: NodeId, limit: Duration) -> bool {
+        self.call(node, Ping, limit).await.is_ok()
+    }
+
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.score(node) == Score::Silent
     }

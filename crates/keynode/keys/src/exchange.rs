@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use keyfall_crypto::{fingerprint, random_material};
 use keyfall_net::requests;
 use keyfall_proto::keys::{KeyError, KeyHolder, KeyMaterial, PrepareKeys};
+use keyfall_proto::operator::AbandonedWithoutLeader;
 use keyfall_types::{Fingerprint, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,11 @@ impl KeyRing {
         self.net().handle(move |_, asked| ring.clone().prepare(asked));
         let ring = self.clone();
         self.net().handle(move |caller, asked| std::future::ready(ring.share(caller.node, asked)));
+        let ring = self.clone();
+        self.net().handle(move |_, AbandonedWithoutLeader(voters)| {
+            ring.note_abandoned(voters);
+            std::future::ready(())
+        });
     }
 
     /// Only once the node has registered. Until then its disk may be a stand-in, or another
@@ -147,7 +153,7 @@ impl KeyRing {
         }
         // An old view may show voters as unstarted that have long had keys, so most must answer.
         let are_excused = unheard.len() * 2 < roster.voters.len()
-            && unheard.is_subset(&self.0.state.read().unstarted);
+            && unheard.iter().all(|id| self.0.state.read().is_excused(id));
         if unheard.is_empty() || are_excused {
             self.give_up_on(lacking, &unheard);
         }

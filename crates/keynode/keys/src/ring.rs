@@ -77,14 +77,22 @@ pub(crate) struct State {
     pub root_trouble: Option<String>,
     /// Live keys that most voters have said they lack too, each with the voters that have not.
     sought: BTreeMap<KeyName, BTreeSet<NodeId>>,
-    /// The voters that have never started under this control, and so were given no key by it.
+    /// The voters that have never started under this control, and so were given no key by it, and
+    /// those that are abandoned.
     /// Not in the roster, since a saved one may be newer than any view until there is a leader.
-    pub unstarted: BTreeSet<NodeId>,
+    pub excused: BTreeSet<NodeId>,
+    /// The voters that an order has abandoned which control has yet to commit.
+    pub abandoned: BTreeSet<NodeId>,
 }
 
 impl State {
+    /// Whether a vote need not wait to hear which keys this voter has.
+    pub fn is_excused(&self, voter: &NodeId) -> bool {
+        self.excused.contains(voter) || self.abandoned.contains(voter)
+    }
+
     fn is_lost(&self, name: &KeyName) -> bool {
-        let may_have = |id| self.roster.voters.contains(id) && !self.unstarted.contains(id);
+        let may_have = |id| self.roster.voters.contains(id) && !self.is_excused(id);
         self.sought.get(name).is_some_and(|unheard| !unheard.iter().any(may_have))
     }
 
@@ -171,11 +179,17 @@ impl KeyRing {
     }
 
     fn note_starts(&self, view: &ClusterView) {
-        let unstarted = view.key_voters().filter(|id| view.nodes[id].start == Start(0)).collect();
-        if self.0.state.read().unstarted != unstarted {
-            self.change(|state| state.unstarted = unstarted);
+        let is_excused = |id: &NodeId| view.nodes[id].start == Start(0) || view.is_abandoned(*id);
+        let excused = view.key_voters().filter(is_excused).collect();
+        if self.0.state.read().excused != excused {
+            self.change(|state| state.excused = excused);
             self.0.changed.notify_one();
         }
+    }
+
+    pub(crate) fn note_abandoned(&self, voters: Vec<NodeId>) {
+        self.change(|state| state.abandoned = voters.into_iter().collect());
+        self.0.changed.notify_one();
     }
 
     /// False while this node lacks a live key that another voter may have (rule 5).
@@ -231,7 +245,7 @@ impl KeyRing {
     }
 
     /// Withholding votes would not bring these back, and would stop every other tenant too.
-    /// They count as lost only while no `unheard` voter has started, and are asked for all the same.
+    /// They count as lost only while every `unheard` voter is excused, and are asked for all the same.
     pub(crate) fn give_up_on(&self, names: BTreeSet<KeyName>, unheard: &BTreeSet<NodeId>) {
         let news = Vec::from_iter(names.iter().filter(|name| !self.is_lost(name)));
         self.change(|state| {

@@ -22,6 +22,10 @@ pub struct Abandon {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonWithoutLeader(pub Abandon);
 
+/// From a voter's control to its own keys: these voters are abandoned, though no view says so yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonedWithoutLeader(pub Vec<NodeId>);
+
 /// What an order to abandon nodes did, or would do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abandonment {
@@ -69,6 +73,7 @@ pub fn abandon_command<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 }
 
 requests! {
+    AbandonedWithoutLeader => (), "keys.abandoned-without-leader", Consensus, [Key];
     Abandon => ControlResult<Abandonment>, "operator.abandon", Background, [Key];
     AbandonWithoutLeader => Result<Abandonment, OverrideError>, "operator.abandon-without-leader", Consensus, [Key];
 }

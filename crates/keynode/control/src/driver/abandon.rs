@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
@@ -14,11 +17,13 @@ use tokio::time::timeout;
 use super::rebuild::{describe, unheard};
 use super::service::Service;
 use crate::rebuilds::{Rebuild, ranges_without_majority};
-use crate::state::{Command, State};
+use crate::state::{Command, State, node_is_up};
 use crate::{losses, overrides};
 
 /// A lease that is not renewed has run out well within this many of its lengths.
 const LEASES_TO_LAPSE: u32 = 2;
+/// A machine that is off gives no answer at all, and the waiting voters serve only after this.
+const PING_TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Service {
     pub async fn abandon(self: Arc<Self>, _: Peer, request: Abandon) -> ControlResult<Abandonment> {
@@ -26,7 +31,8 @@ impl Service {
         let state = self.read().await?;
         overrides::check_format(&state)?;
         let meant = state.nodes_meant(&nodes, &zones)?;
-        self.await_lapse_or_renewal(&state, &meant).await;
+        let lapse = self.await_lapse_or_renewal(&state, &meant);
+        tokio::try_join!(self.refuse_if_running(&state, &meant), lapse.map(Ok))?;
         let nodes = AbandonedNodes { nodes: meant.iter().copied().collect(), is_in_effect: false };
         let change = Administration::Abandon(nodes);
         let command = Command::Administer(Administer { order: order.clone(), change });
@@ -43,6 +49,22 @@ impl Service {
         let ranges =
             self.rebuild(rebuild, |state, range| is_lost_with(state, range, &meant)).await?;
         Ok(losses::abandonment(&self.replica.state(), &meant, ranges))
+    }
+
+    /// A node that runs has no lease while it starts, or just after control has had no leader.
+    async fn refuse_if_running(
+        &self,
+        state: &State,
+        nodes: &BTreeSet<NodeId>,
+    ) -> ControlResult<()> {
+        let blocker = async |id: &NodeId| {
+            let runs =
+                !state.view.is_abandoned(*id) && self.net.is_running(*id, PING_TIMEOUT).await;
+            runs.then(|| node_is_up(&state.view.nodes[id].name))
+        };
+        let blockers =
+            Vec::from_iter(join_all(nodes.iter().map(blocker)).await.into_iter().flatten());
+        if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
     }
 
     /// A node that has just died counts as up until its lease runs out.

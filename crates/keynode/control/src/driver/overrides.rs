@@ -12,8 +12,8 @@ use futures::future::{join_all, ready};
 use keyfall_net::{Net, Peer, Request, RpcError, requests};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
-    Abandon, AbandonWithoutLeader, AbandonedNodes, Abandonment, Administer, Administration, NoVote,
-    Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
+    Abandon, AbandonWithoutLeader, AbandonedNodes, AbandonedWithoutLeader, Abandonment, Administer,
+    Administration, NoVote, Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
 };
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::Absence;
@@ -312,6 +312,7 @@ impl Service {
     }
 
     async fn have_committed(self: Arc<Self>, held: Administer) {
+        self.tell_own_keys().await;
         let mut order = held.order.clone();
         loop {
             match self.offer_to_leader(order.clone(), &held.change).await {
@@ -334,6 +335,13 @@ impl Service {
             _ = group.read_barrier().await;
         }
         self.overrides.held.lock().retain(|it| it.order.id != held.order.id);
+        self.tell_own_keys().await;
+    }
+
+    /// A voter that lacks a key gives no vote while it may yet get that from a silent one (rule 5).
+    async fn tell_own_keys(&self) {
+        let voters = self.overrides.held.lock().iter().flat_map(abandoned_by).copied().collect();
+        _ = self.net.call(self.net.me(), AbandonedWithoutLeader(voters), RECORD_TIMEOUT).await;
     }
 
     /// Asks every voter, since this one hears nothing from a leader that it has abandoned.

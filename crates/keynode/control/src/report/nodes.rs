@@ -92,6 +92,7 @@ impl Reporter {
             None if self.state.view.nodes[&id].membership == Membership::Evicted => {
                 NodeState::Evicted
             }
+            None if self.state.abandoned_voters().any(|voter| voter == id) => NodeState::Evicting,
             None => NodeState::Member,
         }
     }

@@ -205,7 +205,7 @@ impl State {
     pub fn holds_all_but_lost_keys(&self, id: NodeId, newest_key: Revision) -> bool {
         let report = &self.nodes[&id].keys;
         let is_lost = |tenant: TenantId, version: KeyVersion| {
-            let mut voters = self.view.key_voters();
+            let mut voters = self.view.key_voters().filter(|id| !self.view.is_abandoned(*id));
             // One that has never started under this control has been given no key.
             voters.all(|voter| {
                 self.view.nodes[&voter].start == Start(0)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_disk::Disk;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{
@@ -328,5 +329,79 @@ fn a_chunk_that_only_an_abandoned_node_has_is_not_written_off_and_comes_back_wit
         eventually("the destruction", || scene.is_destroyed()).await;
         assert!(scene.serves_within(PROMISED).await);
         assert!(cluster.control.view().nodes[&holder.id].incarnation > Incarnation::FIRST);
+    });
+}
+
+#[test]
+fn a_node_that_runs_but_has_no_lease_yet_is_not_abandoned() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+        node.crash(cluster, Crash::PowerLoss);
+        eventually("its lease to run out", || !cluster.control.view().is_up(node.id)).await;
+        let id = node.id;
+        cluster.network.watch(move |message| {
+            let is_held_up = message.from == id && !message.is_reply;
+            if is_held_up { LONG } else { Duration::ZERO }
+        });
+        node.start(cluster);
+        assert_eq!(blockers(scene.abandon(&[id]).await), ["node-up"]);
+    });
+}
+
+#[test]
+fn voters_that_lack_a_key_wait_no_longer_for_an_abandoned_one_that_may_have_it() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        let (cluster, dead) = (&scene.cluster, NodeId(1));
+        let other_tenant = format!("{:016x}-", cluster.tenants()[1].id.0);
+        cluster.node(dead).crash(cluster, Crash::PowerLoss);
+        for voter in &cluster.key_nodes()[1..] {
+            let drive = voter.drive.lock().repaired();
+            let keys = drive.whole().at("keys");
+            let mut files = keys.list().unwrap().into_iter();
+            keys.remove(&files.find(|name| name.starts_with(&other_tenant)).unwrap()).unwrap();
+            keys.sync_dir().unwrap();
+            voter.swap_drive(cluster, drive);
+        }
+        scene.cut_power(&[dead]);
+        sleep(A_WHILE).await;
+        scene.follow_the_advice(&[dead]).await;
+        eventually("its eviction", || cluster.control.view().is_evicted(dead)).await;
+    });
+}
+
+#[test]
+fn a_job_ends_after_one_order_though_a_zone_and_another_node_are_lost() {
+    simulate(async {
+        let scene = Scene::shaped(Shape { zones: Some(3), ..Shape::of(9) }).await;
+        let cluster = &scene.cluster;
+        scene.put(&object()).await;
+        scene.come_to_rest().await;
+        scene.put_off_evictions().await;
+        // The zone has two of the range's five voters, and the other node a third.
+        let state = cluster.state();
+        let voters = &state.directory.onward_from(&Default::default()).next().unwrap().voters;
+        let zone_of = |id: &NodeId| state.view.nodes[id].zone.clone();
+        let has_two = |zone: &String| voters.iter().filter(|id| zone_of(id) == *zone).count() == 2;
+        let zone = voters.iter().map(zone_of).find(has_two).unwrap();
+        let other = *voters.iter().find(|id| zone_of(id) != zone).unwrap();
+        let mut dead = cluster.nodes();
+        dead.retain(|node| node.id == other || zone_of(&node.id) == zone);
+        dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+        sleep(A_WHILE).await;
+        scene.reprotect().await;
+        assert!(advised_to_abandon(cluster).await.contains(&other));
+
+        let order = Abandon { zones: vec![zone], ..order_to_abandon(cluster, &[other]) };
+        let done = abandon(cluster, order).await.unwrap();
+        assert!(done.nodes.len() == dead.len() && !done.ranges.is_empty(), "{done:?}");
+        assert!(scene.serves_within(PROMISED).await);
+        eventually("the destruction", || scene.is_destroyed()).await;
+        let is_whole = || {
+            let view = cluster.control.view();
+            dead.iter().all(|node| view.is_evicted(node.id)) && view.degraded_groups().count() == 0
+        };
+        eventually("the evictions", is_whole).await;
     });
 }
