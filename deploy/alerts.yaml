@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: A revoked key cannot be destroyed yet
           advice: "`keyfall status` says what the job waits for, and the next step."
+      - alert: KeyfallFolderWaits
+        expr: max(keyfall_cluster_problems{kind="folder-waits"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A storage node waits for a volume that is empty or old
+          advice: "`keyfall status` names the node. Mount its volume, or give that up with `keyfall node resume`."
       - alert: KeyfallZonesShared
         expr: max(keyfall_cluster_problems{kind="zones-shared"}) > 0
         for: 5m

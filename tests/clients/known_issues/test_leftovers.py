@@ -87,7 +87,6 @@ def test_another_nodes_catalog_is_not_erased(lab: Lab) -> None:
     expect(is_refused(), "the node does not refuse it")
 
 
-@open_bug("foreign-catalog-is-erased")
 def test_an_empty_disk_does_not_erase_another_clusters_catalog(lab: Lab) -> None:
     lab.found()
     lab.dev("down")
@@ -103,7 +102,11 @@ def test_an_empty_disk_does_not_erase_another_clusters_catalog(lab: Lab) -> None
 
     lab.start("storage-3")
 
+    def is_refused() -> bool:
+        return "holds the catalog of storage-3 of another cluster" in lab.log("storage-3")
+
     expect(not within(30, lambda: not (volume / "1").exists()), "the node has erased it")
+    expect(is_refused(), "the node does not refuse it")
 
 
 def test_a_node_that_was_evicted_while_down_erases_its_replicas(lab: Lab) -> None:

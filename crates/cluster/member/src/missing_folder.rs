@@ -12,7 +12,7 @@ use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor};
 use keyfall_proto::control::{ControlResult, FindRanges};
 use keyfall_proto::lease::WhichProcess;
 use keyfall_proto::store::ConfirmCopies;
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::{ClusterView, FolderWait, NodeKind};
 use keyfall_types::{NodeId, Revision};
 use tokio::time::{Instant, sleep};
 
@@ -54,13 +54,19 @@ impl Member {
         let path = folder.path().display();
         let (mut clear_since, mut next_warning) = (Instant::now(), Instant::now());
         loop {
-            if let Some(obstacle) = self.obstacle().await {
+            let is_given_up =
+                self.view().condition(self.me()).folder_wait == Some(FolderWait::GivenUp);
+            if is_given_up {
+                tracing::warn!("{path} {loss}, and an operator has given it up");
+                return Ok(());
+            } else if let Some(obstacle) = self.obstacle().await {
                 clear_since = Instant::now();
                 if clear_since >= next_warning {
                     next_warning = clear_since + WARN_EVERY;
                     tracing::error!(
                         "{path} {loss}, and {obstacle}, so this node waits. {advice}. If it \
-                         is gone for good, start the node on an empty data directory, and keep this one"
+                         is gone for good, follow the advice of `keyfall status`, or start the node on an empty \
+                         data directory and keep this one"
                     );
                 }
             } else if clear_since.elapsed() >= patience {

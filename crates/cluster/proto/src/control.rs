@@ -247,6 +247,11 @@ pub struct KeyGaps {
 }
 
 impl KeyReport {
+    /// The latest that it speaks of.
+    pub fn revision(&self) -> Revision {
+        self.gaps.iter().map(|gaps| gaps.revision).fold(self.held.max(self.erased), Revision::max)
+    }
+
     /// Whether the node has every key that was live at `revision` and still is.
     pub fn holds_all(&self, revision: Revision) -> bool {
         self.held >= revision

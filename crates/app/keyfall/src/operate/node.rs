@@ -30,7 +30,8 @@ pub enum Command {
     Evict(Change),
     /// Give up dead nodes for good, so that nothing waits for them. Says first what may be lost
     Abandon(super::abandon::Args),
-    /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins
+    /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins.
+    /// A node that waits for a lost folder goes on without it
     Resume { name: String },
     /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
     RebuildRanges {
@@ -196,6 +197,9 @@ fn table(nodes: &[NodeInfo]) -> String {
             n.zone.clone(),
             output::word(&n.state) + if settling { " (settling)" } else { "" },
             match (n.up, n.troubles.keys().next()) {
+                (false, _) if n.blockers.iter().any(|it| it.kind == "folder-waits") => {
+                    format!("WAITING {silence}")
+                }
                 (false, _) => format!("DOWN {silence}"),
                 (true, Some(work)) => format!("TROUBLE: {}", work.name()),
                 (true, None) => "up".into(),

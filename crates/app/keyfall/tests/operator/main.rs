@@ -17,6 +17,7 @@ mod orders;
 mod quotas;
 mod saved_files;
 mod troubles;
+mod volumes;
 
 use keyfall_s3_client::Client;
 

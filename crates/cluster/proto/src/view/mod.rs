@@ -262,6 +262,16 @@ pub struct Condition {
     /// their copies, so that it needs only the differences when they move back.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub groups_due_back: BTreeMap<GroupId, NodeId>,
+    /// It has started with an empty or old folder, and has not served since.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub folder_wait: Option<FolderWait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FolderWait {
+    Waiting,
+    /// An operator has told this start to go on without the folder, whatever only that holds.
+    GivenUp,
 }
 
 /// The nodes that hold the copies of some chunks.

@@ -47,8 +47,18 @@ impl Node {
 impl Condition {
     #[must_use]
     pub fn lasting(&self) -> Self {
-        let (sick, full, behind, ahead, groups_short, groups_due_back) = Default::default();
-        Self { sick, full, behind, ahead, groups_short, groups_due_back, ..self.clone() }
+        let (sick, full, behind, ahead, groups_short, groups_due_back, folder_wait) =
+            Default::default();
+        Self {
+            sick,
+            full,
+            behind,
+            ahead,
+            groups_short,
+            groups_due_back,
+            folder_wait,
+            ..self.clone()
+        }
     }
 }
 

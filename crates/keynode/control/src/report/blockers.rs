@@ -185,6 +185,9 @@ impl Reporter {
     }
 
     pub(super) fn node_down(&self, node: NodeId) -> Blocker {
+        if let Some(wait) = self.folder_wait(node) {
+            return wait;
+        }
         let advice = if self.state.nodes[&node].departure.is_some() {
             "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
              is verified; follow it with `keyfall node list`."

@@ -17,6 +17,8 @@ const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work
     evicted during the job.";
 const OLDER_KEY_FOLDERS: &str = "A key node's folder of keys that was replaced before format 4, which left \
     no trace. It still holds the keys of that time.";
+const CLONED_KEY_VOLUMES: &str = "A key node's volume whose place an exact copy has taken, such as a clone \
+    of its device. That may leave no trace, and the original still holds the keys of that time.";
 const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
@@ -95,6 +97,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(NEVER_SCANNED.map(String::from))
+            .chain(issued.excepts_clones.then(|| CLONED_KEY_VOLUMES.into()))
             .chain(issued.excepts_older_key_folders.then(|| OLDER_KEY_FOLDERS.into()))
             .chain(issued.excepts_older_files.then(|| uncounted.into()))
             .chain([names.into()])

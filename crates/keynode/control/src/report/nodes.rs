@@ -48,7 +48,7 @@ impl Reporter {
         let mut blockers = match node.up {
             _ if is_leaving => self.departure_blockers(id),
             true => self.explain_gaps(gaps),
-            false => Vec::new(),
+            false => Vec::from_iter(self.folder_wait(id)),
         };
         blockers.extend(self.trouble(id).filter(|trouble| !blockers.contains(trouble)));
         NodeInfo {

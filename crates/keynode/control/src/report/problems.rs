@@ -26,6 +26,7 @@ impl Reporter {
             .into_iter()
             .chain(self.too_few_key_voters())
             .chain(self.waiting_voters())
+            .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
             .chain(stand_ins)
             .chain(troubles)
             .chain(clocks)
@@ -117,6 +118,19 @@ impl Reporter {
             )
         };
         self.state.awaits_disk_for_group(node).then(|| self.on_node(node, "other-disk", advice()))
+    }
+
+    pub(super) fn folder_wait(&self, node: NodeId) -> Option<Blocker> {
+        let advice = || {
+            format!(
+                "It started with an empty or old `segments` or `catalog`, and waits while other \
+                 nodes may need what that held; its log says which. Mount the right volume, and start \
+                 the node if it has stopped. If that volume is gone for good, run \
+                 `keyfall node resume {}`, which gives up whatever only that volume has.",
+                quoted(self.name(node))
+            )
+        };
+        self.state.waits_for_folder(node).then(|| self.on_node(node, "folder-waits", advice()))
     }
 
     fn wrong_clock(&self, node: NodeId) -> Option<Blocker> {

@@ -64,6 +64,7 @@ impl State {
                 if gives_up_keys {
                     self.nodes[&id].told_known_keys = node.start;
                 }
+                self.give_up_folder(&order.actor, id);
                 return self.resume(&order.actor, id);
             }
             NodeChange::Drain => ("drain", Reason::Drain),

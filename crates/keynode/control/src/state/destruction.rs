@@ -65,6 +65,9 @@ pub struct Issued {
     /// Whether it says that a key node's folder may have been swapped before anything showed that.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub excepts_older_key_folders: bool,
+    /// Whether it says that a key node cannot tell its volume from a clone.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub excepts_clones: bool,
 }
 
 impl State {
@@ -358,6 +361,7 @@ impl State {
             with_sealing,
             excepts_older_files: self.view.format >= FormatVersion::V4,
             excepts_older_key_folders,
+            excepts_clones: self.view.format >= FormatVersion::V5,
         });
     }
 }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::{ControlResult, KeyReport};
 use keyfall_proto::lease::DiskMark;
-use keyfall_proto::view::{Group, MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{FolderWait, Group, MAJORITY, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, State, invalid};
+use super::{About, CLUSTER_ACTOR, Reason, State, invalid};
 
 const FORMER_DISKS_KEPT: usize = 64;
 /// No disk has this number, so it stands for the folders of keys that a key node has had.
@@ -176,6 +176,31 @@ impl State {
         if !self.view.is_evicted(id) {
             self.void_disk_reports(id);
             self.void_catalog_proofs();
+        }
+    }
+
+    /// At each start, and at each renewal, which a node sends only once its folders are in order.
+    pub(super) fn note_folder_wait(&mut self, id: NodeId, waits: bool) {
+        if self.format() >= FormatVersion::V5 {
+            let wait = waits.then_some(FolderWait::Waiting).filter(|_| !self.view.is_evicted(id));
+            self.change_condition(id, |condition| condition.folder_wait = wait);
+        }
+    }
+
+    /// Whether the node has started, and serves nothing until its folder is back or given up.
+    pub fn waits_for_folder(&self, id: NodeId) -> bool {
+        self.view.condition(id).folder_wait == Some(FolderWait::Waiting)
+    }
+
+    /// An operator who takes back a drain or an eviction has said nothing of the folder.
+    pub(super) fn give_up_folder(&mut self, actor: &str, id: NodeId) {
+        let departure = self.nodes[&id].departure.as_ref();
+        if self.waits_for_folder(id) && departure.is_none_or(|it| it.reason == Reason::Silent) {
+            self.change_condition(id, |condition| {
+                condition.folder_wait = Some(FolderWait::GivenUp)
+            });
+            let name = self.view.nodes[&id].name.clone();
+            self.audit(actor, "node-folder-given-up", About::Cluster, name);
         }
     }
 

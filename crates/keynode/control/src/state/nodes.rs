@@ -143,6 +143,7 @@ impl State {
         } else if doubts_folder {
             self.doubt_folder(id);
         }
+        self.note_folder_wait(id, doubts_folder);
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
@@ -279,8 +280,11 @@ impl State {
         {
             standing.groups_uncompared = standing.groups_uncompared.max(1);
         }
+        self.note_folder_wait(id, false);
+        // Such a report comes from another cluster's roster, and would vouch for every destruction.
+        let (latest, checks) = (self.view.revision, self.format() >= FormatVersion::V5);
         let record = &mut self.nodes[&id];
-        match renewal.keys {
+        match renewal.keys.filter(|report| !checks || report.revision() <= latest) {
             Some(report) if self.view.format >= FormatVersion::V2 => record.keys = report,
             Some(KeyReport { held, erased, .. }) => {
                 record.keys.held = record.keys.held.max(held);

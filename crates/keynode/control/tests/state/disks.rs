@@ -1,11 +1,12 @@
 //! Which disk and which start a call comes from.
 
 use keyfall_control::report;
-use keyfall_control::state::{Command, KeyOrder};
-use keyfall_proto::control::ControlError;
-use keyfall_proto::lease::DiskMark;
+use keyfall_control::state::{Command, KeyOrder, Outcome};
+use keyfall_proto::control::{ControlError, KeyReport};
+use keyfall_proto::lease::{DiskMark, Register};
 use keyfall_proto::operator::NodeChange;
-use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId};
+use keyfall_proto::view::FolderWait;
+use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId, Revision};
 
 use crate::world::{KEY_NODES, World, order};
 
@@ -202,4 +203,52 @@ fn a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write() 
     world.disks.extend([(11, own[&11]), (12, own[&12])]);
     world.start(11);
     assert!(world.apply(Command::Register(NodeId(12), world.registration(12))).is_err());
+}
+
+fn start_without_folder(world: &mut World, id: u32) {
+    world.kill(id);
+    let request = Register { doubts_folder: true, ..world.registration(id) };
+    let outcome = world.apply(Command::Register(NodeId(id), request));
+    let Ok(Outcome::Registered(registered)) = outcome else { panic!("{outcome:?}") };
+    world.disks.insert(id, registered.disk);
+}
+
+fn wait_of(world: &World, id: u32) -> Option<FolderWait> {
+    world.state.view.condition(NodeId(id)).folder_wait
+}
+
+#[test]
+fn a_node_that_waits_for_its_folder_is_named_until_it_serves() {
+    let mut world = World::new(4);
+    start_without_folder(&mut world, 11);
+    let problems = world.reporter().cluster_status().problems;
+    let wait = problems.iter().find(|it| it.kind == "folder-waits").unwrap();
+    assert!(wait.advice.contains("`keyfall node resume node-11`"));
+    assert!(world.info(11).blockers.contains(wait));
+    assert!(world.renew(11, Vec::new(), None));
+    assert_eq!(wait_of(&world, 11), None);
+}
+
+#[test]
+fn a_folder_is_given_up_for_one_start_and_not_by_taking_back_a_drain() {
+    let mut world = World::new(4);
+    start_without_folder(&mut world, 11);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    for wait in [FolderWait::Waiting, FolderWait::GivenUp] {
+        world.change_node(11, NodeChange::Resume).unwrap();
+        assert_eq!(wait_of(&world, 11), Some(wait));
+    }
+    start_without_folder(&mut world, 11);
+    assert_eq!(wait_of(&world, 11), Some(FolderWait::Waiting));
+}
+
+#[test]
+fn a_key_report_from_a_revision_that_control_has_not_reached_is_ignored() {
+    let mut world = World::new(3);
+    let reached = world.state.view.revision;
+    for revision in [reached, Revision(reached.0 + 1000)] {
+        let report = KeyReport { held: reached, erased: revision, ..KeyReport::default() };
+        assert!(world.renew(1, Vec::new(), Some(report)));
+        assert_eq!(world.state.nodes[&NodeId(1)].keys.erased, reached);
+    }
 }

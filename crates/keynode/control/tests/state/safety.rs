@@ -280,10 +280,11 @@ fn an_upgraded_clusters_certificate_says_what_old_formats_may_have_left() {
     assert!(before_the_rise.last().unwrap().contains("a file from before format 3 shows them"));
     let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
     world.apply(Command::RaiseFormat(RaiseFormat { to: FormatVersion::V5, readers })).unwrap();
-    let (added, rest): (Vec<_>, Vec<_>) = not_scanned_after_a_job(world)
-        .into_iter()
-        .partition(|what| what.contains("folder of keys that was replaced"));
-    assert_eq!((added.len(), rest), (1, before_the_rise));
+    let (added, rest): (Vec<_>, Vec<_>) =
+        not_scanned_after_a_job(world).into_iter().partition(|what| {
+            what.contains("folder of keys that was replaced") || what.contains("a clone")
+        });
+    assert_eq!((added.len(), rest), (2, before_the_rise));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::catalog::{NO_REPLICA, Position, Span};
-use keyfall_proto::operator::Destruction;
+use keyfall_proto::operator::{Destruction, GetClusterStatus, NodeChange};
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET, Shape};
 use keyfall_sim::{operator, simulate};
@@ -405,6 +405,43 @@ fn disks_resume_though_their_stand_ins_have_run_on_their_segments() {
         sleep(LONG).await;
         swap_all_but_segments(own);
         assert_own_disks_serve(&scene).await;
+    });
+}
+
+#[test]
+fn a_lost_folder_and_a_refill_that_wait_for_each_other_are_named_and_an_order_ends_the_wait() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, [waiting, emptied, _]) = (&scene.cluster, &scene.nodes[..]) else {
+            unreachable!()
+        };
+        let object = name(PLAIN_BUCKET, "kept");
+        scene.put_off_evictions().await;
+        scene.put(&object).await;
+        scene.come_to_rest().await;
+        waiting.crash(cluster, Crash::Kill);
+        mount(waiting, "segments", &MemoryDisk::new(1 << 20));
+        // So that the oracle knows of the loss.
+        let drive = waiting.drive.lock().image();
+        waiting.swap_drive(cluster, drive);
+        waiting.start(cluster);
+        emptied.swap_drive(cluster, Drive::default());
+        emptied.start(cluster);
+        sleep(LONG).await;
+        let named = async || {
+            let problems = operator::ask(cluster, GetClusterStatus).await.unwrap().problems;
+            Vec::from_iter(
+                problems.into_iter().filter(|it| it.kind == "folder-waits").map(|it| it.node),
+            )
+        };
+        assert_eq!(named().await, [Some(waiting.name())]);
+        assert_eq!(cluster.control.view().nodes[&waiting.id].incarnation, Incarnation::FIRST);
+
+        operator::change_node(cluster, waiting.id, NodeChange::Resume).await.unwrap();
+        sleep(LONG).await;
+        scene.come_to_rest().await;
+        assert_eq!(named().await, []);
+        scene.clients.get(&scene.gateway(), &object).await.unwrap();
     });
 }
 

@@ -1,0 +1,126 @@
+//! Volumes that are mounted in the wrong place. Each is a folder that is moved there.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use keyfall_testing::files_under;
+
+use crate::common::{Cluster, Node, eventually};
+use crate::{assert_filled, fill};
+
+fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    files_under(dir).into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+fn exchange(one: &Path, other: &Path) {
+    let aside = one.with_extension("aside");
+    for (from, to) in [(one, &*aside), (other, one), (&aside, other)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+/// Starts a node that must end, and returns what it has logged since.
+fn refusal(cluster: &Cluster, node: &Node) -> String {
+    let log = || fs::read_to_string(node.dir().join("keyfall.log")).unwrap();
+    let before = log().len();
+    cluster.try_run(&format!("dev start {} --dir . --no-wait", node.name));
+    let has_ended = || cluster.nodes().iter().any(|it| it.name == node.name && it.pid.is_none());
+    eventually("the node to refuse its volume", || has_ended().then_some(()));
+    log().split_off(before)
+}
+
+#[track_caller]
+fn assert_refused(cluster: &Cluster, node: &Node, folder: &str, volume: &Path, naming: &str) {
+    let place = node.data_dir.join(folder).components().collect::<PathBuf>();
+    exchange(&place, volume);
+    let before = contents(&place);
+    let said = refusal(cluster, node);
+    assert!(said.contains(naming) && said.contains(&format!("{folder} holds")), "{said}");
+    assert!(contents(&place) == before, "{} was changed", place.display());
+    exchange(&place, volume);
+}
+
+#[tokio::test]
+async fn a_node_refuses_every_strangers_volume_and_changes_none() {
+    let (cluster, other) = (Cluster::up(3), Cluster::up(3));
+    let client = cluster.tenant("acme").remove(2);
+    fill(&client).await;
+    fill(&other.tenant("acme").remove(0)).await;
+    other.dev("down");
+    let kinds = [
+        (cluster.key_nodes(), other.key_nodes(), &["control", "keys", "audit"][..]),
+        (cluster.storage_nodes(), other.storage_nodes(), &["segments", "catalog"]),
+    ];
+    for (nodes, namesakes, folders) in &kinds {
+        let (node, peer) = (&nodes[0], &nodes[1]);
+        cluster.dev(&format!("stop {}", node.name));
+        for folder in *folders {
+            let theirs = namesakes[0].data_dir.join(folder);
+            assert_refused(&cluster, node, folder, &theirs, "of another cluster");
+        }
+        // With an empty data directory, only the voters can tell whose a volume is.
+        let own = node.dir().join("own");
+        fs::rename(&node.data_dir, &own).unwrap();
+        for folder in *folders {
+            fs::create_dir_all(node.data_dir.join(folder)).unwrap();
+            let theirs = namesakes[0].data_dir.join(folder);
+            assert_refused(&cluster, node, folder, &theirs, "of another cluster");
+        }
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(&own, &node.data_dir).unwrap();
+
+        cluster.dev(&format!("stop {}", peer.name));
+        for folder in folders.iter().chain(&[""]) {
+            let theirs = peer.data_dir.join(folder).components().collect::<PathBuf>();
+            assert_refused(&cluster, node, folder, &theirs, &format!("of {};", peer.name));
+        }
+        let misplaced = node.data_dir.join(folders[1]);
+        exchange(&node.data_dir.join(folders[0]), &misplaced);
+        assert!(refusal(&cluster, node).contains(&format!("{} holds the ", folders[0])));
+        exchange(&node.data_dir.join(folders[0]), &misplaced);
+        cluster.dev("up");
+    }
+    assert_filled(&client).await;
+    assert!(!cluster.run("audit list").contains("node-new-disk"));
+}
+
+#[tokio::test]
+async fn a_key_node_insists_on_its_mount_until_an_operator_waives_it() {
+    let cluster = Cluster::up(3);
+    let (node, volume) = (cluster.key_nodes().remove(0), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (audit, start, stop) = (node.data_dir.join("audit"), "start key-1", "stop key-1");
+    cluster.dev(stop);
+    for _ in 0..2 {
+        // A link to another device counts as a mount.
+        fs::rename(&audit, node.dir().join("beneath")).unwrap();
+        std::os::unix::fs::symlink(volume.path(), &audit).unwrap();
+        cluster.dev(start);
+        cluster.dev(stop);
+        fs::remove_file(&audit).unwrap();
+        fs::rename(node.dir().join("beneath"), &audit).unwrap();
+        assert!(refusal(&cluster, &node).contains("audit was a mount"));
+        fs::write(audit.join("no-mount"), "").unwrap();
+        cluster.dev(start);
+        cluster.dev(stop);
+    }
+}
+
+#[tokio::test]
+async fn a_certificate_lists_a_folder_of_keys_that_an_exact_copy_has_replaced() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme").remove(0)).await;
+    cluster.wait_until_settled();
+    cluster.dev("stop key-1");
+    let (keys, copy) = (cluster.key_nodes()[0].data_dir.join("keys"), cluster.dir().join("copy"));
+    fs::create_dir(&copy).unwrap();
+    for file in files_under(&keys) {
+        fs::copy(&file, copy.join(file.file_name().unwrap())).unwrap();
+    }
+    exchange(&keys, &copy);
+    cluster.dev("start key-1");
+    cluster.wait_until_settled();
+    cluster.run("reprotect acme --yes");
+    let disks = cluster.json("certificate show acme")["disks_outstanding"].take();
+    assert_eq!(Vec::from_iter(disks.as_array().unwrap().iter().map(|it| &it["node"])), ["key-1"]);
+}
