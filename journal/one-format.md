@@ -58,7 +58,7 @@ With the real old binaries, each cluster had six storage nodes, 300 versions wit
 | 8b37ca8 | Node by node with writes between, one node down, two killed |
 | 021fbf0, rolled to 8b37ca8 | The same, with all of format 1's log still to replay |
 
-All four passed. Without the checkpoint at the rise, `hosts_migrate_one_at_a_time_and_a_running_node_is_refused` fails.
+All four passed, as did one round of `keyfall-faults run --upgrade` from 8b37ca8, with a minute of further faults: 30 faults, 21 jobs and 543,260 checked operations. Without the checkpoint at the rise, `hosts_migrate_one_at_a_time_and_a_running_node_is_refused` fails.
 
 ## Tests that went
 

@@ -162,7 +162,7 @@ impl DevCluster {
                 if Instant::now() > deadline {
                     return Ok(Some(process));
                 }
-                if process.has_ended().await? {
+                if process.pid()?.is_none() {
                     bail!(process.failure("stopped"));
                 }
                 sleep(pause).await;

@@ -19,7 +19,6 @@ use crate::setup::{CONFIG_FILE, ClusterDir, NodeEntry};
 pub const POLL: Duration = Duration::from_millis(25);
 /// A process that was just killed keeps its lock and its ports for a moment.
 const DYING_TIME: Duration = Duration::from_secs(3);
-const RESTART_TIME: Duration = Duration::from_millis(500);
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_LINES: usize = 5;
@@ -123,15 +122,6 @@ impl Process {
         let pid = self.pid()?;
         self.signal(Signal::KILL)?;
         self.gone(pid).await
-    }
-
-    /// A node of an earlier release lets go of its pid file while it restarts, so this looks twice.
-    pub async fn has_ended(&self) -> Result<bool> {
-        if self.pid()?.is_some() {
-            return Ok(false);
-        }
-        sleep(RESTART_TIME).await;
-        Ok(self.pid()?.is_none())
     }
 
     /// `pid` is from before the signal: a process lets go of its pid file before its ports and its
