@@ -21,6 +21,7 @@ impl State {
             nodes: _,
             conditions: _,
             groups: _,
+            pins: _,
             // These are credentials, which can only be withdrawn.
             access_keys: _,
             admins: _,
@@ -35,7 +36,6 @@ impl State {
             format: _,
             first_ranges: _,
             surveys: _,
-            pins: _,
             pairing: _,
         } = later;
         self.view.restoration.confirmer = None;
@@ -184,6 +184,7 @@ impl State {
             let Node { incarnation, start, membership, .. } = self.view.nodes[&id];
             self.view.nodes[&id] =
                 Node { incarnation, start, membership, ..later.nodes[&id].lasting() };
+            self.take_pin(id, later.pins.get(&id));
         }
     }
 

@@ -88,6 +88,20 @@ impl State {
         Ok(())
     }
 
+    /// From a view that is newer than the backup, so that a host which the node has left stays out.
+    /// A pin only narrows which holder of the node's certificate is believed, so it grants nothing.
+    pub(super) fn take_pin(&mut self, id: NodeId, later: Option<&Pin>) {
+        let Some(later) = later.filter(|_| self.view.nodes[&id].kind != NodeKind::KeyVoter) else {
+            return;
+        };
+        let earlier = self.view.pins.insert(id, Pin { may_be_outdated: true, ..later.clone() });
+        let tokens = &mut self.nodes[&id].tokens;
+        if earlier.is_none_or(|earlier| earlier.host_key != later.host_key) {
+            *tokens = Default::default();
+        }
+        later.used_tokens.iter().for_each(|deadline| tokens.note_spent(*deadline));
+    }
+
     /// After a restore. The voters found control anew, on whichever hosts they have.
     pub(super) fn outdate_pins(&mut self) {
         for (id, pin) in self.view.pins.clone() {

@@ -39,6 +39,12 @@ impl UsedTokens {
         }
     }
 
+    /// For a token of which a restore knows only that some host has used it.
+    pub fn note_spent(&mut self, deadline: Timestamp) {
+        const NO_HOST: u64 = 0;
+        self.0.entry(deadline).or_insert(Some(NO_HOST));
+    }
+
     pub fn knows_host(&self, host: Option<u64>) -> bool {
         host.is_some() && self.0.values().any(|known| *known == host)
     }

@@ -93,6 +93,23 @@ fn a_restored_control_refuses_the_tokens_of_its_backup_but_not_later_ones() {
 }
 
 #[test]
+fn a_host_that_a_node_left_after_the_backup_stays_out_after_a_restore() {
+    let (mut world, deadline) = (world(), 1 << 41);
+    assert!(starts(&mut world, token(deadline, 1), 1500));
+    let backup = world.state.clone();
+    assert!(starts(&mut world, token(deadline + 1, 2), 1600));
+    let last = keyfall_member::Memory::of(world.state.view.clone());
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, last.clone()));
+    for _ in 0..2 {
+        for refused in [token(deadline, 1), token(deadline + 1, 3)] {
+            assert!(!peers_admit(&world, refused) && !starts(&mut world, refused, 1 << 40));
+        }
+        assert!(starts(&mut world, token(deadline + 1, 2), 1 << 40));
+    }
+}
+
+#[test]
 fn the_token_of_a_founder_that_never_starts_expires() {
     let mut world = world();
     world.state.view.nodes[&NodeId(12)].start = Start(0);
