@@ -1,11 +1,14 @@
-# Open: a repeated `skip-recovery` skips a later recovery
+# A repeated `skip-recovery` skips a later recovery
 
 Suspected in a model-run reading of the admin API, and shown on real processes.
 
-**How it shows.** A voter is let vote without recovery, and crashes again. The same request, under the same `Idempotency-Key`, lets it vote again. The operator meant to accept that risk only for the first crash. The audit has both.
+**How it showed.** A voter is let vote without recovery, and crashes again. The same request, under the same `Idempotency-Key`, let it vote again. The operator meant to accept that risk only for the first crash.
 
-**Cause.** Control remembers orders, but this one must work without control, and the node keeps no record of it across a restart.
+**Cause.** Control remembers orders, but this one reached its log only as an audit entry, and the node kept no record of it across a restart.
 
-**A way to fix it.** The node could store the ids of the latest such orders before it obeys them, or the order could name the start that it is for. The first needs a new file, and must not block the way out on a full disk. The second changes the API. Neither has been tried.
+**Fix.** The order is logged like any other. The leader passes no repeat on to a storage node. A key voter asks the other voters, whose longest log has the order, or who still hold it in memory.
+[A file on the node](../abandoning-nodes.md#without-a-leader) would go back with its disk.
 
-**Test.** `test_a_repeated_skip_recovery_does_not_skip_a_later_recovery` is expected to fail.
+**Tests.** `test_a_repeated_skip_recovery_does_not_skip_a_later_recovery` was expected to fail, and now passes. It waits for `status` to name `node abandon`, where it waited for `skip-recovery`.
+`a_repeated_order_skips_no_later_recovery_of_a_key_voter_even_on_an_old_disk` was seen to fail without the check of the log, and without that of the held orders;
+`a_repeated_order_skips_no_later_recovery_of_a_storage_node` without the leader's check.

@@ -218,6 +218,8 @@ fn a_repeated_order_skips_no_later_recovery_of_a_key_voter_even_on_an_old_disk()
             assert_eq!(ask_itself(&voter, skip.clone()).await, Some(Ok(1)));
             if is_committed {
                 assert!(scene.serves_within(A_WHILE).await);
+                // By then the other voter holds it no longer.
+                sleep(A_WHILE).await;
             }
             voter.swap_drive(cluster, before.repaired());
             scene.crash_beside_a_dead_one(&voter).await;
@@ -263,29 +265,27 @@ fn a_repeated_order_does_not_abandon_a_node_that_has_returned_and_died_again() {
 #[test]
 fn a_range_is_rebuilt_without_an_abandoned_majority_that_runs_on_and_is_never_read_again() {
     simulate(async {
-        let scene = Scene::with_an_object(3, 3).await;
-        let (cluster, gateway) = (&scene.cluster, scene.nodes[2].serving().unwrap());
-        let cut_off = [scene.nodes[0].id, scene.nodes[1].id];
-        let later = name(PLAIN_BUCKET, "later");
-        for id in cut_off {
-            cluster.key_nodes().iter().for_each(|voter| cluster.network.cut(id, voter.id));
+        let scene = Scene::with_an_object(3, 6).await;
+        let (cluster, state) = (&scene.cluster, scene.cluster.state());
+        let range = state.directory.onward_from(&object().position()).next().unwrap();
+        let leads = |node: &Arc<Node>| {
+            let hosted = node.started().unwrap().node.storage().unwrap().ranges.hosted();
+            hosted.iter().any(|(it, status)| it.id == range.id && status.is_leader)
+        };
+        let mut nodes = scene.nodes.clone();
+        nodes.sort_by_key(|node| (!range.voters.contains(&node.id), !leads(node)));
+        // The reader has no replica, and has learned who leads.
+        let [writer, reader] = [4, 5].map(|nth| nodes[nth].serving().unwrap());
+        assert!(scene.clients.get(&reader, &object()).await.unwrap());
+        let cut_off = Vec::from_iter(nodes[..3].iter().map(|node| node.id));
+        for id in &cut_off {
+            cluster.key_nodes().iter().for_each(|voter| cluster.network.cut(*id, voter.id));
         }
-        let done = scene.abandon(&cut_off).await.unwrap();
-        assert!(done.groups_with_one_copy > 0 && !done.ranges.is_empty(), "{done:?}");
-        let asked = Arc::new(std::sync::atomic::AtomicUsize::new(0));
-        let counted = asked.clone();
-        cluster.network.watch(move |message| {
-            let is_read = message.method == "catalog.read" && !message.is_reply;
-            let is_stale =
-                is_read && cut_off.contains(&message.to) && !cut_off.contains(&message.from);
-            counted.fetch_add(is_stale.into(), std::sync::atomic::Ordering::Relaxed);
-            Duration::ZERO
-        });
+        assert!(!scene.abandon(&cut_off).await.unwrap().ranges.is_empty());
+        scene.clients.delete(&writer, &object()).await.unwrap();
         for _ in 0..20 {
-            assert!(!scene.clients.get(&gateway, &later).await.unwrap());
+            assert!(!scene.clients.get(&reader, &object()).await.unwrap());
         }
-        assert_eq!(scene.chunks_of(&object()).await.len(), 1);
-        assert_eq!(asked.load(std::sync::atomic::Ordering::Relaxed), 0);
     });
 }
 
@@ -352,6 +352,8 @@ fn a_node_that_runs_but_has_no_lease_yet_is_not_abandoned() {
 #[test]
 fn voters_that_lack_a_key_wait_no_longer_for_an_abandoned_one_that_may_have_it() {
     simulate(async {
+        // In a checkpoint from the founding no voter has started, and so none is waited for.
+        keyfall_raft::HostConfig::cut_logs_after(16);
         let scene = Scene::with_an_object(3, 3).await;
         let (cluster, dead) = (&scene.cluster, NodeId(1));
         let other_tenant = format!("{:016x}-", cluster.tenants()[1].id.0);
