@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: Catalog ranges or key voters wait for nodes that are down
           advice: "`keyfall status` names the nodes to start, or else the command that abandons them."
+      - alert: KeyfallNamesWithheld
+        expr: max(keyfall_cluster_problems{kind="names-withheld"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Catalog ranges take no writes, since they would have to tell a node that is being evicted
+          advice: "`keyfall status` names the nodes to start, or else the command that lets that node have the names."
       - alert: KeyfallRepairWaits
         expr: max(keyfall_cluster_problems{kind="repair-waits"}) > 0
         for: 2m

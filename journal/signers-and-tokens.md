@@ -17,5 +17,5 @@ holder is one, and for a token the time by which a new node must first start.
 number into the identity's file, outside the data directory and in no token, and control remembers it with the token's deadline. A renewed
 identity is shown only at the next start, long after its deadline, so a known host is never refused for that.
 
-**Left open.** The identities of two evicted voters of three still make a valid certificate until the CA is replaced. A token's identity is
-good for calls between nodes without a start. Founders start before the cluster has format 3, so their tokens are bound only at their next start.
+**Left open then.** The identities of two evicted voters of three still made a valid certificate, which [attestations](bugs/evicted-nodes-keep-some-trust.md) now refuse.
+A token's identity was good for calls between nodes without a start, which [host keys](host-keys.md) have ended.

@@ -15,8 +15,16 @@ The removal of a damaged replica asks the same question as the drop, which used 
 
 **Cost.** A range has one current copy fewer while it moves, as if the node had died. If it then needs the barred voter, writes wait for a second and for that voter's backlog. Each append, and each tick of a leader, looks the voters up in the view.
 
-**Open.** A range that has no majority without the barred voter sends it all that it has missed. The only other choice is to serve nothing, with most voters up.
-`a_barred_voter_gets_no_entry_while_another_is_away` is expected to fail.
+**The second fix.** A range that had no majority without the barred voter still sent it all that it had missed, as the only other choice is to stop. But whoever holds that node needs only to take one other down.
+So the choice is now the operator's, and the default is to stop. The fallback and `core/barring.rs` are gone, and gateways and merges pass over a barred leader too.
+`node evict` and `status` name the ranges that wait, their tenants and the nodes to start. `node evict NAME --share-names` makes the node an ordinary follower until its ranges have moved, and a plain `node evict` takes that back.
+Sending it only entries without names would not do: a follower must have every entry before them.
 
-**Tests.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.
+`status` judges by nodes that are down or have another disk. A range that waits because a voter is full, or is cut off from its leader only, shows as failing requests and as an eviction that waits.
+
+`a_barred_voter_gets_no_entry_while_another_is_away` was an expected failure, and passes. Two tests asserted the fallback, and now order it:
+`a_barred_voter_stays_while_its_range_needs_it`, and `a_barred_voter_catches_up_only_while_another_is_away`, which became `a_barred_voter_catches_up_only_while_an_operator_shares_names_with_it`.
+`an_eviction_says_which_ranges_wait_and_its_advice_ends_the_wait` follows the advice on real processes.
+
+**Tests of the first fix.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.
 The second to fourth were seen to fail with the fix switched off.

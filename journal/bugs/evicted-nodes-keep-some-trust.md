@@ -1,17 +1,29 @@
 # Evicted nodes keep some trust
 
-Open. What the fixes for [voters that left](evicted-voters-sign.md) and for [a node that is being evicted](evicted-node-gets-new-keys.md) left; found by reading them.
+What the fixes for [voters that left](evicted-voters-sign.md) and for [a node that is being evicted](evicted-node-gets-new-keys.md) left; found by reading them.
 
-**How it shows.** Two voters are killed, replaced and evicted. The identities on their disks sign a made-up certificate, and `certificate verify` accepts it.
+**How it showed.** Two voters are killed, replaced and evicted. The identities on their disks sign a made-up certificate, and `certificate verify` accepts it.
 
 **Cause.** A voter erases its identity only if it runs again, and an offline check cannot know who has left. Only a new CA ends such an identity.
 
-**Why no offline check can mend it.** The check has only the file and `ca.pem`, and an eviction changes neither. What two voters sign before their eviction must verify for good.
+**Why `ca.pem` alone cannot mend it.** The check has only the file and `ca.pem`, and an eviction changes neither. What two voters sign before their eviction must verify for good.
 Their disks can make the same bytes afterwards, for any contents and with any date. So a check that refuses the second refuses the first too.
 
 - A list of evicted voters inside the certificate is left out by a forger.
 - Signing keys that move on with time do not move on a disk that never runs again.
 - Asking for every voter's signature gives no certificate while one is down, and fails as soon as all of one time have been replaced in this way.
-- A list that the auditor fetches afresh would work, but would also refuse the true certificates that those voters signed. A new CA is just that, and `certificate show` then signs each anew.
+- A bare list of former voters would work, but would also refuse the true certificates that those voters signed. A new CA is just that, and `certificate show` then signs each anew.
 
-**Test.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate`, seen to fail.
+**Fix.** `keyfall pki attest` has the CA sign the ids of the former voters and the digest of every certificate so far. It writes that beside `ca.pem`, where `certificate verify` looks by itself.
+A listed certificate is valid whoever signed it. On any other, the signatures of former voters do not count. Evicting or draining a voter attests at once if the admin config is in the cluster's folder, and otherwise says to.
+Without the list, or for a later certificate, the command says that only the signatures were checked.
+
+- The list could have named the present voters. A voter that joins later would then have spoiled true certificates.
+- The digests come from certificates that a majority has just signed, through the existing API. One key node's word would have let it get the CA's signature on anything.
+- The list only grows, since control drops old certificates. `--also` adds a saved one that was dropped before any list had it.
+- If fetching fails, the former voters are written all the same.
+
+**Left.** An auditor with an old list does not know who has left since. The command prints the list's date.
+
+**Tests.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate` was an expected failure, and passes unchanged.
+`voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_other` shows the same made-up certificate pass before the attestation and fail after it.

@@ -336,7 +336,7 @@ paths:
       summary: Begin or take back a drain or an eviction. Answers 409 if data would be at risk
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, required: [action], properties: { action: { enum: [drain, evict, resume] } } } } }
+        content: { application/json: { schema: { type: object, required: [action], properties: { action: { enum: [drain, evict, evict-sharing-names, resume] } } } } }
       responses:
         "200": { description: The node, content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
         default: { $ref: "#/components/responses/Error" }

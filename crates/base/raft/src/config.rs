@@ -35,8 +35,8 @@ pub struct HostConfig {
     pub clean_stop: bool,
     /// Whether recoveries wait for a node that does not answer. Every call asks, so it must be cheap.
     pub absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
-    /// Whether a node must get no entries and no snapshot while its groups can commit without it.
-    /// It must not block.
+    /// Whether a node must get no entries and no snapshot. It keeps its vote, so a group that cannot
+    /// commit without it waits. This must not block.
     pub is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
     /// For the restart proof: a folder of this host's alone, which outlives the process but not the
     /// machine's boot, and does not go back with `disk`. It must never block. Without it, every crash

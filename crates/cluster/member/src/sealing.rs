@@ -73,6 +73,14 @@ impl Member {
     async fn ask_for_key(&self, fingerprint: Fingerprint) -> SealingKey {
         let mut retry = RETRY;
         loop {
+            let mut views = self.watch();
+            if views.borrow().condition(self.me()).has_erased_all {
+                tracing::warn!(
+                    "this node was evicted and has erased its disk, so it gets no sealing key; \
+                     stop it, or take it back with `keyfall node resume`"
+                );
+                _ = views.wait_for(|view| !view.condition(self.me()).has_erased_all).await;
+            }
             let key_nodes: Vec<_> = self.view().key_nodes().map(|(id, _)| id).collect();
             for node in key_nodes {
                 let call = self.shared.finder().net().call(

@@ -25,8 +25,9 @@ use crate::Node;
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 /// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 7] = [
+const ALERTED_PROBLEMS: [&str; 8] = [
     "no-quorum",
+    "names-withheld",
     "repair-waits",
     "eviction-waits",
     "job-waits",

@@ -27,7 +27,13 @@ pub enum Command {
     /// Move everything off a running node
     Drain(Change),
     /// Rebuild a lost node's data elsewhere and go on without it. Refused while that would lose data
-    Evict(Change),
+    Evict {
+        #[command(flatten)]
+        change: Change,
+        /// Let it see new object names until its ranges have moved. Otherwise a range that needs its vote waits
+        #[arg(long)]
+        share_names: bool,
+    },
     /// Give up dead nodes for good, so that nothing waits for them. Says first what may be lost
     Abandon(super::abandon::Args),
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins.
@@ -82,16 +88,23 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             }
             change(&name, NodeAction::Drain, wait, session).await
         }
-        Command::Evict(args) => {
+        Command::Evict { change: args, share_names } => {
             let name = &args.name;
+            let (action, names) = match share_names {
+                true => (NodeAction::EvictSharingNames, "Until then it sees new object names."),
+                false => (
+                    NodeAction::Evict,
+                    "It gets no new object names, so a range that needs its vote waits.",
+                ),
+            };
             output::confirm(
                 args.yes,
                 &format!(
-                    "Once its data is rebuilt elsewhere, {name} is out. A storage node that returns \
-                     erases its disk, and waits for `keyfall node resume`; a key node cannot return."
+                    "Once its data is rebuilt elsewhere, {name} is out. {names} A storage node that \
+                     returns erases its disk, and waits for `keyfall node resume`; a key node cannot return."
                 ),
             )?;
-            change(name, NodeAction::Evict, args.wait, session).await
+            change(name, action, args.wait, session).await
         }
         Command::Abandon(args) => super::abandon::run(args, session).await,
         Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
@@ -149,6 +162,9 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
         api.post(&format!("/nodes/{}/change", escaped(name)), &ChangeNode { action }).await;
     let mut node: NodeInfo =
         session.naming_blockers(&format!("going on without {name}"), changed)?;
+    if let Some(waits) = node.blockers.iter().find(|blocker| blocker.kind == "names-withheld") {
+        eprintln!("RANGES WAIT for {name}. {}", output::plain(&waits.advice));
+    }
     let under_way =
         |node: &NodeInfo| matches!(node.state, NodeState::Draining | NodeState::Evicting);
     let (mut progress, at_first) = (ProgressDisplay::new(), node.groups + node.ranges);

@@ -8,6 +8,7 @@ mod commands;
 mod credentials;
 mod deletion;
 mod errors;
+mod evictions;
 mod exposure;
 mod figures;
 mod hosts;

@@ -1,6 +1,5 @@
 //! Decisions, with no clock and no socket.
 
-pub mod barring;
 pub mod checkpoint;
 pub mod lineage;
 pub mod liveness;

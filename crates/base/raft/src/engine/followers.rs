@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_net::Net;
@@ -29,8 +28,6 @@ pub struct Followers {
     /// They were offered a snapshot, and have taken neither one nor any entry since.
     pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
     is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
-    /// See `core::barring`.
-    pub needs_barred: AtomicBool,
 }
 
 struct State {
@@ -44,18 +41,14 @@ struct State {
 impl Followers {
     pub fn new(me: ReplicaId, net: Net, config: &HostConfig, members: Arc<Members>) -> Arc<Self> {
         let state = Mutex::new(State { members, late: BTreeSet::new(), successor: None });
-        let (lazy, awaiting_snapshot, needs_barred) = Default::default();
+        let (lazy, awaiting_snapshot) = Default::default();
         let is_barred = config.is_barred.clone();
-        Arc::new(Self { me, net, state, lazy, awaiting_snapshot, is_barred, needs_barred })
-    }
-
-    pub fn is_barred(&self, follower: ReplicaId) -> bool {
-        follower != self.me && (self.is_barred)(follower.node)
+        Arc::new(Self { me, net, state, lazy, awaiting_snapshot, is_barred })
     }
 
     /// Whether it gets heartbeats, but no entries and no snapshot.
     pub fn is_left_behind(&self, follower: ReplicaId) -> bool {
-        self.is_barred(follower) && !self.needs_barred.load(Ordering::Relaxed)
+        follower != self.me && (self.is_barred)(follower.node)
     }
 
     pub fn set_members(&self, members: Arc<Members>) {

@@ -12,7 +12,6 @@ use parking_lot::MutexGuard;
 
 use super::Replica;
 use crate::ReplicaId;
-use crate::core::barring::Barring;
 use crate::core::checkpoint::{LogLimits, LogSize};
 use crate::core::liveness::{
     Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
@@ -47,7 +46,6 @@ pub struct Timers {
     last_acknowledged: Option<openraft::TokioInstant>,
     /// Where this leader's log ended a tick ago.
     last_log_end: Option<LogId>,
-    barring: Barring,
 }
 
 impl Timers {
@@ -62,7 +60,6 @@ impl Timers {
             probers: BTreeSet::new(),
             last_acknowledged: None,
             last_log_end: None,
-            barring: Barring::default(),
         }
     }
 
@@ -251,7 +248,6 @@ impl Replica {
         }
         let is_due = |phase: u64| tick.wrapping_add(phase).is_multiple_of(IDLE_PROBE_TICKS.into());
         let mut timers = self.current_timers();
-        self.review_barred(&mut timers);
         if timers.leading().is_some() {
             self.tick_as_leader(&mut timers);
             if timers.members.configs.len() > 1 {
@@ -320,31 +316,6 @@ impl Replica {
             Some(LeaderAction::Heartbeat) => self.heartbeat(),
             Some(LeaderAction::StepDown) => timers.resigned_term = Some(timers.term),
             None => {}
-        }
-    }
-
-    fn review_barred(self: &Arc<Self>, timers: &mut Timers) {
-        let (followers, members) = (&self.network.followers, timers.members.clone());
-        let mut barred = Vec::new();
-        if timers.leading().is_some() {
-            barred.extend(members.configs.iter().flatten().filter(|id| followers.is_barred(**id)));
-        }
-        let is_needed = if barred.is_empty() {
-            timers.barring = Barring::default();
-            false
-        } else {
-            let metrics = self.raft.data_metrics().borrow_watched().clone();
-            timers.barring.handle_tick(metrics.last_log.next_index(), |length| {
-                let others = metrics.replication.iter().flatten();
-                let holders =
-                    others.filter(|(id, has)| !barred.contains(*id) && has.next_index() >= length);
-                members.is_quorum(&holders.map(|(id, _)| *id).collect())
-            })
-        };
-        if !followers.needs_barred.swap(is_needed, Ordering::Relaxed) && is_needed {
-            tracing::warn!(group = %self.key, "a barred voter gets entries, as too few others take them");
-            followers.choose();
-            self.spawn(|replica| async move { replica.raft.trigger().reset_backoff(barred).await });
         }
     }
 

@@ -63,6 +63,19 @@ pub enum NodeChange {
     Evict,
     /// Takes back a drain, or an eviction that has not finished.
     Resume,
+    /// As `Evict`, but its ranges send it new names until they have moved, so none waits for that.
+    #[serde(serialize_with = "unit_only_v5")]
+    EvictSharingNames,
+}
+
+fn unit_only_v5<S: serde::Serializer>(to: S) -> Result<S::Ok, S::Error> {
+    keyfall_types::only_v5::serialize(&(), to)
+}
+
+impl NodeChange {
+    pub fn evicts(self) -> bool {
+        matches!(self, Self::Evict | Self::EvictSharingNames)
+    }
 }
 
 /// Returns once the change has begun, or `ControlError::Blocked`. `ListNodes` shows the rest.

@@ -149,6 +149,7 @@ pub struct Sweep {
 pub enum NodeAction {
     Drain,
     Evict,
+    EvictSharingNames,
     Resume,
 }
 

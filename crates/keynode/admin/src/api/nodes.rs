@@ -57,9 +57,10 @@ pub async fn change(
     let change = match body.action {
         NodeAction::Drain => NodeChange::Drain,
         NodeAction::Evict => NodeChange::Evict,
+        NodeAction::EvictSharingNames => NodeChange::EvictSharingNames,
         NodeAction::Resume => NodeChange::Resume,
     };
-    if change == NodeChange::Drain || change == NodeChange::Evict && !caller.node.is_unconfirmed() {
+    if change == NodeChange::Drain || change.evicts() && !caller.node.is_unconfirmed() {
         caller.node.refuse_while_restoring().await?;
     }
     caller.control(ChangeNode { order: caller.order(), node, change }).await

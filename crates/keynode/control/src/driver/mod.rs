@@ -244,7 +244,11 @@ impl Shared {
             self.applicant.learn_addresses(&view);
             // For good, so even an old view may say so.
             view.former_key_nodes().for_each(|id| self.net.set_evicted(id, true));
-            _ = views.wait_for(|next| !next.nodes.ptr_eq(&view.nodes)).await;
+            keyfall_member::take_pins(&self.net, &view);
+            let is_news = |next: &Arc<ClusterView>| {
+                !next.nodes.ptr_eq(&view.nodes) || !next.pins.ptr_eq(&view.pins)
+            };
+            _ = views.wait_for(is_news).await;
         }
     }
 

@@ -421,7 +421,7 @@ impl Service {
             // Now, as the operator may go on to stop another voter. If this fails, a chore tries again.
             _ = self.update_voter_list().await;
         }
-        if change == NodeChange::Evict {
+        if change.evicts() {
             // Until then, a key node that has not heard of it would still give the node keys.
             self.fence().await;
         } else {

@@ -105,6 +105,7 @@ impl Reporter {
             return self.explain_gaps(&self.state.departure_gaps(node));
         }
         let mut blockers = self.explain_gaps(&self.state.gaps(Without::Disk(node)));
+        blockers.splice(..0, self.names_withheld(node));
         if self.state.is_safe(Without::Disk(node)) && !self.state.has_emptied_disk(node) {
             let advice = "It is handing over its last copies, and erasing its files.";
             blockers

@@ -3,6 +3,7 @@
 mod blockers;
 mod certificate;
 mod dry_run;
+mod evictions;
 mod lost_keys;
 mod nodes;
 mod problems;

@@ -27,6 +27,7 @@ impl Reporter {
             .chain(self.too_few_key_voters())
             .chain(self.waiting_voters())
             .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
+            .chain(self.eviction_problems())
             .chain(stand_ins)
             .chain(troubles)
             .chain(clocks)

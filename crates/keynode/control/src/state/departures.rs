@@ -69,8 +69,10 @@ impl State {
             }
             NodeChange::Drain => ("drain", Reason::Drain),
             NodeChange::Evict => ("evict", Reason::Evict),
+            NodeChange::EvictSharingNames => ("evict-sharing-names", Reason::Evict),
         };
         if node.membership == Membership::Evicted {
+            self.nodes[&id].was_drained &= !change.evicts();
             if !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
                 self.audit(&order.actor, action, About::Cluster, node.name);
                 self.give_up_pairs_of(id);
@@ -86,6 +88,8 @@ impl State {
             self.nodes[&id].stays_out = true;
             self.give_up_pairs_of(id);
             self.begin_departure(&order.actor, id, reason);
+            let shares = change == NodeChange::EvictSharingNames;
+            self.change_condition(id, |it| it.gets_names = it.barred && shares);
         } else {
             self.evict(&order.actor, id);
         }
@@ -241,6 +245,7 @@ impl State {
         let unerased_since = (!self.has_emptied_disk(id)).then(|| self.next_revision());
         if self.format() >= FormatVersion::V5 {
             self.nodes[&id].evicted_at = self.next_revision();
+            self.nodes[&id].was_drained = self.view.condition(id).draining;
         }
         let record = &mut self.nodes[&id];
         (record.departure, record.closed, record.unerased_since) = (None, true, unerased_since);
@@ -268,7 +273,7 @@ impl State {
         let record = &self.nodes[&id];
         // It may run on an empty directory, while the disk that it was evicted with is not mounted.
         let has_other_disk = record.former_disks.any_since(record.evicted_at);
-        let stays_out = self.view.is_evicted(id) && record.stays_out;
+        let stays_out = self.view.is_evicted(id) && record.stays_out && !record.was_drained;
         if stays_out && !has_other_disk && !self.view.condition(id).has_erased_all {
             self.change_condition(id, |condition| condition.has_erased_all = true);
             let name = self.view.nodes[&id].name.clone();

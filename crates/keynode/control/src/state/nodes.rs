@@ -83,6 +83,9 @@ pub struct NodeRecord {
     /// Of its latest eviction.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) evicted_at: Revision,
+    /// That eviction ended a drain, so the operator has not said that the node is not to be trusted.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) was_drained: bool,
 }
 
 impl State {

@@ -111,12 +111,9 @@ impl Client {
         voters.rotate_left(turn);
         // The leader may have joined since the voters were learned.
         voters.extend(leader.filter(|leader| !voters.contains(leader)));
-        // A node that an operator evicts must see no more names, unless it still leads.
+        // A node that an operator evicts must see no more names. If it leads, it hands over.
         let view = self.member.view();
-        let is_barred = |node: &NodeId| view.condition(*node).barred;
-        if !voters.iter().all(is_barred) {
-            voters.retain(|node| !is_barred(node) || Some(*node) == leader);
-        }
+        voters.retain(|node| !view.is_denied_names(*node));
         let here = request.starts_here(route).then_some(self.net.me());
         voters.sort_by_key(|node| {
             let is_later = match request.first_asked() {

@@ -152,11 +152,9 @@ async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
     server.net.ask(&QUESTION, voters, attempt).await.ok()
 }
 
-/// An offer has names, which a barred voter gets only if no other is up to pass it to the leader.
+/// An offer has names.
 fn askable(view: &ClusterView, voters: &[NodeId]) -> Vec<NodeId> {
-    let unbarred: Vec<_> =
-        voters.iter().copied().filter(|it| !view.condition(*it).barred).collect();
-    if unbarred.iter().any(|it| view.is_up(*it)) { unbarred } else { voters.to_vec() }
+    voters.iter().copied().filter(|it| !view.is_denied_names(*it)).collect()
 }
 
 pub async fn may_merge(

@@ -117,8 +117,8 @@ impl Ranges {
         let viewer = member.clone();
         config.absence = Arc::new(move |id| absences::absence(&viewer.view(), id));
         let viewer = member.clone();
-        config.is_barred = Arc::new(move |id| viewer.view().condition(id).barred);
         config.memory = memory;
+        config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         let log_key = log_key::log_key(member.sealing_key().clone());

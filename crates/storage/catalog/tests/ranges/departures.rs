@@ -87,6 +87,10 @@ pub fn bar(cluster: &mut Cluster, node: NodeId) {
     });
 }
 
+fn share_names(cluster: &mut Cluster, node: NodeId, shares: bool) {
+    cluster.change_view(|view| view.conditions[&node].gets_names = shares);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_barred_voter_is_dropped_before_its_successor_has_caught_up() {
     let voters = 5;
@@ -114,6 +118,7 @@ async fn a_barred_voter_stays_while_its_range_needs_it() {
     cluster.kill(others[0]).await;
     cluster.kill(others[1]).await;
     bar(&mut cluster, others[2]);
+    share_names(&mut cluster, others[2], true);
     sleep(Duration::from_secs(10)).await;
     put(&cluster.catalog, "later").await;
     cluster.stop().await;
@@ -154,16 +159,19 @@ async fn a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_barred_voter_catches_up_only_while_another_is_away() {
+async fn a_barred_voter_catches_up_only_while_an_operator_shares_names_with_it() {
     for loses_leader in [false, true] {
         let (mut cluster, barred) = keeping_a_barred_voter(3, false).await;
         put_many(&cluster.catalog, 100).await;
         let leader = cluster.a_leader().await;
         let away = if loses_leader { leader } else { NodeId(6 - leader.0 - barred.0) };
         cluster.kill(away).await;
+        sleep(Duration::from_secs(60)).await;
+        share_names(&mut cluster, barred, true);
         put(&cluster.catalog, "needs it").await;
 
         cluster.start_node(away).await.unwrap();
+        share_names(&mut cluster, barred, false);
         sleep(Duration::from_secs(10)).await;
         let before = log_end(&cluster, barred);
         put(&cluster.catalog, "does not").await;
@@ -174,15 +182,19 @@ async fn a_barred_voter_catches_up_only_while_another_is_away() {
     }
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it got a new name")]
 async fn a_barred_voter_gets_no_entry_while_another_is_away() {
     let (mut cluster, barred) = keeping_a_barred_voter(3, false).await;
     let (leader, before) = (cluster.a_leader().await, log_end(&cluster, barred));
-    cluster.kill(NodeId(6 - leader.0 - barred.0)).await;
-    _ = put_padded(&cluster.catalog, "later", 1).await;
+    let away = NodeId(6 - leader.0 - barred.0);
+    cluster.kill(away).await;
+    put_padded(&cluster.catalog, "later", 1).await.err().unwrap();
     assert_eq!(log_end(&cluster, barred), before, "it got a new name");
+
+    cluster.start_node(away).await.unwrap();
+    put(&cluster.catalog, "once the other is back").await;
+    assert_eq!(log_end(&cluster, barred), before, "it got a new name");
+    cluster.stop().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,103 @@
+//! What waits because a node that an operator evicts is denied names or its sealing key.
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
+use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_types::{FormatVersion, NodeId};
+
+use super::Reporter;
+
+const ITEMS_SHOWN: usize = 8;
+
+fn some_of(items: Vec<String>) -> String {
+    let shown = items[..items.len().min(ITEMS_SHOWN)].join(", ");
+    match items.len().saturating_sub(ITEMS_SHOWN) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+impl Reporter {
+    pub(super) fn eviction_problems(&self) -> Vec<Blocker> {
+        let nodes = self.state.view.conditions.keys();
+        nodes.filter_map(|id| self.names_withheld(*id).or_else(|| self.sealed_disk(*id))).collect()
+    }
+
+    /// The ranges that cannot commit, and could if their barred voters were sent new names.
+    pub(super) fn names_withheld(&self, node: NodeId) -> Option<Blocker> {
+        let view = &self.state.view;
+        if !view.is_denied_names(node) {
+            return None;
+        }
+        let waits = |range: &&RangeDescriptor| {
+            let present = self.present_voters(range);
+            let unbarred = present.iter().filter(|id| !view.is_denied_names(**id));
+            let half = range.voters.len() / 2;
+            present.contains(&node) && present.len() > half && unbarred.count() <= half
+        };
+        let ranges = self.state.directory.onward_from(&Position::default());
+        let ranges: Vec<_> =
+            ranges.filter(|range| range.voters.contains(&node)).filter(waits).collect();
+        if ranges.is_empty() {
+            return None;
+        }
+        let tenants = view.tenants.iter().filter(|(id, _)| {
+            let span = Span::of_tenant(**id);
+            !self.state.is_deleted(**id)
+                && ranges.iter().any(|it| it.span.intersect(&span).is_some())
+        });
+        let tenants = match some_of(tenants.map(|(_, it)| quoted(&it.name).to_string()).collect()) {
+            none if none.is_empty() => none,
+            names => format!(", with objects of {names},"),
+        };
+        let voters = ranges.iter().flat_map(|range| range.voters.iter().copied());
+        let down: BTreeSet<_> =
+            voters.filter(|id| view.nodes.contains_key(id) && self.seems_down(*id)).collect();
+        let start = match down.is_empty() {
+            true => String::new(),
+            false => {
+                let names = some_of(down.iter().map(|id| self.name(*id).into()).collect());
+                format!("Start {names}. If that cannot be done: ")
+            }
+        };
+        let name = quoted(self.name(node));
+        let order = match self.state.format() >= FormatVersion::V5 {
+            true => format!(
+                "`keyfall node evict {name} --share-names` lets it see them until its ranges have moved"
+            ),
+            false => format!("`keyfall node resume {name}` takes the eviction back"),
+        };
+        let ids = some_of(ranges.iter().map(|range| range.id.to_string()).collect());
+        let advice = format!(
+            "It gets no new object names, so the catalog range(s) {ids}{tenants} take no writes, and may \
+             not serve reads. {start}{order}."
+        );
+        Some(self.on_node(node, "names-withheld", advice))
+    }
+
+    /// Those that are up, on the disk that the range knows.
+    fn present_voters(&self, range: &RangeDescriptor) -> Vec<NodeId> {
+        let is_present = |(index, id): &(usize, NodeId)| {
+            self.state.view.nodes.get(id).is_some_and(|node| {
+                let disk = range.incarnations.get(*index).filter(|disk| **disk != NO_REPLICA);
+                !self.seems_down(*id) && disk.is_none_or(|disk| *disk == node.incarnation)
+            })
+        };
+        range.voters.iter().copied().enumerate().filter(is_present).map(|(_, id)| id).collect()
+    }
+
+    fn sealed_disk(&self, node: NodeId) -> Option<Blocker> {
+        let waits = self.state.view.condition(node).has_erased_all
+            && self.state.nodes[&node].unerased_since.is_some();
+        let advice = || {
+            format!(
+                "It had erased its disk after its eviction, and has started on an earlier one, for which it \
+                 gets no key. If you trust the machine, run `keyfall node resume {}`: it then offers its \
+                 copies, erases them and rejoins.",
+                quoted(self.name(node))
+            )
+        };
+        waits.then(|| self.on_node(node, "sealing-key-withheld", advice()))
+    }
+}
