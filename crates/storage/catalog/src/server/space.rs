@@ -59,7 +59,8 @@ impl Spaces {
     }
 }
 
-/// What the roomiest majority of a range's voters has. One that is down or awaits a snapshot is of no use.
+/// What the roomiest majority of a range's voters has. One that is down, is denied names or awaits
+/// a snapshot is of no use.
 fn room_of(server: &Server, hosted: &Hosted) -> Room {
     if server.spaces.short.lock().is_empty() {
         return Room::Enough;
@@ -69,8 +70,9 @@ fn room_of(server: &Server, hosted: &Hosted) -> Room {
         return Room::Critical;
     }
     let (view, voters) = (server.member.view(), hosted.group.status().voters);
-    let useful =
-        voters.iter().filter(|it| view.is_up(it.node) && !hosted.group.awaits_snapshot(**it));
+    let useful = voters.iter().filter(|it| {
+        view.is_up(it.node) && !view.is_denied_names(it.node) && !hosted.group.awaits_snapshot(**it)
+    });
     let mut rooms: Vec<_> = useful.map(|voter| server.spaces.of(voter.node)).collect();
     rooms.sort();
     rooms.get(voters.len() / 2).or(rooms.last()).copied().unwrap_or_default()
@@ -124,7 +126,9 @@ pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
 
 /// On the leader: whether this voter can help to commit the range's next entry.
 fn keeps_up(server: &Server, hosted: &Hosted, voter: ReplicaId) -> bool {
-    can_take_entries(server, voter.node) && !hosted.group.awaits_snapshot(voter)
+    can_take_entries(server, voter.node)
+        && !server.member.view().is_denied_names(voter.node)
+        && !hosted.group.awaits_snapshot(voter)
 }
 
 pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {

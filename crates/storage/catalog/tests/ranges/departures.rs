@@ -87,7 +87,7 @@ pub fn bar(cluster: &mut Cluster, node: NodeId) {
     });
 }
 
-fn share_names(cluster: &mut Cluster, node: NodeId, shares: bool) {
+pub fn share_names(cluster: &mut Cluster, node: NodeId, shares: bool) {
     cluster.change_view(|view| view.conditions[&node].gets_names = shares);
 }
 

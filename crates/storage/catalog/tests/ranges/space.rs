@@ -279,12 +279,27 @@ async fn a_full_leader_passes_over_barred_voters_and_refuses_data_if_only_those_
         let full = NodeId(3);
         cluster.a_leader().await;
         cluster.lead_at(RangeId(1), full).await;
-        barred.clone().for_each(|id| bar(&mut cluster, NodeId(id)));
-        put(&cluster.catalog, "missed by the barred").await;
+        barred.clone().for_each(|id| {
+            bar(&mut cluster, NodeId(id));
+            crate::departures::share_names(&mut cluster, NodeId(id), true);
+        });
+        put(&cluster.catalog, "earlier").await;
         leave_free(&cluster, full, 100_000).await;
         let written = put_padded(&cluster.catalog, "later", 10).await;
         let outcome = (cluster.a_leader().await, written.is_ok());
         assert_eq!(outcome, if barred.contains(&2) { (full, false) } else { (NodeId(2), true) });
         cluster.stop().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_whose_majority_needs_a_full_voter_beside_a_barred_one_says_that_it_is_full() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    cluster.a_leader().await;
+    cluster.lead_at(RangeId(1), NodeId(2)).await;
+    bar(&mut cluster, NodeId(1));
+    leave_free(&cluster, NodeId(3), 100_000).await;
+    let refusal = put_padded(&cluster.catalog, "later", 10).await.err();
+    assert_eq!(refusal, Some(CatalogError::Full));
+    cluster.stop().await;
 }
