@@ -20,10 +20,12 @@ So the choice is now the operator's, and the default is to stop. The fallback an
 `node evict` and `status` name the ranges that wait, their tenants and the nodes to start. `node evict NAME --share-names` makes the node an ordinary follower until its ranges have moved, and a plain `node evict` takes that back.
 Sending it only entries without names would not do: a follower must have every entry before them.
 
+A barred voter also counted among those that can stand in for a full one, so the full one was paused and the range stood still. It no longer counts.
+
 `status` judges by nodes that are down or have another disk. A range that waits because a voter is full, or is cut off from its leader only, shows as failing requests and as an eviction that waits.
 
-`a_barred_voter_gets_no_entry_while_another_is_away` was an expected failure, and passes. Two tests asserted the fallback, and now order it:
-`a_barred_voter_stays_while_its_range_needs_it`, and `a_barred_voter_catches_up_only_while_another_is_away`, which became `a_barred_voter_catches_up_only_while_an_operator_shares_names_with_it`.
+`a_barred_voter_gets_no_entry_while_another_is_away` was an expected failure, and passes. Three tests asserted the fallback, and now order it:
+`a_full_leader_passes_over_barred_voters_and_refuses_data_if_only_those_are_left`, `a_barred_voter_stays_while_its_range_needs_it`, and `a_barred_voter_catches_up_only_while_another_is_away`, which became `a_barred_voter_catches_up_only_while_an_operator_shares_names_with_it`.
 `an_eviction_says_which_ranges_wait_and_its_advice_ends_the_wait` follows the advice on real processes.
 
 **Tests of the first fix.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.

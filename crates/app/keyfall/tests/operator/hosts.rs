@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use keyfall_net::pki::Identity;
+use keyfall_net::pki::{HostKey, Identity};
 use keyfall_net::{Net, RpcError};
 use keyfall_node::NodeConfig;
 use keyfall_proto::lease::WatchView;
@@ -20,6 +20,7 @@ async fn answers_to(cluster: &Cluster, host: &str) -> Vec<Option<RpcError>> {
     let config = NodeConfig::load(&cluster.dir().join(host).join("keyfall.toml")).unwrap();
     let dir = &config.identity_dir;
     let identity = Identity::load(&dir.join("node.pem"), &dir.join("ca.pem")).unwrap();
+    let identity = identity.with_host_key(HostKey::load(&dir.join("host.key")).unwrap());
     let net = Net::listen(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), identity);
     let mut answers = Vec::new();
     for voter in &config.key_nodes {
@@ -84,11 +85,18 @@ async fn nodes_from_tokens_outlast_their_deadlines_an_empty_disk_a_renewal_and_n
     cluster.dev("reload");
     cluster.run("reprotect acme --yes");
 
-    // Every node takes its disk to a new host at once, so the voters start with outdated pins.
-    cluster.dev("down");
     let earlier = cluster.dir().join("earlier");
     keyfall_testing::copy_dir(&nodes[0].dir().join("identity"), &earlier.join("identity"));
     fs::copy(nodes[0].config_path(), earlier.join("keyfall.toml")).unwrap();
+    // A running node spends a delivered token a moment after its reload.
+    let (host_key, aside) = (earlier.join("identity/host.key"), earlier.join("aside"));
+    fs::rename(&host_key, &aside).unwrap();
+    until_refused(&cluster, "earlier").await;
+    fs::rename(&aside, &host_key).unwrap();
+    assert_eq!(answers_to(&cluster, "earlier").await, [None, None, None]);
+
+    // Every node takes its disk to a new host at once, so the voters start with outdated pins.
+    cluster.dev("down");
     for node in &nodes {
         fs::remove_file(node.dir().join("identity/host.key")).unwrap();
     }
