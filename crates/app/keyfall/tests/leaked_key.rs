@@ -212,6 +212,18 @@ async fn no_data_directory_shows_a_name_metadata_a_tag_or_a_digest() {
     assert_eq!(s3.get("telling-bucket", "telling-name-1", None).await.unwrap().body, "PIN 1");
 }
 
+#[test]
+fn a_cluster_is_sealed_before_it_has_a_tenant() {
+    let cluster = Cluster::up(3);
+    cluster.dev("down");
+    for node in cluster.storage_nodes() {
+        let catalog = node.data_dir.join("catalog/1");
+        assert!(catalog.join("sealed-rows/manifest").exists() && !catalog.join("rows").exists());
+        let first_log = std::fs::read(catalog.join("raft/000000000001.log")).unwrap();
+        assert!(first_log.starts_with(b"KFRAFT\x03\x00"), "the log began in the clear");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_waits_for_its_sealing_key_erases_nothing_and_gets_it_from_a_backup() {
     let cluster = Cluster::up(3);

@@ -200,7 +200,7 @@ impl Ranges {
     }
 
     /// Lets a test order what the range would not, or not then.
-    #[cfg(feature = "replica-access")]
+    #[cfg(feature = "testing")]
     pub fn replica(&self, range: RangeId) -> Arc<Hosted> {
         self.server.hosted(range).expect("the range has a replica here")
     }

@@ -174,7 +174,7 @@ impl Sealed {
     /// Tests look at the caller, so that `tests/sync-removal` can take out each call.
     #[track_caller]
     pub fn sync(&self) -> io::Result<()> {
-        #[cfg(test)]
+        #[cfg(feature = "testing")]
         if keyfall_disk::is_sync_removed() {
             return Ok(());
         }
