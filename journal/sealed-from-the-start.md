@@ -48,3 +48,7 @@ Its other half, with commits and merges, is `synced_rows_outlast_crashes_and_pow
 | The catalog's damage and space tests | They relied on the move to put all rows in runs, and two failed without it. They now sync each replica first |
 | `rule_9_after_a_failed_apply…` | It failed reads through a wrapper. It now fails the disk's, and needs 2,000 rows: my first two tries passed the apply, since a block with a range's header stays in memory |
 | Two tests of erasure at a start | Their view was of format 1, so their segments had no fingerprint. With one they ask control, and hung until they were given one |
+| `a_backup_from_before_the_first_tenant_is_said_to_lack…` | Such a backup now has the key, so it waited in vain for the advice. It now strips the backup to what format 4 wrote. `…opens_the_sealed_disks` is new |
+
+Each of these was taken out in turn, and a test failed: the end of a permit, the copy's sync, its check of the mark, its look for a manifest, and the catalog's refusal of `rows/` beside a draft.
+A cluster of 8b37ca8 with no tenant was upgraded by hand in both ways, and then restored from a backup that had no tenant.

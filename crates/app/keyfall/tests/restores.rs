@@ -401,9 +401,29 @@ async fn a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_the_first_tenant_opens_the_sealed_disks() {
+    let cluster = Cluster::up(3);
+    back_up(&cluster, "old");
+    cluster.dev("down");
+    restore(&cluster, &cluster.key_nodes());
+    cluster.dev("up");
+    cluster.wait_until_settled();
+    cluster.tenant("acme")[0].create_bucket("data").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks() {
     let cluster = Cluster::up(3);
     back_up(&cluster, "old");
+    // Format 4 made that key with the first tenant, so such a backup of that format has no key at all.
+    let mut old = load_backup(&cluster, "old");
+    old.0.view.credential_key = None;
+    old.save(&cluster.dir().join("old/control.state")).unwrap();
+    for file in files_under(&cluster.dir().join("old")) {
+        if file.ends_with("roster") || file.extension().is_some_and(|it| it == "key") {
+            fs::remove_file(file).unwrap();
+        }
+    }
     let s3 = cluster.tenant("acme");
     s3[0].create_bucket("data").await.unwrap();
     back_up(&cluster, "new");

@@ -33,7 +33,7 @@ pub struct ClusterView {
     pub settings: Settings,
     /// The ranges that the founding storage nodes create at their first start.
     pub first_ranges: Arc<Vec<RangeDescriptor>>,
-    /// The key from which access keys' secrets are derived. Made with the first tenant.
+    /// The key from which access keys' secrets are derived. Sealing keys derive from it too.
     pub credential_key: Option<Fingerprint>,
     pub nodes: OrdMap<NodeId, Node>,
     pub groups: OrdMap<GroupId, Group>,
