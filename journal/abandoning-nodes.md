@@ -42,6 +42,15 @@ Each voter reads `trust_syncs` from its own log. One that missed the setting's e
 | `node rebuild-ranges` | Kept for nodes that run on new disks. `abandon` calls the same code for the ranges that its nodes take with them |
 | `node resume`, to give up a former disk | Unchanged. That node is up, and `abandon` is for those that are not |
 
+## Runs
+
+Both scripts were run once more as real power cuts: the restart proof was erased, and the one command that `status` named was given under load. That was a debug build on a busy machine.
+
+| Script | Failing before the order | Served again, from the start of the command |
+|---|---|---|
+| `large-power_cut_loses_a_voter` | Every request | Within 2 s. The command took 7 s, as it waits for the voter's eviction |
+| `large-power_cut_loses_a_node` | 13% | Within 1 s |
+
 ## What I got wrong at first
 
 - I took "has no lease" for "is down". Just after the voters elect a leader, no storage node has a lease, so `--zone` could have abandoned running nodes. The leader now pings them.
