@@ -10,8 +10,8 @@ A model-run test suspected it from reading. It has no script.
 
 **Cost.** One read at each start. A folder is protected once its node has started on this release, and while that file reads.
 
-**Open.** A node on an empty data directory knows no cluster yet, and compares only the name. So it still erases the catalog of a namesake in another cluster
-(`t10final-empty_dir_erases_other_clusters_catalog.py`, from a model-run test of this fix). Checking again once it has registered should mend that, and was not tried.
-`test_an_empty_disk_does_not_erase_another_clusters_catalog` is expected to fail.
+**A second case.** A node on an empty data directory knew no cluster yet, and compared only the name. So it still erased the catalog of a namesake in another cluster.
+[Superblocks](../superblocks.md) have replaced `catalog/owner`. Such a node now asks the voters for their cluster before it opens anything, and checks again once it has registered.
 
-**Tests.** `test_another_nodes_catalog_is_not_erased` failed without the fix and passes with it. `only_a_file_that_names_another_node_stops_a_start` has the damaged file.
+**Tests.** `test_another_nodes_catalog_is_not_erased` failed without the first fix. `test_an_empty_disk_does_not_erase_another_clusters_catalog` was an expected failure until the second.
+`an_empty_data_directory_refuses_another_clusters_volume_once_it_has_registered` has the later check, in both formats.

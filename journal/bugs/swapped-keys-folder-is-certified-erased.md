@@ -21,3 +21,6 @@ A refusal to start: a voter that has lost its keys must fetch them unaided.
 **Tests.** `a_certificate_lists_a_folder_of_keys_that_was_swapped`, `a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure` and
 `no_key_is_lost_when_every_voter_misses_its_folder_of_keys` fail without the fix and pass with it. `test_a_keys_folder_that_was_swapped_is_not_certified_as_erased` now passes. The later script holds with `late`; the first was not run again.
 `a_key_node_that_is_drained_erases_its_keys_and_its_root_key` now lets the stamp stay beside the roster.
+
+**Copies.** From format 5 the data directory notes the time of birth of the [superblock](../superblocks.md) in `keys/`, or its inode where there is none. So a copy of the files is listed though it has the latest stamp,
+and so is a whole data directory that was moved by copying. `a_certificate_lists_a_folder_of_keys_that_an_exact_copy_has_replaced` fails without that. Nothing shows a clone of the device, so each new certificate says so in `not_scanned`.
