@@ -49,3 +49,9 @@ The cost in syncs is unchanged: one for a renewal, and two for a stamp. During f
 - A volume that no node of this release has run on has no superblock. See `docs/formats.md`.
 - During format 4 nothing stores a volume's id or time of birth, so the old checks are all that there is of its age.
 - The checks need the voters. If none of them has run, as at a founding, a voter's own volumes decide.
+
+## Runs
+
+One fault run on a debug build upgraded from 8b37ca8, went back and upgraded again, and then had wrong disks, a wrong binary, missed mounts, old disks and flipped bits.
+It passed, with 38 faults, 30 jobs and 152,904 checked operations. Ten requests waited over 2 s while storage nodes were upgraded, on a busy machine.
+A run of 200 seeds was cut off before it gave a summary.

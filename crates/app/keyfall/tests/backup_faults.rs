@@ -84,7 +84,9 @@ async fn a_voter_that_is_behind_does_not_replace_a_newer_backup() {
 async fn a_torn_append_to_the_audit_stops_neither_a_backup_nor_a_restore() {
     let (cluster, _, nodes) = backed_up().await;
     cluster.dev("down");
-    let sound = snapshot(&nodes[0].data_dir.join("audit"));
+    let mut sound = snapshot(&nodes[0].data_dir.join("audit"));
+    // The node writes that at its next start, and no backup has it.
+    sound.remove(&nodes[0].data_dir.join("audit/superblock")).unwrap();
     let tear = |dir: &Path| {
         chains(dir).iter().for_each(|chain| change(chain, |bytes| bytes.extend([0; 90])));
     };
