@@ -75,7 +75,6 @@ impl ClusterView {
         let rest = Self {
             revision: old.revision,
             surveys: old.surveys.clone(),
-            pins: old.pins.clone(),
             nodes: old.nodes.clone(),
             conditions: old.conditions.clone(),
             groups: old.groups.clone(),

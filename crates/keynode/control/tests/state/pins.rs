@@ -98,6 +98,9 @@ fn a_host_that_a_node_left_after_the_backup_stays_out_after_a_restore() {
     assert!(starts(&mut world, token(deadline, 1), 1500));
     let backup = world.state.clone();
     assert!(starts(&mut world, token(deadline + 1, 2), 1600));
+    let mut only_pins = backup.view.clone();
+    only_pins.pins = world.state.view.pins.clone();
+    assert!(only_pins.is_news_to(NodeId(12), &backup.view), "disks store a pin");
     let last = keyfall_member::Memory::of(world.state.view.clone());
     world.lose_control(&backup);
     (11..14).for_each(|id| world.answer(id, last.clone()));

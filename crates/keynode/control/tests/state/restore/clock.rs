@@ -95,7 +95,8 @@ fn a_reading_from_before_a_setback_does_not_undo_it_in_the_next_restore() {
         }
         hear(&mut world, 11, &after);
         assert!(!world.state.awaits_disks());
-        assert!(Some(world.state.steady_now()) <= after.reading, "{hears_it_late}");
+        let ran = world.state.steady_now().since(disk.reading.unwrap());
+        assert!(ran <= HOUR, "{ran:?}, {hears_it_late}");
     }
 }
 
