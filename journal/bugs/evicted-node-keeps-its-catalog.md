@@ -23,5 +23,5 @@ At first a drained node was refused too. A scenario that gives one an old disk t
 
 **Left.** A node that never says that it has erased its disk, as one in the wrong hands will not, keeps its sealing key until the CA is replaced.
 
-**Tests.** `test_a_node_that_was_evicted_while_down_erases_its_replicas` was an expected failure, and passes unchanged.
+**Tests.** `test_a_node_that_was_evicted_while_down_erases_its_replicas` fails with the release before the fix, and passes unchanged.
 `a_node_evicted_while_down_erases_its_catalog_once_that_is_safe_and_then_gets_no_key` also keeps the catalog while no range has a majority.

@@ -26,6 +26,7 @@ A barred voter also counted among those that can stand in for a full one, so the
 
 `a_barred_voter_gets_no_entry_while_another_is_away` was an expected failure, and passes. Three tests asserted the fallback, and now order it:
 `a_full_leader_passes_over_barred_voters_and_refuses_data_if_only_those_are_left`, `a_barred_voter_stays_while_its_range_needs_it`, and `a_barred_voter_catches_up_only_while_another_is_away`, which became `a_barred_voter_catches_up_only_while_an_operator_shares_names_with_it`.
+`test_a_node_of_four_that_is_being_evicted_gets_no_new_names` wrote to a range at random, which half the time now waits. It takes a tenant that `status` does not name.
 `an_eviction_says_which_ranges_wait_and_its_advice_ends_the_wait` follows the advice on real processes.
 
 **Tests of the first fix.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.

@@ -25,5 +25,5 @@ Without the list, or for a later certificate, the command says that only the sig
 
 **Left.** An auditor with an old list does not know who has left since. The command prints the list's date.
 
-**Tests.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate` was an expected failure, and passes unchanged.
+**Tests.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate` fails with the release before the fix, and passes unchanged.
 `voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_other` shows the same made-up certificate pass before the attestation and fail after it.

@@ -12,3 +12,4 @@ went by the certificate alone. Whoever had seen a storage node's token could rea
 **Tests.** `peers_refuse_a_token_once_it_is_used_or_has_expired`, `nodes_from_tokens_outlast_their_deadlines_an_empty_disk_a_renewal_and_new_hosts`,
 `a_voter_is_told_that_its_token_was_used_on_another_host`, and the files `net/tests/net/hosts.rs` and `control/tests/state/pins.rs`.
 The second failed once, since it stopped a node within half a second of a delivery, before the node had spent the token. It now waits for that.
+With `Pins::admit` made to admit everyone, all three tests of `net/tests/net/hosts.rs` failed.

@@ -255,7 +255,7 @@ async fn after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voter
         fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
         cluster.try_run("certificate verify certificate.json --ca ca.pem")
     };
-    assert!(verify(&certificate).1.contains("voting key nodes with ids"));
+    assert!(verify(&certificate).1.contains("the key nodes with ids"));
     certificate["signature"].as_object_mut().unwrap().remove("cosignatures").unwrap();
     let (code, said) = verify(&certificate);
     assert!(code == 1 && said.contains("signatures of 2"), "{code}: {said}");
