@@ -20,3 +20,16 @@ The list is dropped when the node is evicted, sent away, on another disk, full o
 
 **Not done.** A node that returns after its eviction still erases everything. A certificate may list its disk as outstanding for a destroyed key, and only the erasure ends that.
 To keep the other segments it would have to prove a clean walk for every key that was destroyed meanwhile.
+
+## Results
+
+| Script | Before | Now |
+|---|---|---|
+| `large-zone_outage_fills_the_disks` | The other zones filled, and 39 to 49% of writes were refused | From 69% to 73% full, and none of 549 refused |
+| `large-reboot_copies_the_node_twice` | 2.0 times the node's data | 1.11 and 1.10 at first, against a limit of 1.1. Then 1.02, 1.03 and 1.03 |
+
+**The wrong guess** behind the 1.11 was that it is enough to keep other groups off the returning node. But one taker gave its groups back before the next, and evening out then copied whole groups
+between the takers. Control's test had missed that, since it ended all moves in step. Returns that have yet to start now count in the balance, and the test ends moves one by one: it saw seven extra moves without this.
+
+**Tests.** Without the check of space, `a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits` and `an_early_rebuild_does_not_fill_the_one_node_that_keeps_the_zones_apart` fail. If the node drops its copies,
+the scenario `a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_new` does. No test has the store's limit during a job; `test_a_rebuild_leaves_room_for_clients` has it without one.

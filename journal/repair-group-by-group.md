@@ -23,6 +23,9 @@ a group with one dead and one unreadable member waits.
 **Wrong guesses.** An abandoned node that returns loses its mark and is unfilled, but gets no keys and so never refills. The first draft waited for it for ever; such a member now counts as lost.
 The model's first ending failed in 16 of 300 seeds, all for want of a scrub in the model: a damaged copy of a write that never committed held up the sweep.
 
+**Seen** on real processes: both scripts and `large-crash_while_a_zone_is_down` hold. With a zone of four and one more of twelve nodes dead, every group was whole again unaided, two ranges waited
+without a majority, and the job ended within a second of one `node abandon`. All 2,400 objects read back. 400 seeds of the simulation passed, with 2,609 moves from fewer than two members and 91 lasting outages of several nodes.
+
 ## Tests
 
 | Test | Without the fix |

@@ -183,15 +183,18 @@ impl<'a> Mover<'a> {
     fn move_back(&mut self) {
         for to in self.ready.clone() {
             for (id, group, taker) in self.due_back(to) {
-                if !self.has_room(to, MAX_REBUILDS_PER_NODE) || !self.is_idle(id, group, MAJORITY) {
-                    continue;
-                }
                 let from = group.nodes().min_by_key(|from| {
                     let after = without(group.nodes(), *from).into_iter().chain([to]);
                     let weight = self.balance.last_weight(cohort_of(self.state, id), *from);
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
                 });
-                self.start(id, Move { from: from.expect("a group has members"), to });
+                let step = Move { from: from.expect("a group has members"), to };
+                if self.has_room(to, MAX_REBUILDS_PER_NODE) && self.is_idle(id, group, MAJORITY) {
+                    self.start(id, step);
+                } else {
+                    // Otherwise evening out would copy groups to fill a gap that is about to close.
+                    self.balance.shift(cohort_of(self.state, id), step);
+                }
             }
         }
     }
@@ -208,9 +211,7 @@ impl<'a> Mover<'a> {
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
             targets.retain(|node| {
-                can_fill(self.state, *node)
-                    && self.has_room(*node, MAX_BALANCING_PER_NODE)
-                    && self.due_back(*node).next().is_none()
+                can_fill(self.state, *node) && self.has_room(*node, MAX_BALANCING_PER_NODE)
             });
             targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
             let is_full = |node| self.state.view.condition(node).full;

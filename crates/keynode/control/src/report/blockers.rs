@@ -191,7 +191,7 @@ impl Reporter {
         }
         let advice = if self.state.nodes[&node].departure.is_some() {
             "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
-             is verified; follow it with `keyfall node list`."
+             is verified. If that waits, `keyfall status` says for what."
                 .into()
         } else if self.state.is_up(node) {
             "The node has missed its last renewals. If it has stopped, start it.".into()

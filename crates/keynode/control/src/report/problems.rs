@@ -36,7 +36,7 @@ impl Reporter {
     }
 
     /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
-    fn ranges_without_quorum(&self) -> Option<Blocker> {
+    pub(super) fn ranges_without_quorum(&self) -> Option<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
         let is_up = |node: &&NodeId| state.is_up(**node);
         let ranges = state.directory.onward_from(&Position::default());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::{COPIES, Group, Membership};
+use keyfall_proto::view::{COPIES, Group, Membership, NodeKind};
 use keyfall_types::{GroupId, NodeId, TenantId};
 
 use super::Reporter;
@@ -125,9 +125,13 @@ impl Reporter {
             matches!(&*cause.kind, "node-down" | "data-at-risk")
                 && cause.node.as_deref().is_some_and(|name| names.contains(name))
         };
+        // Every range must answer a departure's survey.
+        let no_quorum = self.ranges_without_quorum();
         let mut waits: Vec<(Blocker, Vec<&str>)> = Vec::new();
         for node in nodes {
-            let causes = self.departure_blockers(node).into_iter();
+            let is_storage = self.state.view.nodes[&node].kind == NodeKind::Storage;
+            let no_quorum = no_quorum.clone().filter(|_| is_storage);
+            let causes = no_quorum.into_iter().chain(self.departure_blockers(node));
             for cause in causes.filter(|cause| !passes_unaided(cause) && !is_fellow(cause)) {
                 match waits.iter_mut().find(|(known, _)| *known == cause) {
                     Some((_, names)) => names.push(self.name(node)),

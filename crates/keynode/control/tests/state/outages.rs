@@ -215,6 +215,17 @@ fn status_says_when_no_node_has_space_for_a_rebuild_and_adding_one_ends_that() {
 }
 
 #[test]
+fn status_says_when_an_eviction_waits_for_a_range_without_a_majority() {
+    let mut world = World::new(15);
+    let voters = world.ranges().remove(0).voters;
+    voters[..3].iter().for_each(|id| world.kill(id.0));
+    world.pass(MINUTE * 10);
+    world.settle_groups();
+    let said = &problems(&world, "eviction-waits")[0].advice;
+    assert!(said.contains("no-quorum") && said.contains("keyfall node abandon"), "{said}");
+}
+
+#[test]
 fn status_says_when_too_few_nodes_would_remain_for_an_eviction() {
     let mut world = World::new(3);
     world.kill(11);
@@ -314,7 +325,17 @@ fn a_node_that_returns_gets_back_the_groups_that_it_had_and_nothing_else_moves()
     let mut world = rebuilt_early(FormatVersion::NEWEST);
     assert_eq!(groups_due_back(&world, 11), had);
     world.start(11);
-    assert_eq!(world.settle_groups(), 30);
+    // Moves end one by one, and one node gives all its groups back before the next gives any.
+    let mut targets = Vec::new();
+    while let Some((step, group)) = {
+        world.plan();
+        let moves = world.state.view.groups.iter().filter_map(|(id, it)| Some((it.moving?, *id)));
+        moves.min_by_key(|(step, _)| step.from)
+    } {
+        world.fill(group, step.to).unwrap();
+        targets.push(step.to.0);
+    }
+    assert_eq!(targets, [11; 30]);
     assert_eq!((groups_on(&world, 11), groups_due_back(&world, 11)), (had, [].into()));
 }
 
