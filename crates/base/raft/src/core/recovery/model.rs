@@ -413,12 +413,23 @@ impl World {
             self.start_again_if_outranked(node);
             self.recover_fully(node, PARENT);
             self.nodes().try_for_each(|peer| self.call(node, peer, PARENT))?;
+            let is_complete = |group| {
+                let standing = self.memory(node, group).standing;
+                self.stored(node, group).is_none_or(|stored| standing.may_vote_for(stored.last()))
+            };
+            // A node forgets damage once all of its replicas have caught up.
+            if [PARENT, CHILD].into_iter().all(is_complete) {
+                self.disks[node as usize].is_doubtful = false;
+            }
         }
         Ok(())
     }
 
     /// A minority dies for good. The others must outlast being killed, and a clean reboot of one.
     fn finish_beside_the_dead(&mut self) -> Verdict {
+        // The leader may only now hear of its own copy, and the others then need a new one to catch up.
+        self.catch_up()?;
+        self.finish(PARENT)?;
         self.catch_up()?;
         let members = self.committed[PARENT].last().expect("it has committed").members.clone();
         let [voters] = &members.configs[..] else { return Ok(()) };

@@ -20,11 +20,11 @@ impl World {
         self.restart(node, Ending::Stop { reboots });
     }
 
-    /// Makes a minority of others slow, so that `node` hears a bare majority.
-    fn slow_down_a_minority(&mut self, node: Node) {
+    /// Until the event ends, `node` hears a bare majority.
+    fn cut_off_a_minority(&mut self, node: Node) {
         let others = (0..self.voters).filter(|other| *other != node);
-        let slow = others.choose_multiple(&mut self.random, self.voters as usize / 2);
-        self.slow = slow.into_iter().collect();
+        let cut_off = others.choose_multiple(&mut self.random, self.voters as usize / 2);
+        (self.dead, self.slow) = (cut_off.into_iter().collect(), BTreeSet::new());
     }
 
     /// The node recovers, and tries to lead and commit.
@@ -38,12 +38,12 @@ impl World {
     }
 
     fn return_to_a_stop(&mut self, forgetful: (Node, bool)) -> Verdict {
-        self.slow_down_a_minority(forgetful.0);
+        self.cut_off_a_minority(forgetful.0);
         self.stop(forgetful.0);
-        self.slow_down_a_minority(forgetful.0);
+        self.cut_off_a_minority(forgetful.0);
         self.work(forgetful.0)?;
         self.forget(forgetful, false);
-        self.slow_down_a_minority(forgetful.0);
+        self.cut_off_a_minority(forgetful.0);
         self.recover_fully(forgetful.0, PARENT);
         Ok(())
     }
@@ -52,12 +52,12 @@ impl World {
         self.start_copy(node);
         self.slow.clear();
         self.recover_fully(node, PARENT);
-        self.slow_down_a_minority(node);
+        self.cut_off_a_minority(node);
         self.work(node)?;
         self.change_twins(node);
         self.restart(other, Ending::Kill);
         self.restart(node, Ending::Kill);
-        self.slow_down_a_minority(node);
+        self.cut_off_a_minority(node);
         self.nodes().for_each(|node| self.recover_fully(node, PARENT));
         Ok(())
     }
@@ -143,6 +143,7 @@ impl World {
             (Event::Slow, _) => self.slow = [active.unwrap_or(any), peer].into(),
             (Event::Heal, _) => self.slow.clear(),
         }
+        self.dead.clear();
         if self.founds_promptly && !matches!(event, Event::Call) {
             self.nodes()
                 .filter(|node| *node != forgetful.0)

@@ -100,7 +100,7 @@ impl World {
             return;
         }
         if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
-            self.write_off_what_only_the_abandoned_have();
+            self.write_off_what_the_other_voters_lack(round);
         }
         let standing = match self.has(Flaw::AbandoningLeavesNoGap) {
             true => Standing::Recovered { floor: None },
@@ -118,8 +118,9 @@ impl World {
     }
 
     /// That is the loss which the order accepts. Any other still fails the seed.
-    fn write_off_what_only_the_abandoned_have(&mut self) {
-        let others = self.nodes().filter(|node| !self.abandoned.0.contains(node));
+    fn write_off_what_the_other_voters_lack(&mut self, round: &Round) {
+        let voters = round.members().voters().into_iter().map(|voter| voter.node.0);
+        let others = voters.filter(|node| !self.abandoned.0.contains(node));
         let held = others.filter_map(|node| self.stored(node, PARENT)).map(|stored| {
             stored.log.iter().zip(&self.committed[PARENT]).take_while(|(a, b)| a == b).count()
         });
