@@ -131,6 +131,11 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
   await printable.getByText("Key version 2 of tenant acme is destroyed").waitFor();
 });
 
+test("a cluster whose keys are in no backup is warned of that", async () => {
+  const page = await signIn();
+  await page.locator("#attention strong").getByText("no-backup").waitFor();
+});
+
 test("names stay text", async () => {
   const page = await signIn();
   await page.route("**/v1/tenants/*", async (route) => {

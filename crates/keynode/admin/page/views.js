@@ -77,7 +77,7 @@ export function showAttention(cluster, jobs, openJobs) {
     );
   const more = openJobs > jobs.length ? `and ${openJobs - jobs.length} more open jobs` : "";
   const card = element("div", { className: "card" }, ...parts, element("span", { className: "muted" }, more));
-  show("attention", ...(parts.length ? [card] : []), ...alerts(cluster.problems));
+  show("attention", ...(parts.length ? [card] : []), ...alerts([...cluster.problems, ...cluster.warnings]));
 }
 
 /** @type {(cause: string, figuresFrom: Date | undefined, keyNodes: NodeInfo[]) => void} */
