@@ -287,9 +287,9 @@ impl Host {
         self.0.context.failure.wait().await
     }
 
-    /// Seals the log from now on. Returns once no file of it is in the clear.
-    pub async fn seal_log(&self, key: Arc<dyn crate::LogKey>) -> std::io::Result<()> {
-        self.0.context.wal.seal(key, self.0.context.config.timing).await
+    /// Returns once no file of the log is in the clear. It needs [`HostConfig::log_key`].
+    pub async fn seal_log(&self) -> std::io::Result<()> {
+        self.0.context.wal.seal(self.0.context.config.timing).await
     }
 
     /// Hands over every leadership, stops every replica and marks the log as cleanly stopped.

@@ -31,7 +31,7 @@ use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
 use crate::proof::Proof;
-use crate::{GroupKey, HostConfig, LogKey, OpenError, Timing};
+use crate::{GroupKey, HostConfig, OpenError, Timing};
 
 /// A file is replaced once it holds this much more than four times the live data.
 const SLACK_BYTES: u64 = 16 << 20;
@@ -47,8 +47,6 @@ pub struct Wal {
     pub proof: Arc<Proof>,
     disk: Arc<dyn Disk>,
     has_shown_damage: AtomicBool,
-    /// On its way to the writer.
-    new_key: Mutex<Option<Arc<dyn LogKey>>>,
     is_sealed: AtomicBool,
     written: Mutex<Written>,
     /// The newest file must be replaced, whatever its size.
@@ -128,7 +126,6 @@ impl Wal {
             proof: Arc::new(proof),
             disk,
             has_shown_damage,
-            new_key: Mutex::default(),
             is_sealed,
             written,
             is_rotten: AtomicBool::new(false),
@@ -211,8 +208,7 @@ impl Wal {
     }
 
     /// Each write takes the move to a sealed file a step further.
-    pub async fn seal(self: &Arc<Self>, key: Arc<dyn LogKey>, timing: Timing) -> io::Result<()> {
-        *self.new_key.lock() = Some(key);
+    pub async fn seal(self: &Arc<Self>, timing: Timing) -> io::Result<()> {
         while !self.is_sealed.load(Ordering::Relaxed) {
             self.write(Record::Started).await?;
             while self.scarce_room.lock().is_some() && !self.is_closed() {
@@ -331,7 +327,6 @@ impl Wal {
             let deleted = files.delete_older_files()?;
             self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
         }
-        files.key = self.new_key.lock().take().or(files.key.take());
         self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
         let is_due = files.has_older_files()
             || self.is_rotten.load(Ordering::Relaxed)

@@ -9,7 +9,7 @@ use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_raft::{
-    Absence, Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate,
+    Absence, Founding, Group, GroupKey, Host, HostConfig, LogKey, OpenError, ReplicaId, VoteGate,
 };
 use keyfall_types::{Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ pub struct Cluster {
     pub checkpoint_entries: u64,
     /// Beside the machines' files, unless this names a folder.
     pub log_folder: Option<&'static str>,
+    pub log_key: Option<Arc<dyn LogKey>>,
     /// As on storage nodes, and not on key nodes.
     pub starts_are_known: bool,
     /// What a key node's clock says as it starts.
@@ -56,6 +57,7 @@ impl Cluster {
             network,
             checkpoint_entries: 40,
             log_folder: None,
+            log_key: None,
             starts_are_known: true,
             date: Timestamp(0),
             absences: Arc::default(),
@@ -121,6 +123,7 @@ impl Cluster {
             memory: Some(Arc::new(memory.clone())),
             clean_stop: clean_stop && self.starts_are_known,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
+            log_key: self.log_key.clone(),
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
             entry_gate: self.entry_gates.get(&node).cloned(),

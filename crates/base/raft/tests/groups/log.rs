@@ -222,11 +222,13 @@ async fn sealing_waits_for_room_too() {
             true
         }
     }
-    let cluster = with_idle_log().await;
+    let mut cluster = with_idle_log().await;
+    cluster.stop(1).await;
     leave_log_2_mb(&cluster);
-    let sealed = timeout(Duration::from_secs(20), async {
-        cluster.host(1).seal_log(Arc::new(NoSecret)).await
-    });
+    cluster.log_key = Some(Arc::new(NoSecret));
+    cluster.start(1).await;
+    assert_eq!(log_files(&cluster), [FIRST_FILE]);
+    let sealed = timeout(Duration::from_secs(20), async { cluster.host(1).seal_log().await });
     sealed.await.unwrap().unwrap();
     assert_eq!(log_files(&cluster), ["log/000000000002.log"]);
 }

@@ -121,8 +121,7 @@ impl Ranges {
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
-        let log_key = log_key::log_key(member.sealing_key().clone());
-        config.log_key = Some(log_key.clone());
+        config.log_key = Some(log_key::log_key(member.sealing_key().clone()));
         let spaces = space::Spaces::default();
         let paused = spaces.paused.clone();
         config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
@@ -161,7 +160,7 @@ impl Ranges {
         server.spawn(earlier::remove_once_safe(server.clone()));
         // An old format may have left the log in the clear. One that fails stops the node by itself.
         let owner = server.clone();
-        server.spawn(async move { _ = owner.host.seal_log(log_key).await });
+        server.spawn(async move { _ = owner.host.seal_log().await });
         server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
