@@ -109,12 +109,7 @@ pub struct SkipRecovery {
     pub order: Order,
 }
 
-/// Control's whole state, encoded for a backup.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BackUpControl;
-
 requests! {
-    BackUpControl => ControlResult<bytes::Bytes>, "operator.back-up", Background, [Key];
     ListNodes => ControlResult<Vec<NodeInfo>>, "operator.nodes", Background, [Key];
     ChangeNode => ControlResult<NodeInfo>, "operator.change-node", Background, [Key];
     OverrideRecovery => ControlResult<u32>, "operator.override-recovery", Background, [Key];

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
@@ -15,7 +14,7 @@ use tokio::time::timeout;
 use super::orders::tenant_ids;
 use super::service::Service;
 use crate::report::{self, Reporter};
-use crate::state::{Backup, Command, Outcome};
+use crate::state::{Command, Outcome};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const STORE_WAIT: Duration = Duration::from_millis(500);
@@ -28,10 +27,6 @@ impl Service {
         self.handle(Self::delete_tenant);
         self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
-        self.handle(|service, _, BackUpControl| async move {
-            let backup = Backup(service.read().await?);
-            Ok(service.replica.compute(move || backup.encode().into()).await)
-        });
         self.handle(|service, _, ListKeys { tenant }| async move {
             let state = service.read().await?;
             Ok(report::keys(&state, state.tenant_named(&tenant)?))

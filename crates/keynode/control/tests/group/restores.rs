@@ -12,6 +12,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
 
+/// These states fit in one piece.
+fn whole_state() -> ReadControlState {
+    ReadControlState { id: rand::random(), offset: 0 }
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocation() {
     let mut cluster = Cluster::new().await;
@@ -49,7 +54,7 @@ async fn what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocatio
 /// keep running have stored. The other storage nodes have started again.
 async fn restored_beside(running: &[u32]) -> Cluster {
     let mut cluster = Cluster::new().await;
-    let backup = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    let backup = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     let stopped = Vec::from_iter(STORAGE.into_iter().filter(|id| !running.contains(id)));
     for id in &stopped {
         cluster.crash(*id).await;
@@ -103,12 +108,12 @@ async fn a_running_node_that_was_given_up_still_tells_of_a_revocation() {
 #[tokio::test(start_paused = true)]
 async fn voters_that_cannot_reach_the_one_with_the_newest_backup_get_no_rival() {
     let mut cluster = Cluster::new().await;
-    let mut older = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    let mut older = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     // As before node 3 was added.
     older.0.view.nodes.remove(&NodeId(3));
     older.0.nodes.remove(&NodeId(3));
     cluster.call(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
-    let newer = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    let newer = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     for id in KEY_NODES.into_iter().chain(STORAGE) {
         cluster.crash(id).await;
     }
@@ -146,7 +151,7 @@ async fn rival_backups() -> (Cluster, u32, Backup, Backup) {
     futures::future::join_all(in_vain).await;
     let other = cluster.member(leader % 3 + 1).await;
     other.call_control(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
-    let newer = Backup::decode(&other.call_control(BackUpControl).await.unwrap()).unwrap();
+    let newer = Backup::decode(&other.call_control(whole_state()).await.unwrap().bytes).unwrap();
     sleep(LEASE).await;
     for id in KEY_NODES.into_iter().chain(STORAGE) {
         cluster.crash(id).await;
@@ -197,7 +202,7 @@ async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
     KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
     cluster.settle().await;
     assert_eq!(cluster.call(ListAccessKeys { tenant: "beta".into() }).await.unwrap().len(), 1);
-    let restored = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    let restored = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     assert!(restored.0.is_later_than(&newer.0) && newer.0.is_later_than(&older.0));
 }
 
