@@ -134,10 +134,11 @@ impl Context<'_> {
         self.eventually("`key list`", async || self.cluster.cli.keys(tenant).await).await
     }
 
-    /// The first release does not name its format.
     pub async fn format(&self) -> Result<u64> {
         let ask = async || self.cluster.cli.json::<serde_json::Value>("status").await;
-        Ok(self.eventually("`status`", ask).await?["format"].as_u64().unwrap_or(1))
+        self.eventually("`status`", ask).await?["format"]
+            .as_u64()
+            .context("`status` names no format")
     }
 
     /// Repeats an attempt until it succeeds, or the round's patience ends.

@@ -12,7 +12,6 @@ use tokio::process::Command;
 
 /// A command that takes longer is ended. Those that wait for a job are safe to repeat.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(150);
-pub const EXIT_WRONG_USAGE: i32 = 2;
 pub const EXIT_NOT_SAFE_YET: i32 = 3;
 
 /// The `keyfall` binary, aimed at one dev cluster.

@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tokio::process::Command;
 
-pub use cli::{Cli, EXIT_NOT_SAFE_YET, EXIT_WRONG_USAGE, Holding, KeyState, KeyVersion, execute};
+pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, execute};
 
 /// Every node runs in a group of its own, by which the packet filter knows its sockets.
 const FIRST_GROUP_ID: u32 = 41_000;

@@ -13,7 +13,7 @@ use super::certificate::Certificate;
 use super::evidence::Destroyed;
 use super::key_files;
 use super::search::{self, Sample};
-use crate::cluster::{EXIT_NOT_SAFE_YET, EXIT_WRONG_USAGE, Holding, KeyState, Node, Role, execute};
+use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
 use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SPARE_TENANT};
 use crate::history::now_us;
 use crate::report::Problem;
@@ -204,16 +204,8 @@ impl<'a> Job<'a> {
                     flag = "--again";
                 }
             }
-            let run = async |flag| {
-                execute(&mut context.cluster.cli.command(&format!("reprotect {whom} --yes {flag}")))
-                    .await
-            };
-            match run(flag).await? {
-                // The first release attaches when it is given no flag.
-                refused if refused.code == Some(EXIT_WRONG_USAGE) => run("").await?,
-                outcome => outcome,
-            }
-            .success()
+            let line = format!("reprotect {whom} --yes {flag}");
+            execute(&mut context.cluster.cli.command(&line)).await?.success()
         };
         context.eventually("`reprotect`", attempt).await?;
         for job in jobs {

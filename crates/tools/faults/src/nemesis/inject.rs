@@ -150,7 +150,7 @@ pub fn cuts(node: &Node, other: &Node, lost: [bool; 4]) -> [Cut; 2] {
 
 /// The nodes wake under their leases, as a leader that has been replaced and a follower that still
 /// believes in it. Two reach the key nodes, and only a third node's word keeps them from stale reads.
-/// Three may be a leader, a gateway and its partner, and hear of no new pairing, so their range must wait.
+/// Three are cut off from the key nodes too, so they serve only until their leases end.
 async fn strand(context: &Context<'_>, stranded: &[Node], rng: &mut SmallRng) -> Result<()> {
     let cluster = context.cluster;
     let mut others =
