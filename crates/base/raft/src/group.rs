@@ -9,7 +9,7 @@ use keyfall_types::{Incarnation, NodeId};
 use tokio::sync::watch;
 
 use crate::replica::Replica;
-use crate::{GroupKey, Machine, RaftError, ReplicaId};
+use crate::{GroupKey, RaftError, ReplicaId};
 
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
@@ -49,10 +49,6 @@ impl Group {
 
     pub fn id(&self) -> ReplicaId {
         self.0.id
-    }
-
-    pub fn machine(&self) -> Arc<dyn Machine> {
-        self.0.machine.clone()
     }
 
     pub fn status(&self) -> Status {

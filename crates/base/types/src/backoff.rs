@@ -26,11 +26,6 @@ impl Backoff {
         pause
     }
 
-    /// After a success.
-    pub fn reset(&mut self) {
-        self.next = self.first;
-    }
-
     pub fn is_at_first(&self) -> bool {
         self.next == self.first
     }
@@ -45,11 +40,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pauses_double_up_to_the_limit_and_start_again_after_a_success() {
+    fn pauses_double_up_to_the_limit() {
         let mut backoff = Backoff::between(Duration::from_millis(3), Duration::from_millis(20));
-        assert_eq!([(); 5].map(|()| backoff.next_pause().as_millis()), [3, 6, 12, 20, 20]);
-        assert!(backoff.is_at_longest());
-        backoff.reset();
         assert!(backoff.is_at_first());
+        assert_eq!([(); 5].map(|()| backoff.next_pause().as_millis()), [3, 6, 12, 20, 20]);
+        assert!(backoff.is_at_longest() && !backoff.is_at_first());
     }
 }

@@ -167,7 +167,6 @@ impl Applicant {
             boot_time: Mutex::new(self.boot_time),
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),
-            cluster: registered.disk.cluster,
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),

@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
+use keyfall_proto::lease::{CleanReport, StopCleanly};
 use keyfall_proto::view::ClusterView;
 use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
@@ -38,7 +38,6 @@ pub(crate) struct Shared {
     pub me: NodeId,
     pub incarnation: Incarnation,
     pub start: Start,
-    pub cluster: ClusterId,
     pub stopped_cleanly: bool,
     pub finder: Option<Arc<LeaderFinder>>,
     pub era: Start,
@@ -78,7 +77,6 @@ impl Shared {
             me,
             incarnation,
             start,
-            cluster: ClusterId::default(),
             stopped_cleanly: false,
             finder: None,
             era: Start(0),
@@ -152,10 +150,6 @@ impl Member {
 
     pub fn incarnation(&self) -> Incarnation {
         self.shared.incarnation
-    }
-
-    pub fn cluster(&self) -> ClusterId {
-        self.shared.cluster
     }
 
     /// 0, or above every number that control gave out before it was last restored.

@@ -21,7 +21,6 @@ use std::sync::atomic::AtomicBool;
 use keyfall_disk::{Disk, Queue};
 use keyfall_proto::lease::{ClusterId, DiskMark};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::VolumeId;
 use parking_lot::Mutex;
 
 pub(crate) use self::cluster_check::check_cluster;
@@ -70,11 +69,6 @@ impl Volumes {
 
     pub fn data_dir(&self) -> &Arc<dyn Disk> {
         &self.0.data_dir
-    }
-
-    /// The disk's. While the cluster has format 4, each process may draw another.
-    pub fn id(&self) -> VolumeId {
-        self.0.root.lock().volume
     }
 
     /// `None` unless the data directory has been part of a running cluster.
