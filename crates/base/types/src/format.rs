@@ -2,6 +2,7 @@
 //!
 //! A new field takes `#[serde(default, with = "keyfall_types::since_v5")]`, and has no bytes in
 //! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v5")]`.
+//! A type that only travels in calls drops those marks once [`FormatVersion::OLDEST`] has the field.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
 use std::cell::Cell;

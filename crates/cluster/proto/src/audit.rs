@@ -71,7 +71,6 @@ pub struct ListAudit {
 pub struct NewestAudit {
     pub tenant: Option<TenantId>,
     pub limit: u32,
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub filter: AuditFilter,
 }
 

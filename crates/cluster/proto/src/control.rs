@@ -203,7 +203,6 @@ pub struct SweepProgress {
     /// Why the sweep cannot go on, such as a disk error.
     pub trouble: Option<String>,
     /// That trouble lies with the keys, and not with the node.
-    #[serde(default, with = "keyfall_types::since_v4")]
     pub lacks_keys: bool,
 }
 
@@ -289,22 +288,16 @@ pub struct NodeLoad {
     pub sweep_bytes_per_s: u64,
     /// Only sweeps that are unfinished on this node, and a bounded number of those.
     pub sweeps: Vec<(TenantId, SweepProgress)>,
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub activity: std::collections::BTreeMap<TenantId, crate::quota::Activity>,
     /// When an S3 request last failed through no fault of its own, and what its client was told.
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub last_failure: Option<(Timestamp, String)>,
     /// Steadier than the p99, so it tells a slow machine from an unlucky one.
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub foreground_p90_us: u32,
     /// How its wall clock is wrong, if it is.
-    #[serde(default, with = "keyfall_types::since_v4")]
     pub wrong_clock: Option<String>,
     /// The highest group that it has copies of, though its view does not keep that group on it.
-    #[serde(default, with = "keyfall_types::since_v4")]
     pub stray_group: Option<GroupId>,
     /// The bytes that running uploads have brought so far, of tenants with a quota.
-    #[serde(default, with = "keyfall_types::since_v4")]
     pub uploading: std::collections::BTreeMap<TenantId, u64>,
 }
 

@@ -145,7 +145,6 @@ pub struct Renew {
     pub fenced: Revision,
     pub load: NodeLoad,
     /// As in [`Register`], for a leader that missed it.
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub reads: FormatVersion,
 }
 
@@ -163,13 +162,10 @@ pub enum Grant {
     Lease {
         revision: Revision,
         time: Timestamp,
-        #[serde(default, with = "keyfall_types::since_v2")]
         steady: Option<Timestamp>,
         /// What the wall clocks of most storage nodes show, if they agree.
-        #[serde(default, with = "keyfall_types::since_v4")]
         common_time: Option<Timestamp>,
         /// A time that has surely come: the steady clock, plus the downtime that nodes have measured.
-        #[serde(default, with = "keyfall_types::since_v4")]
         least_time: Option<Timestamp>,
     },
     /// The node was evicted, has started again since, or is behind its own counter.

@@ -43,7 +43,6 @@ pub struct PutCopy {
     /// The sender's view. A store that is behind it catches up first.
     pub revision: Revision,
     /// The record's own, so that the holder need not ask a key node for it.
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub data_key: Option<DataKey>,
 }
 

@@ -62,7 +62,6 @@ pub struct Limits {
     pub stop_timeout: Duration,
 }
 
-// Left out of new configs, so that release 0.1.0 can still read them.
 fn is_default_idle(timeout: &Duration) -> bool {
     *timeout == Limits::default().idle_timeout
 }

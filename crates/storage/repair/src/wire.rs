@@ -44,7 +44,6 @@ pub struct Comparison {
     /// The peer may have copies that it cannot list.
     pub has_unread_segments: bool,
     /// The peer's. That it has no unread segments holds only until it starts again.
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub start: Option<Start>,
 }
 

@@ -67,13 +67,10 @@ pub struct PeerState {
     pub members: Members,
     /// Always empty. It keeps the layout of format 4.
     pub uncleared: BTreeSet<ReplicaId>,
-    #[serde(with = "keyfall_types::since_v2")]
     pub condition: LogCondition,
     /// See [`crate::Machine::parent`].
-    #[serde(with = "keyfall_types::since_v4")]
     pub parent: Option<(GroupKey, u64)>,
     /// See [`super::starts::Starts::for_recovery`].
-    #[serde(with = "keyfall_types::since_v4")]
     pub starts: Vec<(NodeId, Start)>,
 }
 

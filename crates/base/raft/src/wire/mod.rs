@@ -25,11 +25,11 @@ keyfall_net::requests! {
 
 /// Messages for any of one node's groups. Answered in the same order.
 #[derive(Serialize, Deserialize)]
-pub struct Batch(pub Vec<Envelope>, #[serde(default, with = "keyfall_types::since_v4")] pub Ends);
+pub struct Batch(pub Vec<Envelope>, pub Ends);
 
 /// A part of a snapshot.
 #[derive(Serialize, Deserialize)]
-pub struct Bulk(pub Envelope, #[serde(default, with = "keyfall_types::since_v4")] pub Ends);
+pub struct Bulk(pub Envelope, pub Ends);
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -60,7 +60,6 @@ pub enum Message {
         request: AppendEntriesRequest<Types>,
         pipelined: bool,
         /// No quorum needs this follower now, so the next append will be late.
-        #[serde(with = "keyfall_types::since_v2")]
         is_lazy: bool,
     },
     PreVote(VoteRequest<Types>),
@@ -86,15 +85,13 @@ pub enum Message {
     Recover {
         /// Always empty. It keeps the layout of format 4.
         silent: BTreeSet<ReplicaId>,
-        #[serde(with = "keyfall_types::since_v2")]
         keep: Keep,
         /// Always false, likewise.
-        #[serde(with = "keyfall_types::since_v2")]
         shows_election: bool,
     },
     /// Say when you wait for no quorum that you had begun to gather before now. With the latest
     /// starts that I know of the members.
-    Clear(#[serde(with = "keyfall_types::since_v4")] Vec<(NodeId, Start)>),
+    Clear(Vec<(NodeId, Start)>),
     /// Would you take a snapshot now?
     SnapshotOffer,
     SnapshotPieces {
@@ -111,10 +108,9 @@ pub enum Message {
 }
 
 /// Whose clearance a replica may keep as it answers a recovery.
-#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keep {
     /// No release sends this any more. It keeps the others' places on the wire.
-    #[default]
     AllButSilent,
     Everybody,
     Only(BTreeSet<ReplicaId>),

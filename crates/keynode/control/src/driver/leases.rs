@@ -30,9 +30,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
-/// With the revision whose fences its sender had stored, which a [`Renewal`] has only from format 4.
-pub(super) type QueuedRenewal =
-    ((NodeId, Renewal), Revision, oneshot::Sender<ControlResult<Grant>>);
+pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
 
 /// For each node, the last revision at which a renewal found it down. It serves a cluster of
 /// format 4, whose state machine does not judge that itself, and goes with that format.
@@ -40,12 +38,12 @@ pub(super) type QueuedRenewal =
 struct Lapses(BTreeMap<NodeId, Revision>);
 
 impl Lapses {
-    fn discount(&mut self, state: &State, (node, renewal): &mut (NodeId, Renewal), seen: Revision) {
+    fn discount(&mut self, state: &State, (node, renewal): &mut (NodeId, Renewal)) {
         if state.format() < FormatVersion::V5 && !state.view.is_up(*node) {
             self.0.insert(*node, state.view.revision);
         }
         if let Some(standing) = &mut renewal.standing
-            && self.0.get(node).is_some_and(|lapse| seen < *lapse)
+            && self.0.get(node).is_some_and(|lapse| renewal.fenced < *lapse)
         {
             standing.groups_uncompared = standing.groups_uncompared.max(1);
         }
@@ -175,7 +173,7 @@ impl Service {
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.
-        _ = self.renewals.try_send(((node, request.renewal), request.fenced, reply));
+        _ = self.renewals.try_send(((node, request.renewal), reply));
         grant.await.unwrap_or(Err(ControlError::NotLeader(None)))
     }
 
@@ -210,10 +208,9 @@ impl Service {
                 batch.push(next);
             }
             self.replica.with(|state| {
-                batch.iter_mut().for_each(|(it, seen, _)| lapses.discount(state, it, *seen));
+                batch.iter_mut().for_each(|(it, _)| lapses.discount(state, it));
             });
-            let (renewals, replies): (Vec<_>, Vec<_>) =
-                batch.into_iter().map(|(renewal, _, reply)| (renewal, reply)).unzip();
+            let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             for (node, _) in &renewals {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
             }

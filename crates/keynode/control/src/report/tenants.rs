@@ -208,7 +208,7 @@ impl Reporter {
             let works = !(unknown || steering.paused || self.seems_down(*node));
             let load = self.loads.get(node).filter(|_| works);
             let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
-                // A node of release 0.1.0 gives the rate of an instant, which may lie between two bursts.
+                // The node's latest measurement may lie between two bursts.
                 Some(0) => rate(progress.bytes_done, self.now.since(started_at)),
                 present => present.unwrap_or(0),
             };

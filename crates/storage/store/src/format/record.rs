@@ -26,7 +26,7 @@ pub struct Head {
     pub header: RecordHeader,
     pub body_len: u32,
     pub body_crc: u32,
-    /// How much of the file was synced before this record was written. Only release 0.1.0 reads it.
+    /// How much of the file was synced before this record was written. Nothing uses it now.
     pub synced_len: u32,
 }
 
