@@ -234,6 +234,13 @@ pub struct AskMembership {
     pub replica: ReplicaId,
 }
 
+/// Whether the node has a voter or a learner of the range. `None`: only the leader can tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasMemberOn {
+    pub range: RangeId,
+    pub node: NodeId,
+}
+
 /// From a replica with damaged rows to its leader. True once it is no member of the range.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveDamaged {
@@ -301,7 +308,7 @@ impl LeaderLoad {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AreRangesWhole;
 
-/// Whether every range has a majority of its voters, and none of them is on the caller.
+/// Whether every range has a majority of its voters, and no voter or learner on the caller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wholeness {
     #[default]
@@ -318,6 +325,7 @@ requests! {
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
+    HasMemberOn => Option<bool>, "catalog.has-member-on", Background, [Storage];
     RemoveDamaged => bool, "catalog.remove-damaged", Background, [Storage];
     AskToMerge => RangeReply<Option<Target>>, "catalog.may-merge", Background, [Storage];
     Absorb => RangeReply<Vec<Outcome>>, "catalog.absorb", Foreground, [Storage];

@@ -9,16 +9,17 @@ use keyfall_objects::{Command, Query, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipRecovery};
 use keyfall_proto::view::ClusterView;
-use keyfall_raft::RaftError;
-use keyfall_types::Timestamp;
+use keyfall_raft::{RaftError, ReplicaId};
+use keyfall_types::{RangeId, Timestamp};
 
 use super::relay::{relay, relay_judgement};
 use super::{Hosted, Server, exposure, mending, space};
 use crate::leader;
 use crate::machine::{RangeOrder, Stamp};
 use crate::wire::{
-    Absorb, AskLeaderLoad, AskMembership, AskToMerge, Declined, Hint, Judge, Outcome, RangeReply,
-    Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
+    Absorb, AskLeaderLoad, AskMembership, AskToMerge, Declined, HasMemberOn, Hint, Judge, Outcome,
+    RangeReply, Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode,
+    encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -45,20 +46,11 @@ pub fn serve(server: &Arc<Server>) {
         };
         server.in_range(target, moved, judge).await
     });
-    handle(server, |server, call: AskMembership| async move {
-        let hosted = server.hosted(call.range).filter(|hosted| hosted.group.is_leader())?;
-        let includes = || {
-            let status = hosted.group.status();
-            status.voters.contains(&call.replica) || status.learners.contains(&call.replica)
-        };
-        if includes() {
-            return Some(true);
-        }
-        // A removal counts only once it is committed, and only from a leader that still is one.
-        hosted.group.read_barrier().await.ok()?;
-        let applied = hosted.replica.header()?.applied.clone();
-        let mut committed = applied.voters().into_iter().chain(applied.learners());
-        Some(includes() || committed.any(|replica| replica == call.replica))
+    handle(server, |server, AskMembership { range, replica }| async move {
+        has_member(&server, range, |member| member == replica).await
+    });
+    handle(server, |server, HasMemberOn { range, node }| async move {
+        has_member(&server, range, |member| member.node == node).await
     });
     handle(server, |server, RemoveDamaged { range, replica }| async move {
         let Some(hosted) = server.hosted(range) else { return false };
@@ -99,6 +91,27 @@ pub fn serve(server: &Arc<Server>) {
         server,
         |server, _: SkipRecovery| async move { server.host.skip_recovery().len() as u32 },
     );
+}
+
+/// `None` unless this node leads the range.
+async fn has_member(
+    server: &Server,
+    range: RangeId,
+    is_meant: impl Fn(ReplicaId) -> bool,
+) -> Option<bool> {
+    let hosted = server.hosted(range).filter(|hosted| hosted.group.is_leader())?;
+    let includes = || {
+        let status = hosted.group.status();
+        status.voters.into_iter().chain(status.learners).any(&is_meant)
+    };
+    if includes() {
+        return Some(true);
+    }
+    // A removal counts only once it is committed, and only from a leader that still is one.
+    hosted.group.read_barrier().await.ok()?;
+    let applied = hosted.replica.header()?.applied.clone();
+    let mut committed = applied.voters().into_iter().chain(applied.learners());
+    Some(includes() || committed.any(&is_meant))
 }
 
 /// The network outlives the server, so its handlers must not keep the database open.

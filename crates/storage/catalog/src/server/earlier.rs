@@ -38,6 +38,7 @@ async fn try_to_remove(server: &Server) -> io::Result<()> {
         return Ok(());
     }
     tracing::warn!(?others, "keeping earlier catalogs until every range is whole without them");
+    let replicas = server.host.groups();
     let is_out = tokio::select! {
         biased;
         () = until_ranges_are_whole(server) => false,
@@ -46,7 +47,7 @@ async fn try_to_remove(server: &Server) -> io::Result<()> {
     tracing::info!(?others, "every range is whole; removing the earlier catalogs");
     let remove = move || others.iter().try_for_each(|name| catalogs.remove_folder(name));
     server.data_dir.run(Queue::Writes, remove).await?;
-    if is_out { evicted::erase_the_rest(server).await } else { Ok(()) }
+    if is_out { evicted::erase_the_rest(server, replicas).await } else { Ok(()) }
 }
 
 async fn until_ranges_are_whole(server: &Server) {

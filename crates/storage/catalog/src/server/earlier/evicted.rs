@@ -8,15 +8,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::catalog::Position;
+use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::CatalogsErased;
 use keyfall_proto::view::NodeKind;
+use keyfall_raft::Group;
 use keyfall_types::{FormatVersion, NodeId, Start};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY, Server, confirmed_range};
-use crate::wire::{AreRangesWhole, Wholeness};
+use super::{ASK_TIMEOUT, RETRY, Server, confirmed_range};
+use crate::wire::{AreRangesWhole, HasMemberOn, Wholeness};
 
 /// A member answers after this long, though there are more ranges to confirm.
 const WORK_PER_CALL: Duration = Duration::from_secs(5);
@@ -47,8 +48,7 @@ async fn confirm_for(server: &Server, node: NodeId, walks: &mut Walks) -> Wholen
     let resumed = walks.remove(&node).filter(|(of, _)| *of == start);
     let mut from = resumed.map(|(_, position)| position).unwrap_or_default();
     let answer = loop {
-        let range = confirmed_range(server, &from).await;
-        match range.filter(|range| !range.voters.contains(&node)).map(|range| range.span.end) {
+        match range_without(server, node, &from).await.map(|range| range.span.end) {
             None => break Wholeness::Unconfirmed,
             Some(None) => return Wholeness::Whole,
             Some(Some(end)) => from = end,
@@ -59,6 +59,25 @@ async fn confirm_for(server: &Server, node: NodeId, walks: &mut Walks) -> Wholen
     };
     walks.insert(node, (start, from));
     answer
+}
+
+/// The range that holds `position`, if it has a majority and no member on `node`.
+///
+/// An erased replica is never made again. So if its node were resumed, a range that still listed it
+/// would wait for it for ever, even as a learner.
+async fn range_without(
+    server: &Server,
+    node: NodeId,
+    position: &Position,
+) -> Option<RangeDescriptor> {
+    let range = confirmed_range(server, position).await.filter(|it| !it.voters.contains(&node))?;
+    for voter in range.voters.clone() {
+        let question = HasMemberOn { range: range.id, node };
+        if let Ok(Some(has_member)) = server.net.call(voter, question, ASK_TIMEOUT).await {
+            return (!has_member).then_some(range);
+        }
+    }
+    None
 }
 
 /// Never returns while this node is not evicted.
@@ -88,11 +107,11 @@ pub(super) async fn until_a_member_confirms(server: &Server) {
 }
 
 /// A node that had no copies left at its eviction keeps its incarnation, and with it any replica
-/// that never heard of its removal.
-pub(super) async fn erase_the_rest(server: &Server) -> io::Result<()> {
-    for group in server.host.groups() {
-        // A node that is resumed meanwhile may be given new replicas.
-        if server.member.is_evicted() {
+/// that never heard of its removal. The ranges have disowned only the replicas that it had before it
+/// asked: it may have been resumed since, and have new ones before it hears of that.
+pub(super) async fn erase_the_rest(server: &Server, disowned: Vec<Group>) -> io::Result<()> {
+    for group in disowned {
+        if server.host.group(group.key()).is_some_and(|present| present.id() == group.id()) {
             server.host.destroy(group.key()).await.map_err(io::Error::other)?;
         }
     }
