@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Started};
 use crate::oracle::Notes;
 use crate::world::State;
-use crate::{one_of, pick, random_ms};
+use crate::{one_of, pick, random_ms, runbook};
 
 const MOST_JOINED_STORAGE_NODES: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -180,6 +180,11 @@ pub(crate) async fn give_orders(cluster: Arc<Cluster>, moves_nodes: bool) {
     let kinds = WeightedIndex::new(weights).expect("one is positive");
     let (mut running, longest_gap_ms) = (tokio::task::JoinSet::new(), one_of([1000, 3000, 3000]));
     running.spawn(keep_recording_notes(cluster.clone()));
+    // The other operators would rather let the ranges wait.
+    if moves_nodes && rand::random() {
+        let cluster = cluster.clone();
+        running.spawn(async move { runbook::keep_sharing_names(&cluster).await });
+    }
     loop {
         match rand::random_range(0..5) {
             // So that one order overtakes the work of the last.

@@ -1,4 +1,4 @@
-//! An operator who follows `keyfall status` when voters wait for a dead node.
+//! An operator who follows `keyfall status` when voters wait for a dead node, or for an evicted one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,14 +6,14 @@ use std::time::Duration;
 use keyfall_net::Request;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{
-    Abandon, AbandonWithoutLeader, Abandonment, GetClusterStatus, NoVote, Order, OverrideError,
-    WhyNoVote,
+    Abandon, AbandonWithoutLeader, Abandonment, GetClusterStatus, NoVote, NodeChange, Order,
+    OverrideError, WhyNoVote,
 };
 use keyfall_types::NodeId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Node};
-use crate::{operator, pick};
+use crate::{operator, pick, random_ms};
 
 const PATIENCE: Duration = Duration::from_secs(15);
 const COMMAND: &str = "`keyfall node abandon ";
@@ -50,6 +50,23 @@ pub async fn advised_to_abandon(cluster: &Cluster) -> BTreeSet<NodeId> {
         }
     }
     cluster.nodes().iter().filter(|node| names.contains(&node.name())).map(|node| node.id).collect()
+}
+
+/// Gives `node evict --share-names` whenever `status` advises it.
+pub async fn keep_sharing_names(cluster: &Cluster) -> ! {
+    loop {
+        sleep(random_ms(200..=2000)).await;
+        let status = operator::ask(cluster, GetClusterStatus).await;
+        for problem in status.into_iter().flat_map(|status| status.problems) {
+            let advises = |node: &Node| {
+                problem.advice.contains(&format!("node evict {} --share-names", node.name()))
+            };
+            if let Some(node) = cluster.storage_nodes().iter().find(|node| advises(node)) {
+                cluster.trace.note("share-names", node.id);
+                _ = operator::change_node(cluster, node.id, NodeChange::EvictSharingNames).await;
+            }
+        }
+    }
 }
 
 pub fn order_to_abandon(cluster: &Cluster, nodes: &[NodeId]) -> Abandon {

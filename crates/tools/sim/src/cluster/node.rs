@@ -1,5 +1,6 @@
 //! One machine, and the node's process on it.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,8 +72,8 @@ struct Life {
     hides_a_loss: bool,
     has_had_a_loss: bool,
     incarnation_at_loss: Option<Incarnation>,
-    /// The first that ended, and so had its incarnation on the disk.
-    first_whole_start: Option<Start>,
+    /// Each incarnation's first that ended, and so had that incarnation on the disk.
+    first_whole_starts: BTreeMap<Incarnation, Start>,
     /// What its store had in its index when it last ran on this drive.
     indexed: Vec<(GroupId, ChunkId, SegmentId)>,
     /// The files as its running start found them, with the bits that have flipped since.
@@ -318,10 +319,11 @@ impl Node {
         self.life.lock().incarnation_at_loss
     }
 
-    /// Whether its drive had an incarnation by `start`, and has never been swapped or damaged.
-    pub fn has_its_first_drive(&self, start: Start) -> bool {
+    /// Whether its drive had `incarnation` by `start`, and has never been swapped or damaged.
+    pub fn has_its_first_drive(&self, incarnation: Incarnation, start: Start) -> bool {
         let life = self.life.lock();
-        life.first_whole_start.is_some_and(|first| first <= start) && !life.has_had_a_loss
+        let first = life.first_whole_starts.get(&incarnation);
+        first.is_some_and(|first| *first <= start) && !life.has_had_a_loss
     }
 
     /// Returns why the process ends.
@@ -373,7 +375,8 @@ impl Node {
             let mut life = self.life.lock();
             life.running.as_mut().expect("it runs").node = Some(node.clone());
             (life.hides_a_loss, life.found) = (false, None);
-            life.first_whole_start.get_or_insert(node.member().start());
+            let member = node.member();
+            life.first_whole_starts.entry(member.incarnation()).or_insert(member.start());
         }
         let indexed = std::mem::take(&mut self.life.lock().indexed);
         oracle::check_start(&cluster, &self, &indexed, &found);

@@ -138,7 +138,6 @@ impl<'a> Losses<'a> {
             return take_disks_that_have_left(cluster).await;
         } else if kind == Loss::PowerCut {
             has_no_last_copy(cluster, node).then_some(())?;
-            cluster.losses.lock().insert(node.id);
             return super::power_cut::cut_power(cluster, node).await;
         }
         voters_allow(cluster, node).await?;

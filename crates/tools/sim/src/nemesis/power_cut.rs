@@ -24,6 +24,7 @@ pub async fn cut_power(cluster: &Arc<Cluster>, dead: &Arc<Node>) -> Option<()> {
         (are_founders && voters.all(|it| it.state == NodeState::Member && it.settled))
             .then_some(())?;
     }
+    cluster.losses.lock().insert(dead.id);
     cluster.trace.note("power-cut", dead.id);
     let mut nodes = cluster.nodes();
     nodes.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));

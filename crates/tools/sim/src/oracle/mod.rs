@@ -141,7 +141,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         let is_new_disk =
             old.nodes.get(id).zip(node).is_some_and(|(was, is)| was.incarnation != is.incarnation);
         let has_cause = || {
-            !cluster.node(*id).has_its_first_drive(old.nodes[id].start)
+            !cluster.node(*id).has_its_first_drive(old.nodes[id].incarnation, old.nodes[id].start)
                 || cluster.control.was_evicted_since(*id, old.revision)
         };
         assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");
