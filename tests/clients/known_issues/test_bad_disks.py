@@ -72,7 +72,7 @@ def test_a_key_node_does_not_start_without_the_mount_of_its_keys(lab: Lab) -> No
     run("umount", keys)
 
     expect(lab.start("key-3").returncode != 0, "it starts on the folder beneath")
-    expect("mount what is missing" in lab.log("key-3"), "it does not say why it ended")
+    expect("keys was a mount, and is none now" in lab.log("key-3"), "it does not say why it ended")
     run("mount", "--bind", volume, keys)
     expect(lab.start("key-3").returncode == 0, "it does not start with its mount either")
 

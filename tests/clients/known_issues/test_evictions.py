@@ -25,7 +25,8 @@ def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> Non
         return sum(len(log.read_bytes().rstrip(b"\0")) for log in logs)
 
     before = logged()
-    served[0].store(50, 0, prefix="n" * 900)
+    for bucket in served:
+        bucket.store(50, 0, prefix="n" * 900)
     time.sleep(1)
 
     expect(logged() - before < 50 * 900, "its Raft log has grown by the new names")

@@ -43,6 +43,7 @@ def test_a_certificate_counts_what_was_rewritten_before_a_cut(lab: Lab) -> None:
     lab.kill("storage-3")
     run("umount", data)
     run("mount", "-o", "loop", image, data)
+    lab.order("erase-proof", data)
     lab.start("storage-3")
     lab.settle()
 

@@ -468,7 +468,7 @@ async fn restored_voters_that_restart_together_vote_beside_a_lost_key_and_a_gone
     };
     eventually("the restore", have_voted);
 
-    nodes[..2].iter().for_each(|node| _ = cluster.dev(&format!("stop {} --kill", node.name)));
+    nodes[..2].iter().for_each(|node| cluster.cut_power(&node.name));
     nodes[..2].iter().for_each(|node| _ = cluster.dev(&format!("start {} --no-wait", node.name)));
     eventually("a leader", have_voted);
     read(&s3[1], "first").await;

@@ -164,7 +164,7 @@ async fn key_nodes_that_all_stopped_go_on_once_the_lost_one_starts_on_an_empty_d
     let cluster = Cluster::up(3);
     let client = fill(&cluster).await.remove(0);
     for node in cluster.key_nodes() {
-        cluster.dev(&format!("stop {} --kill", node.name));
+        cluster.cut_power(&node.name);
     }
     cluster.dev("start key-1 --no-wait");
     cluster.dev("start key-2 --no-wait");

@@ -359,6 +359,22 @@ async fn this_release_makes_a_fixture_that_it_reads_back() {
 }
 
 #[test]
+fn restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-4.tar.xz"));
+    let keys = cluster.key_nodes()[0].data_dir.join("keys");
+    fs::remove_dir_all(&keys).unwrap();
+    cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
+    // The earlier release does not open a superblock.
+    let mut files = keyfall_testing::files_under(&keys);
+    files.retain(|file| !file.ends_with("superblock"));
+    assert!(!files.is_empty());
+    for file in files {
+        let version = u16::from_le_bytes(fs::read(&file).unwrap()[4..6].try_into().unwrap());
+        assert!(version <= 4, "{} has version {version}", file.display());
+    }
+}
+
+#[test]
 fn renewed_identities_of_the_first_release_ask_for_further_signatures() {
     let cluster = unpack_as_is(&fixtures_dir().join("format-1.tar.gz"));
     let pem = fs::read_to_string(cluster.dir().join("nodes/key-1/identity/node.pem")).unwrap();

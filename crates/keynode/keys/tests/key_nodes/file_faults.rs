@@ -259,7 +259,7 @@ fn unsynced(disk: &MemoryDisk) -> MemoryDisk {
 #[tokio::test(start_paused = true)]
 async fn an_unlink_whose_sync_failed_is_not_reported_until_it_is_synced() {
     // One of these failures meets the sync of the folder, after the file has gone.
-    for jobs in 0..8 {
+    for jobs in 0..16 {
         let mut rig = Rig::new().await;
         rig.add_version(true).await;
         let (disk, name) = (rig.key_disks[0].clone(), first_key_file(&rig.key_disks[0]));

@@ -265,9 +265,9 @@ async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result
 async fn kill_beside_dead(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
     let cluster = context.cluster;
     super::await_every_node(context).await?;
-    let dead =
-        [Role::Storage, Role::Key].map(|role| cluster.nodes_of(role).into_iter().choose(rng));
-    let dead = Vec::from_iter(dead.into_iter().flatten().map(|node| node.name));
+    let mut draw = |role| cluster.nodes_of(role).into_iter().choose(rng).context("there are nodes");
+    let (storage_node, voter) = (draw(Role::Storage)?, draw(Role::Key)?);
+    let dead = [storage_node.name.clone(), voter.name];
     context.note(format!("{} stay dead", dead.join(" and ")));
     cluster.kill_all().await?;
     let survivors =
@@ -276,7 +276,20 @@ async fn kill_beside_dead(context: &Context<'_>, rng: &mut SmallRng) -> Result<(
         try_join_all(survivors.iter().map(|node| cluster.start(node))).await?;
         context.recorder.list_every_bucket().await
     };
-    context.eventually("every range to serve", serves).await
+    stay_dead(context, &storage_node, context.eventually("every range to serve", serves)).await
+}
+
+/// Only this node may be evicted, so the checks of certificates and disks excuse no other.
+async fn stay_dead(
+    context: &Context<'_>,
+    node: &Node,
+    meanwhile: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let absence = async {
+        meanwhile.await?;
+        super::recover(context, node, Kind::Silence).await
+    };
+    super::during(context, Kind::Silence, "absence", std::slice::from_ref(node), absence).await
 }
 
 /// The order is given only if `status` names it. The node then returns after all, with its disk.
@@ -298,9 +311,12 @@ async fn cut_power(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
         }
         context.recorder.list_every_bucket().await
     };
-    context.eventually("every range to serve", follow_status).await?;
-    sleep(draw_outage(rng)).await;
-    resume(context, &dead).await
+    let give_up_and_resume = async {
+        context.eventually("every range to serve", follow_status).await?;
+        sleep(draw_outage(rng)).await;
+        resume(context, &dead).await
+    };
+    stay_dead(context, &dead, give_up_and_resume).await
 }
 
 /// No operator evicts the node, and none takes it back.

@@ -200,14 +200,7 @@ impl Kind {
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
         self.family() == Family::Sickness
-            || matches!(
-                self,
-                Self::Evict
-                    | Self::Silence
-                    | Self::HastyEviction
-                    | Self::PowerCut
-                    | Self::KillBesideDead
-            )
+            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
     }
 
     /// Whether the operator puts other files in the node's data directory.
@@ -239,6 +232,8 @@ impl Kind {
                     | Self::Drain
                     | Self::FullDisk
                     | Self::FullDisks
+                    | Self::PowerCut
+                    | Self::KillBesideDead
             )
     }
 

@@ -46,7 +46,7 @@ pub async fn mount_late(context: &Context<'_>, node: &Node, rng: &mut SmallRng) 
     let real_disk = take_disk(context, node).await?;
     super::recover(context, node, Kind::EmptyDisk).await?;
     let restart = async {
-        cluster.kill_all().await?;
+        cluster.cut_power().await?;
         put_back(context, node, real_disk).await?;
         sleep(draw_outage(rng)).await;
         super::await_every_node(context).await
