@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::lease;
 use crate::member::{Member, Shared};
+use crate::volumes::VolumeKind;
 
 /// Every renewal repeats each cause, and control commits them all.
 const MAX_CAUSE_CHARS: usize = 300;
@@ -35,6 +36,8 @@ const LEAST_TIME_COMPARED: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Reports {
     troubles: BTreeMap<Work, String>,
+    /// Each counts as trouble with [`Work::Store`], whatever the store itself reports.
+    hung_volumes: BTreeMap<VolumeKind, String>,
     comparisons: BTreeMap<GroupId, Comparison>,
     fill_failures: BTreeMap<GroupId, FillFailure>,
     is_nearly_full: bool,
@@ -131,6 +134,8 @@ impl Member {
 impl Shared {
     pub fn report_trouble(&self, work: Work, cause: Option<String>) {
         let mut reports = self.reports.lock();
+        let hung = reports.hung_volumes.values().next().filter(|_| work == Work::Store);
+        let cause = cause.or_else(|| hung.cloned());
         let changed = match &cause {
             Some(cause) => reports.troubles.insert(work, shortened(cause)).is_none(),
             None => reports.troubles.remove(&work).is_some(),
@@ -142,6 +147,16 @@ impl Shared {
             None => {}
         }
         self.note_attendance();
+    }
+
+    pub fn report_hung_volume(&self, kind: VolumeKind, cause: String) {
+        self.reports.lock().hung_volumes.insert(kind, cause.clone());
+        self.report_trouble(Work::Store, Some(cause));
+    }
+
+    /// The trouble ends with the store's next report, as the store may have a cause of its own.
+    pub fn report_answering_volume(&self, kind: VolumeKind) {
+        self.reports.lock().hung_volumes.remove(&kind);
     }
 
     pub fn trouble(&self, work: Work) -> Option<String> {

@@ -19,6 +19,8 @@ const LAZY_PROBE_TICKS: u32 = LAZY_APPEND_TICKS + 3;
 pub const IDLE_PROBE_TICKS: u32 = 30;
 /// How long a group counts as in use after its last append or request.
 const IN_USE_TICKS: u32 = 60;
+/// How long a leader's own log may stand still behind those of a quorum of other voters.
+const STALLED_LOG_TICKS: u32 = 30;
 const APPLY_BATCH_ENTRIES: u64 = 32;
 /// The time between searches for a leader among all voters.
 const SEARCH_TICKS: u32 = 10;
@@ -157,11 +159,19 @@ pub struct Leading {
     silent_ticks: u32,
     /// Since this leader began to need a quorum.
     waiting_ticks: Option<u32>,
+    own_log: OwnLog,
+}
+
+/// What a leader has synced itself. Answered heartbeats say nothing of that.
+#[derive(Debug, Default)]
+struct OwnLog {
+    synced_entries: u64,
+    stalled_ticks: u32,
 }
 
 impl Leading {
     pub fn handle_quorum_acknowledged(&mut self) {
-        *self = Self::default();
+        (self.silent_ticks, self.waiting_ticks) = (0, None);
     }
 
     /// Probes show that followers reach the leader, but not that it reaches them.
@@ -173,7 +183,15 @@ impl Leading {
         self.waiting_ticks.get_or_insert(0);
     }
 
-    pub fn handle_tick(&mut self) -> Option<LeaderAction> {
+    /// `is_overtaken` says that a quorum without this leader has synced more than its `synced_entries`.
+    /// Only then would another do better, so neither slow disks everywhere nor a lost majority counts.
+    pub fn handle_tick(&mut self, synced_entries: u64, is_overtaken: bool) -> Option<LeaderAction> {
+        let is_stalled = is_overtaken && synced_entries == self.own_log.synced_entries;
+        let stalled_ticks = if is_stalled { self.own_log.stalled_ticks + 1 } else { 0 };
+        self.own_log = OwnLog { synced_entries, stalled_ticks };
+        if stalled_ticks > STALLED_LOG_TICKS {
+            return Some(LeaderAction::StepDown);
+        }
         self.silent_ticks += 1;
         if self.silent_ticks > 2 * IDLE_PROBE_TICKS {
             self.handle_quorum_needed();

@@ -291,7 +291,7 @@ impl Replica {
     }
 
     fn tick_as_leader(self: &Arc<Self>, timers: &mut Timers) {
-        let (acknowledged, has_uncommitted) = {
+        let (acknowledged, has_uncommitted, synced_entries, is_overtaken) = {
             let metrics = self.raft.data_metrics();
             let metrics = metrics.borrow_watched();
             let acknowledged = metrics.last_quorum_acked.map(|at| at.into_inner());
@@ -300,7 +300,16 @@ impl Replica {
             {
                 self.network.followers.hurry();
             }
-            (acknowledged, metrics.last_log > metrics.local_committed)
+            let synced = || metrics.replication.iter().flatten();
+            let own = synced().find(|(id, _)| **id == self.id).and_then(|(_, last)| *last);
+            let ahead = synced().filter(|(_, last)| **last > own).map(|(id, _)| *id);
+            let is_overtaken = timers.members.is_quorum(&ahead.collect());
+            (
+                acknowledged,
+                metrics.last_log > metrics.local_committed,
+                own.next_index(),
+                is_overtaken,
+            )
         };
         let is_news = std::mem::replace(&mut timers.last_acknowledged, acknowledged)
             != acknowledged
@@ -312,7 +321,7 @@ impl Replica {
         if has_uncommitted {
             leading.handle_quorum_needed();
         }
-        match leading.handle_tick() {
+        match leading.handle_tick(synced_entries, is_overtaken) {
             Some(LeaderAction::Heartbeat) => self.heartbeat(),
             Some(LeaderAction::StepDown) => timers.resigned_term = Some(timers.term),
             None => {}

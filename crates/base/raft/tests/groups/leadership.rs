@@ -241,3 +241,33 @@ async fn a_leader_with_a_slow_machine_reads_whatever_a_follower_has_shown() {
     cluster.group(1).read_barrier().await.unwrap();
     assert_eq!(cluster.commands(1, GROUP).len(), 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_is_replaced_within_three_seconds() {
+    for voters in [3, 5] {
+        let cluster = Cluster::of(voters).await;
+        cluster.disks[&1].hold_jobs();
+        let (hung, old) = (Instant::now(), cluster.group(1));
+        let is_replaced = || (2..=voters).any(|node| cluster.group(node).is_leader());
+        _ = tokio::join!(old.propose("b".into()), eventually("another leads", is_replaced));
+        cluster.commit("c").await;
+        assert!(hung.elapsed() < Duration::from_secs(3), "{:?}", hung.elapsed());
+        cluster.disks[&1].release_jobs();
+        assert_eq!(cluster.converge(GROUP).await, ["first", "a", "b", "c"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_stays_while_no_quorum_of_others_does_better() {
+    for hung in [&[1, 2][..], &[1, 2, 3]] {
+        let cluster = Cluster::of(3).await;
+        let leader = cluster.group(1);
+        let term = leader.status().term;
+        hung.iter().for_each(|node| cluster.disks[node].hold_jobs());
+        let (written, ()) = tokio::join!(leader.propose("b".into()), async {
+            seconds(4).await;
+            hung.iter().for_each(|node| cluster.disks[node].release_jobs());
+        });
+        assert_eq!((written.is_ok(), leader.status().term), (true, term), "{hung:?}");
+    }
+}

@@ -1,13 +1,16 @@
 //! When a storage node checks and stamps its volumes, and notes the cluster's format.
+//!
+//! Each stamp is a small synced write, so one that does not end also shows that its volume hangs.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keyfall_disk::{Disk, Queue};
 use keyfall_types::FormatVersion;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::ownership::is_about_a_stranger;
 use super::stamps::{Age, Stamper, WENT_BACK, went_back};
@@ -16,13 +19,23 @@ use crate::member::{Member, Shared};
 
 /// As often as the lease is renewed. Besides, at each start, each clean stop and each disk proof.
 const STAMPS_PER_LEASE: u32 = 5;
+/// Far more than a busy disk needs for a few blocks, so that load makes no node sick.
+const STAMP_LIMIT: Duration = Duration::from_secs(10);
 const NOTE_FORMAT_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct StampedVolume {
     stamper: Stamper,
     /// Stampings are numbered, so that all who wait for the next can share it.
     begun: AtomicU64,
-    synced: tokio::sync::Mutex<u64>,
+    /// The job holds the lock, so a volume that hangs takes one thread however many callers give up.
+    synced: Arc<tokio::sync::Mutex<u64>>,
+}
+
+impl StampedVolume {
+    fn hang(&self) -> String {
+        let folder = self.stamper.folder.path().display();
+        format!("a sync in {folder} has taken over {STAMP_LIMIT:?}, so its volume may hang")
+    }
 }
 
 impl Member {
@@ -65,11 +78,13 @@ impl Member {
         Ok(())
     }
 
-    /// Once this succeeds, a start notices any volume from before the call.
+    /// Once this succeeds, a start notices any volume from before the call. It does not wait for
+    /// a volume that hangs.
     pub async fn stamp_folders_now(&self) -> io::Result<()> {
         let all = self.shared.stamped.lock().clone();
         for stamped in &all {
-            self.shared.try_stamp(stamped).await?;
+            let outcome = timeout(STAMP_LIMIT, self.shared.try_stamp(stamped)).await;
+            outcome.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, stamped.hang()))??;
         }
         Ok(())
     }
@@ -108,7 +123,7 @@ impl Member {
 impl Shared {
     async fn try_stamp(&self, stamped: &Arc<StampedVolume>) -> io::Result<()> {
         let begun_before = stamped.begun.load(Ordering::SeqCst);
-        let mut synced = stamped.synced.lock().await;
+        let mut synced = stamped.synced.clone().lock_owned().await;
         if *synced <= begun_before {
             let number = stamped.begun.fetch_add(1, Ordering::SeqCst) + 1;
             let (job, volumes, superseded) =
@@ -124,16 +139,27 @@ impl Shared {
                     superseded.cancel();
                     Err(error)
                 }
-                advanced => advanced,
+                advanced => advanced.map(|()| *synced = number),
             };
             stamped.stamper.folder.run(Queue::Writes, advance).await?;
-            *synced = number;
         }
         Ok(())
     }
 
     async fn stamp(&self, stamped: &Arc<StampedVolume>) {
-        if let Err(error) = self.try_stamp(stamped).await {
+        let (mut stamping, kind) = (pin!(self.try_stamp(stamped)), stamped.stamper.kind);
+        let outcome = match timeout(STAMP_LIMIT, &mut stamping).await {
+            // Only a stamp in time ends the trouble, or a volume that crawls would never be sick for long.
+            Ok(outcome) => {
+                self.report_answering_volume(kind);
+                outcome
+            }
+            Err(_) => {
+                self.report_hung_volume(kind, stamped.hang());
+                stamping.await
+            }
+        };
+        if let Err(error) = outcome {
             let folder = stamped.stamper.folder.path().display();
             tracing::warn!(%error, %folder, "cannot stamp");
         }

@@ -114,7 +114,7 @@ impl Volumes {
 /// Writes one volume's stamps. Every call blocks.
 pub(super) struct Stamper {
     volumes: Volumes,
-    kind: VolumeKind,
+    pub kind: VolumeKind,
     pub folder: Arc<dyn Disk>,
     progress: Mutex<Progress>,
 }

@@ -1,10 +1,15 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keyfall_disk::{Access, BLOCK_BYTES, MemoryDisk};
+use keyfall_proto::standing::Work;
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Start};
+use tokio::time::{sleep, timeout};
 
 use super::stamps::Stamper;
 use super::*;
+use crate::Member;
+use crate::member::Shared;
 
 const NAME: &str = "first";
 const NODE: NodeId = NodeId(1);
@@ -373,4 +378,48 @@ fn a_later_format_is_refused() {
     volumes.note_format(FormatVersion(FormatVersion::NEWEST.0 + 1)).unwrap();
     let refusal = open_as(&disk, NAME, NodeKind::Storage).err().unwrap();
     assert!(refusal.to_string().contains("upgrade Keyfall"));
+}
+
+/// A member that keeps its catalog's log stamped.
+async fn stamping_member() -> (MemoryDisk, Member) {
+    let (disk, volumes) = started(FormatVersion::V5);
+    let log = stamper(&volumes, VolumeKind::CatalogLog, 0).folder;
+    let shared =
+        Shared { volumes: Some(volumes), ..Shared::new(NODE, Incarnation::FIRST, Start(1)) };
+    let guard = Arc::new(shared.stopped.clone().drop_guard());
+    let member = Member { shared: Arc::new(shared), _stop_on_drop: guard };
+    member.stamp_folder(VolumeKind::CatalogLog, log).await.unwrap();
+    (disk, member)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_whose_syncs_hang_is_named_as_trouble_until_one_ends_in_time() {
+    let (disk, member) = stamping_member().await;
+    let trouble_after = async |seconds| {
+        sleep(Duration::from_secs(seconds)).await;
+        // The store says so each second.
+        member.report_trouble(Work::Store, None);
+        member.troubles().remove(&Work::Store)
+    };
+    disk.hold_jobs();
+    assert_eq!(trouble_after(9).await, None);
+    assert!(trouble_after(5).await.expect("the hang went unnoticed").contains("catalog/1/raft"));
+    assert_eq!(disk.run_held_jobs(), 1);
+    assert!(trouble_after(5).await.is_some(), "one late sync ended the trouble");
+    disk.release_jobs();
+    assert_eq!(trouble_after(5).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stamping_for_a_proof_gives_up_on_a_volume_that_hangs_and_leaves_one_job_there() {
+    let (disk, member) = stamping_member().await;
+    disk.hold_jobs();
+    for _ in 0..3 {
+        let stamping = timeout(Duration::from_secs(11), member.stamp_folders_now());
+        let error = stamping.await.expect("it waits for good").unwrap_err();
+        assert!(error.to_string().contains("catalog/1/raft"), "{error}");
+    }
+    assert_eq!(disk.run_held_jobs(), 1);
+    disk.release_jobs();
+    member.stamp_folders_now().await.unwrap();
 }
