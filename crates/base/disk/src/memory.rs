@@ -51,6 +51,7 @@ struct Medium {
     failing_reads: Failures,
     held_jobs: Option<Vec<Job>>,
     refuses_holes: bool,
+    preallocates: bool,
 }
 
 /// How many more calls fail, by folder.
@@ -101,6 +102,8 @@ struct Inode {
     bad_block: Option<BadBlock>,
     /// The offsets of blocks that take no space.
     holes: BTreeSet<usize>,
+    /// The file takes space up to here, even if it ends earlier.
+    preallocated_len: usize,
     handles: usize,
 }
 
@@ -184,7 +187,7 @@ impl Contents {
         match self.inodes.get(&inode) {
             Some(file) => {
                 let holes = file.holes.range(..file.bytes.len().saturating_sub(BLOCK_BYTES - 1));
-                (file.bytes.len() - holes.count() * BLOCK_BYTES) as u64
+                (file.bytes.len().max(file.preallocated_len) - holes.count() * BLOCK_BYTES) as u64
             }
             None => self.entries(inode).map(|(_, child)| self.used_bytes(child)).sum(),
         }
@@ -378,6 +381,11 @@ impl MemoryDisk {
 
     pub fn refuse_holes(&self) {
         self.medium.lock().refuses_holes = true;
+    }
+
+    /// As on XFS, a cached write that extends a file takes as much space again, until a truncation.
+    pub fn preallocate(&self) {
+        self.medium.lock().preallocates = true;
     }
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
@@ -632,8 +640,13 @@ impl File for MemoryFile {
                 }
                 medium.inode(self.inode).bad_block = None;
             }
+            let preallocates = medium.preallocates && self.access == Access::Cached;
+            let old_len = medium.inode(self.inode).bytes.len();
             medium.grow(&self.disk.path, self.inode, range.end)?;
             let inode = medium.inode(self.inode);
+            if preallocates && range.end > old_len.max(inode.preallocated_len) {
+                inode.preallocated_len = 2 * range.end;
+            }
             Arc::make_mut(&mut inode.bytes)[range.clone()].copy_from_slice(part);
             inode.holes.retain(|hole| *hole >= range.end || hole + BLOCK_BYTES <= range.start);
             inode.unsynced.push(range);
@@ -668,6 +681,7 @@ impl File for MemoryFile {
         inode.unsynced.push(size as usize..inode.bytes.len());
         Arc::make_mut(&mut inode.bytes).truncate(size as usize);
         inode.holes.retain(|hole| *hole < size as usize);
+        inode.preallocated_len = 0;
         Ok(())
     }
 

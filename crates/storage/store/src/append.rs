@@ -421,7 +421,10 @@ pub fn append_footer(
 ) -> io::Result<u64> {
     let (size, footer) = (file.size()?, footer::encode(name.id, hiding, records));
     file.write_at(&footer, size)?;
-    Ok(size + footer.len() as u64)
+    let size = size + footer.len() as u64;
+    // XFS answers that write by taking as much space again beyond the end, for minutes. This frees it.
+    file.truncate(size)?;
+    Ok(size)
 }
 
 /// Each record's encoded head, and where it goes.

@@ -1,9 +1,9 @@
 //! How large segments get when many tenants write, and what a start must read.
 
-use keyfall_disk::MemoryDisk;
+use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::view::ClusterView;
-use keyfall_store::Phase;
+use keyfall_store::{Phase, SegmentKey};
 use keyfall_types::TenantId;
 
 use crate::fixture::*;
@@ -72,4 +72,15 @@ async fn a_damaged_footer_inside_a_segment_costs_no_copy() {
         }
     }
     Node::start(node.disk.power_loss(0), many_tenants()).await.assert_holds(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_segments_keep_none_of_the_space_that_the_file_system_took_in_advance() {
+    let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
+    node.disk.preallocate();
+    let records = node.fill(400, 8000).await;
+    node.store.seal(SegmentKey::of(&records[0].header));
+    let file_bytes: usize = node.disk.files().values().map(Vec::len).sum();
+    assert_eq!(DISK_BYTES - node.disk.space().unwrap().free_bytes, file_bytes as u64);
+    node.assert_holds(&records).await;
 }
