@@ -5,6 +5,7 @@ mod disk;
 mod lost_and_found;
 #[cfg(feature = "memory")]
 mod memory;
+mod quota;
 mod real;
 mod rot;
 mod slots;

@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
+use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads, quota};
 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
@@ -142,7 +142,8 @@ impl RealDisk {
             .create_new(create)
             .mode(0o600)
             .custom_flags(flags.bits() as i32)
-            .open(self.dir()?.join(name))?;
+            .open(self.dir()?.join(name))
+            .map_err(|error| quota::as_full_in(error, &self.dir))?;
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
@@ -195,6 +196,7 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.dir()?.join(from), self.dir.join(to))
+            .map_err(|error| quota::as_full_in(error, &self.dir))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -210,7 +212,7 @@ impl Disk for RealDisk {
         if self.writable {
             match fs::create_dir(&dir) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                other => other?,
+                other => other.map_err(|error| quota::as_full_in(error, &self.dir))?,
             }
             // Even if it was there: the process that made it may have crashed before this.
             self.sync_dir()?;
@@ -239,11 +241,7 @@ impl Disk for RealDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stat = rustix::fs::statvfs(self.dir()?)?;
-        Ok(Space {
-            total_bytes: stat.f_blocks * stat.f_frsize,
-            free_bytes: stat.f_bavail * stat.f_frsize,
-        })
+        quota::space(self.dir()?, self.writable)
     }
 
     fn free_inodes(&self) -> io::Result<Option<u64>> {
@@ -280,6 +278,10 @@ struct RealFile {
 }
 
 impl RealFile {
+    fn changed<T>(&self, outcome: Result<T, impl Into<io::Error>>) -> io::Result<T> {
+        outcome.map_err(|error| quota::as_full(error.into(), &self.file))
+    }
+
     /// For a file system that cannot allocate. libc's way of doing this fails with direct I/O.
     fn grow_by_writing(&self, size: u64) -> io::Result<()> {
         let (before, block) = (self.size()?, BLOCK_BYTES as u64);
@@ -315,7 +317,7 @@ impl File for RealFile {
     fn write_parts_at(&self, mut parts: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
-            let written = rustix::io::pwritev(&self.file, parts, offset)?;
+            let written = self.changed(rustix::io::pwritev(&self.file, parts, offset))?;
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
@@ -326,7 +328,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.changed(self.file.sync_data())
     }
 
     fn drop_cache(&self) -> io::Result<()> {
@@ -338,13 +340,13 @@ impl File for RealFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.changed(self.file.set_len(size))
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size) {
             Err(Errno::OPNOTSUPP) => self.grow_by_writing(size),
-            allocated => Ok(allocated?),
+            allocated => self.changed(allocated),
         }
     }
 
@@ -353,7 +355,7 @@ impl File for RealFile {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start)?)
+        self.changed(rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start))
     }
 }
 

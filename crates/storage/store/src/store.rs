@@ -64,7 +64,7 @@ pub(crate) struct Shared {
 
 pub(crate) fn store_error(error: io::Error) -> StoreError {
     match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::DiskFull,
+        io::ErrorKind::StorageFull => StoreError::DiskFull,
         _ => StoreError::Io(error.to_string()),
     }
 }
