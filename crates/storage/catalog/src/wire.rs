@@ -38,8 +38,7 @@ pub struct Read {
     pub queries: Vec<Bytes>,
     /// The caller is spreading its reads over all voters, so each sees only a share.
     pub spread: bool,
-    /// The call has a place for this, which nobody fills.
-    #[serde(default, with = "keyfall_types::since_v3")]
+    /// Always `None`. It keeps the layout of format 4.
     pub unused: Option<Revision>,
 }
 
@@ -175,7 +174,6 @@ pub struct Judge {
     pub target: Target,
     pub chunks: Vec<(ChunkRef, Owner)>,
     /// As for a [`Write`].
-    #[serde(default, with = "keyfall_types::since_v2")]
     pub may_relay: bool,
 }
 
@@ -289,7 +287,7 @@ pub struct LeaderLoad {
     pub requests_per_s: u64,
     /// It has a range that is too new to have been measured, so its load may be higher.
     pub uncertain: bool,
-    /// Format 1 has a place for these.
+    /// Always zero and false. They keep the layout of format 4.
     unused: (Duration, bool),
 }
 
