@@ -16,44 +16,44 @@ Most faults do harm only after a second or third loss on the right nodes, and a 
 
 ## The count
 
-The fixes are the 26 that had a patch for a fault of rare orders, with `d13-open-writes` and `d26-unregistered`. Each figure is the first failing seed, counted from 0.
+The fixes are the 26 that had a patch for a fault of rare orders, with `open-writes` and `unregistered-holder`. Each figure is the first failing seed, counted from 0.
 They come from two builds a quarter of an hour apart, as any change to the code draws other runs. Seeds fail with no fix removed too, about 1 in 2,000 then, so a
 failure counted only if its message fitted the fix. Where both builds found it, both are given.
 
 | Found by the simulation | Seed | Seen as |
 |---|---|---|
-| `d4-doubtful-log` | 855; none in 1,200 | An acknowledged write is gone. The restart model has it at 133 |
-| `d6-late-start` | 16, 5 | A sound disk is taken for a lost one |
-| `d7-other-cluster` | 7 | Another cluster's Raft log is written to |
-| `d9-range-disks` | 47, 171 | A survey never ends |
-| `d10-audit` | 539 | A settled voter lacks notes |
-| `d13-open-writes` | none in 1,600; 1,642 | No disk has a good copy |
-| `d14-former-groups` | 59, 662 | The same |
-| `d17-lease` | 120, 277 | A segment begins under a revoked key |
-| `d24-key-report` | 363, 2,314 | Control believes that a node has a key |
-| `d25-synced` | 156, 309 | The same |
-| `d25-unread` | none in 2,000; 2,451 | A node loses a key's file. One seed of 7,600 |
-| `d26-unregistered` | 1,188; none in 400 | A new key is on one voter |
-| `d27-earlier-lease` | 6, 0 | A process with a lease has not heard of a revocation |
-| `d30-majority` | 5 | A note is acknowledged with two copies of five |
-| `d32-torn` | 152, 252 | A start forgets a copy |
-| `d34-failed-read` | 183, 345 | A job or a node never settles |
+| `suspect-log` | 855; none in 1,200 | An acknowledged write is gone. The restart model has it at 133 |
+| `late-start` | 16, 5 | A sound disk is taken for a lost one |
+| `other-cluster` | 7 | Another cluster's Raft log is written to |
+| `range-disks` | 47, 171 | A survey never ends |
+| `voter-copies-audit` | 539 | A settled voter lacks notes |
+| `open-writes` | none in 1,600; 1,642 | No disk has a good copy |
+| `former-groups` | 59, 662 | The same |
+| `rewrite-needs-lease` | 120, 277 | A segment begins under a revoked key |
+| `key-report` | 363, 2,314 | Control believes that a node has a key |
+| `rotation-syncs` | 156, 309 | The same |
+| `root-key-stays` | none in 2,000; 2,451 | A node loses a key's file. One seed of 7,600 |
+| `unregistered-holder` | 1,188; none in 400 | A new key is on one voter |
+| `earlier-lease` | 6, 0 | A process with a lease has not heard of a revocation |
+| `audit-majority` | 5 | A note is acknowledged with two copies of five |
+| `torn-write` | 152, 252 | A start forgets a copy |
+| `failed-read` | 183, 345 | A job or a node never settles |
 
 | Found by a search | Seed | Search |
 |---|---|---|
-| `d26-holders` | 11,088 | Control's, over the real state. The simulation missed it in 5,200 |
-| `d1-leaving-leader`, `d2-crash-clears`, `d3-stop-vouches`, `d5-missing-replica`, `d8-lost-replica` | 41, 37, 4,831, 36, 14 | The restart model. These five fixes are outside the code that it runs, so the fault is taken out of the model's own copy of that step. The simulation missed each in 400 to 2,000 |
+| `key-holders` | 11,088 | Control's, over the real state. The simulation missed it in 5,200 |
+| `leaving-leader`, `crash-clears`, `stop-vouches`, `missing-replica`, `lost-replica` | 41, 37, 4,831, 36, 14 | The restart model. These five fixes are outside the code that it runs, so the fault is taken out of the model's own copy of that step. The simulation missed each in 400 to 2,000 |
 
 That is 22 of 28, or 79%, and 17 without the five that are only modelled. No fix got the whole 20,000 seeds.
 
 | Not found | Seeds tried | Why, from reading; not tested |
 |---|---|---|
-| `d29-shorter` | 4,800, and 1,200 with flips aimed at thin spans | The bit must flip in a note that one voter lacks, the third must stay down, and a repair must end meanwhile |
-| `d28-roster` | 8,800 | One voter must fail to save its roster, another must miss the destruction, and that one must be the first to answer after a restart |
-| `d8-missing-log` | 2,400 | The restart rule now makes up for one lost log, so harm takes a second |
-| `d31-index` | 2,400 | Both copies of one chunk must be bad, one only for a moment, around a move and a restart |
-| `d33-restart` | 2,800 | The only source of a chunk must restart between two calls of one fill, and fail to read its segments |
-| `d35-source` | 1,200 | It loses nothing. Garbage comes back, and the next sweep or scrub removes it before any check looks |
+| `shorter-chain` | 4,800, and 1,200 with flips aimed at thin spans | The bit must flip in a note that one voter lacks, the third must stay down, and a repair must end meanwhile |
+| `roster-saved` | 8,800 | One voter must fail to save its roster, another must miss the destruction, and that one must be the first to answer after a restart |
+| `missing-log` | 2,400 | The restart rule now makes up for one lost log, so harm takes a second |
+| `witness-index` | 2,400 | Both copies of one chunk must be bad, one only for a moment, around a move and a restart |
+| `source-restart` | 2,800 | The only source of a chunk must restart between two calls of one fill, and fail to read its segments |
+| `replaced-record-dropped` | 1,200 | It loses nothing. Garbage comes back, and the next sweep or scrub removes it before any check looks |
 
 The tables that were added to `rules.toml` later were not counted. Many are about S3 calls that the simulation's clients do not make.
 

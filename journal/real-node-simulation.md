@@ -70,11 +70,11 @@ and far from the 20,000 that were wanted. With no patch, seeds 0 to 399 passed.
 
 | Taken out | First failing seed | Failing | Seen as |
 |---|---|---|---|
-| `d14-former-groups` | 37 | 6 of 500 | No disk has a good copy |
-| `d6-late-start` | 20 | 15 of 200 | A sound disk became a new incarnation. That check was added after this fault had been missed in 500 seeds |
-| `d9-range-disks` | 84 | 7 of 400 | A survey never ends |
-| `d34-failed-read` | 254 | 3 of 300 | An object has no good copy; a survey never ends |
-| `d2-crash-clears`, `d33-restart` | 118, 80 | 1 or 2 each | Not counted: ranges never settled, as happens without any patch too |
+| `former-groups` | 37 | 6 of 500 | No disk has a good copy |
+| `late-start` | 20 | 15 of 200 | A sound disk became a new incarnation. That check was added after this fault had been missed in 500 seeds |
+| `range-disks` | 84 | 7 of 400 | A survey never ends |
+| `failed-read` | 254 | 3 of 300 | An object has no good copy; a survey never ends |
+| `crash-clears`, `source-restart` | 118, 80 | 1 or 2 each | Not counted: ranges never settled, as happens without any patch too |
 | The other 19 | None | 0 | |
 
 So the simulation found 3 of 25 unaided in that time, and a fourth with one more check, against a goal of four in five. The searches over control, the catalog and the restart rule were not part of this count.
@@ -83,7 +83,7 @@ The reasons below come from reading the faults and checks, and were not tested.
 | Patches | Why seeds miss them |
 |---|---|
 | `d1` to `d5` | They need a rollback, a cut and a change of voters or a split within a few messages of each other. An old disk here is a whole renewal behind, and no log grows enough to be cut |
-| `d7-other-cluster`, `d27-earlier-lease` | There is no disk of another cluster, and no second process of one node |
+| `other-cluster`, `earlier-lease` | There is no disk of another cluster, and no second process of one node |
 | `d8`, `d24`, `d25`, `d26`, `d30` | One loss is borne without the fix. It takes a second or third on the right nodes, and a run has about two |
 | `d17`, `d28`, `d35` | The checks allow a node 15 s after its lease, and look for destroyed keys and garbage only at rest |
 | `d29`, `d31`, `d32`, `d33` | They need damage, a failed read and a restart or an outage around one chain or chunk |

@@ -32,4 +32,4 @@ To keep the other segments it would have to prove a clean walk for every key tha
 between the takers. Control's test had missed that, since it ended all moves in step. Returns that have yet to start now count in the balance, and the test ends moves one by one: it saw seven extra moves without this.
 
 **Tests.** Without the check of space, `a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits` and `an_early_rebuild_does_not_fill_the_one_node_that_keeps_the_zones_apart` fail. If the node drops its copies,
-the scenario `a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_new` does. No test has the store's limit during a job; `test_a_rebuild_leaves_room_for_clients` has it without one.
+the scenario `a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_new` does. No test has the store's limit during a job; `test_a_rebuild_leaves_space_for_clients` has it without one.

@@ -2,7 +2,7 @@
 
 The rules were first patches, with a build for each. That took hours, so the set was never run whole, and the patches went stale. They are now
 edits in `rules.toml` that all hang on one switch: 79 take one build and 27 s. That first whole run showed a test that passed without its fix:
-`d25-synced`'s waited ten minutes, in which the node mended its files. [Finding removed fixes](finding-removed-fixes.md) has the later counts of seeds.
+`rotation-syncs`'s waited ten minutes, in which the node mended its files. [Finding removed fixes](finding-removed-fixes.md) has the later counts of seeds.
 
 The rest is about the first patches. All 28 tests below passed with their rule and failed
 without it. The last column counts the simulation's seeds that also failed, where they were run.
@@ -29,7 +29,7 @@ without it. The last column counts the simulation's seeds that also failed, wher
 | 8 | A range takes writes while its bucket is being deleted | objects: `rule_8_a_range_that_was_found_empty_takes_no_write_while_the_delete_goes_on` |  |
 | 8 | The range applies a delete without looking at the lock | objects: `rule_8_a_held_version_is_refused_where_the_delete_is_applied` | 287 of 300 |
 | 9 | A retried commit is applied again | catalog: `rule_9_commits_apply_once_through_lost_replies_and_splits` | 63 of 300 |
-| 10 | A store takes writes for a group that is moving | store: `rule_10_a_closed_group_takes_only_repairs_and_settles_after_its_last_write` | 0 of 600 |
+| 10 | A store takes writes for a group that is moving | store: `rule_10_a_closed_group_takes_only_repairs_and_drains_after_its_last_write` | 0 of 600 |
 | 10 | A former member drops its copies without offering them | sim: `rule_10_a_former_member_drops_nothing_that_the_members_lack` |  |
 | 10 | The new member copies before the old ones know of the move | sim: `rule_10_a_move_takes_along_a_write_that_was_still_syncing` | 1 of 600 |
 | 10 | A source that cannot read a copy counts as a witness of it | sim: `rule_10_a_source_that_cannot_read_a_copy_is_no_witness_of_it` |  |

@@ -60,7 +60,7 @@ calls and switches 23%.
 | Rule 3: keeping a copy that nobody can replace | `rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest_goes_on` |
 | Rule 4: the walk, or its directory sync | `rule_4_no_clean_report_while_a_file_is_unreadable_or_hidden_under_another_name` |
 | Rule 6: reading again | `rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again`, `rule_6_a_read_that_outlives_its_key_starts_again` |
-| Rule 10: closing, or settling | `rule_10_a_closed_group_takes_only_repairs_and_settles_after_its_last_write` |
+| Rule 10: closing, or settling | `rule_10_a_closed_group_takes_only_repairs_and_drains_after_its_last_write` |
 
 ## Fewer CPU-seconds for each GB
 

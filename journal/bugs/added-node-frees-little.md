@@ -6,5 +6,5 @@ Found by a model-run test of the fixes to jobs and placement.
 
 **Cause and fix.** Those of [scattered deletes](scattered-deletes-free-nothing.md). Each old node gives away a quarter of its groups, which lie in all its segments, and compaction waited for a third.
 
-**Test.** `test_a_fourth_node_makes_room_on_three_full_ones`, on real processes.
+**Test.** `test_a_fourth_node_makes_space_on_three_full_ones`, on real processes.
 It was expected to fail before, and passes now.

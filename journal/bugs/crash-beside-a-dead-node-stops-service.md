@@ -13,5 +13,5 @@ a clean restart of another failed every request until an operator skipped its re
 `a_key_voter_that_stops_cleanly_beside_a_dead_one_votes_again_after_a_reboot` on real processes; the fault run's `reboot` and `kill-beside-dead`.
 Each of the fourteen rules `11-proof*`, `11-stop-*` and `11-abandon-gap` in `tests/rule-removal/rules.toml` was switched off in turn, and its test failed.
 
-**Changed tests.** `flip_a_bit_of_the_last_commit` now excuses the leader, since without that no doubtful log could have counted, and `d4-doubtful-log` passed with its rule out.
+**Changed tests.** `flip_a_bit_of_the_last_commit` now excuses the leader, since without that no doubtful log could have counted, and `suspect-log` passed with its rule out.
 `an_upgraded_voter_recovers_among_the_first_release_beside_a_dead_one` went with the peers of format 1.

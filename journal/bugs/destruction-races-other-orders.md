@@ -11,5 +11,5 @@ And `key destroy`, started while nothing was revoked, destroyed a version that w
 
 **Cost.** The order is of format 4, so `key prune` exits 3 during an upgrade.
 
-**Tests.** `a_prune_is_one_order_that_takes_only_retired_versions_and_spares_an_open_job` and `a_destruction_takes_no_version_that_is_revoked_during_its_question`.
+**Tests.** `a_prune_is_one_order_that_takes_only_retired_versions_and_skips_an_open_job` and `a_destruction_takes_no_version_that_is_revoked_during_its_question`.
 `test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off` shows the race on real processes; it failed before the fix, and passes with it.

@@ -12,4 +12,4 @@ Script: `t4space-disk_filled_in_install_restarts_node.py`. Found by a model-run 
 
 **Cost.** Up to about 130 MiB of rows in memory, and the spool's space while the install waits. Each write of a run first asks for the free space. A write to the Raft log that finds no room still restarts the node, as does one to rows that are not sealed yet.
 
-**Tests.** `an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later` and, on real processes, `test_a_disk_that_fills_during_an_install_ends_no_node` fail without the fix and pass with it. `an_install_waits_until_there_is_room_or_the_replica_stops` covers the wait. The script held.
+**Tests.** `an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later` and, on real processes, `test_a_disk_that_fills_during_an_install_ends_no_node` fail without the fix and pass with it. `an_install_waits_until_there_is_space_or_the_replica_stops` covers the wait. The script held.

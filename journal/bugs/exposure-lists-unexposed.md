@@ -13,4 +13,4 @@ Versions revoked before format 4 keep the wider inference, which errs towards li
 
 **Cost.** Two fields in format 4.
 
-**Tests.** Those in `control/tests/state/heirs.rs` fail with the fix switched off, and pass with it. See also `a_version_that_is_exposed_only_through_a_doubtful_key_is_not_certain`. Both scripts hold.
+**Tests.** Those in `control/tests/state/heirs.rs` fail with the fix switched off, and pass with it. See also `a_version_that_is_exposed_only_through_an_uncertain_key_is_not_certain`. Both scripts hold.

@@ -10,4 +10,4 @@ Suspected by a model-run test of full disks, and shown with a test of the sealed
 
 **Cost.** Each such step tries the flush again.
 
-**Test.** `a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_room_for_them` fails without the fix and passes with it.
+**Test.** `a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_space_for_them` fails without the fix and passes with it.

@@ -10,5 +10,5 @@ Found by a model-run test on real processes, with no script.
 
 **Cost.** In a cluster that would end up over 95% full, some groups keep two copies until disks are added, and a drain or an eviction waits as long. That used to begin at 100%.
 
-**Test.** `test_a_rebuild_leaves_room_for_clients`, on real processes.
+**Test.** `test_a_rebuild_leaves_space_for_clients`, on real processes.
 It was expected to fail before, and passes now.

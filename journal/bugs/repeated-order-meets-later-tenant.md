@@ -20,4 +20,4 @@ Found by a model-run test of the admin API. Script: `t8clients-repeated_create_r
 Nothing stored told it from a later tenant, whose secret the repeat must not get. And an order about `"all"` that made no key version still took in later tenants.
 The [table of orders](../table-of-orders.md) mends both from format 5. `test_a_repeated_creation_finds_a_tenant_whose_name_was_used_before` was an expected failure, and passes.
 
-**Tests.** `the_repeat_of_a_creation_neither_revives_its_tenant_nor_shows_a_later_ones_secret`, `the_repeat_of_an_order_about_all_tenants_spares_those_made_since` and `the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name` were seen to fail without the fix and to pass with it, and the script holds.
+**Tests.** `the_repeat_of_a_creation_neither_revives_its_tenant_nor_shows_a_later_ones_secret`, `the_repeat_of_an_order_about_all_tenants_skips_those_made_since` and `the_repeat_of_a_second_order_to_delete_keeps_a_later_tenant_of_that_name` were seen to fail without the fix and to pass with it, and the script holds.

@@ -12,4 +12,4 @@ A model-run test suspected it from reading. It has no script.
 
 **Left.** Orders that an operator gives can still use the reserve, which is what it is for. So can rotations on a minority of the voters, and one round that begins before control has heard that the disks are full.
 
-**Test.** `test_scheduled_rotation_leaves_room_for_a_revocation` fails without the fix and passes with it. It also sees rotation go on once there is room.
+**Test.** `test_scheduled_rotation_leaves_space_for_a_revocation` fails without the fix and passes with it. It also sees rotation go on once there is room.

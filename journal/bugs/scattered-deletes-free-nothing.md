@@ -10,5 +10,5 @@ Script: `repro/cases/store-deletes_free_nothing.py`. Found by a model-run test o
 
 **Cost.** A disk that is over two thirds full rewrites more for each byte that it frees: 4 bytes at 80%, 9 at 90%, and at worst 63. It was 2.
 
-**Test.** `scattered_deletes_make_room_on_a_full_disk`. The script holds.
+**Test.** `scattered_deletes_make_space_on_a_full_disk`. The script holds.
 The test failed with the fix switched off, and passes with it.

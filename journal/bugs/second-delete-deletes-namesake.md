@@ -10,4 +10,4 @@ Script: `repro/cases/known-second_delete_repeat_deletes_namesake.py`. Found by a
 
 **Cost.** None that was seen.
 
-**Test.** `the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name`. It fails without the fix and passes with it, and the script holds.
+**Test.** `the_repeat_of_a_second_order_to_delete_keeps_a_later_tenant_of_that_name`. It fails without the fix and passes with it, and the script holds.

@@ -10,4 +10,4 @@ Suspected from reading, and shown in the catalog's tests. It has no script.
 
 **Cost.** A field in the view and in the call.
 
-**Test.** `a_held_up_delete_of_an_abandoned_deletion_does_not_apply_during_the_next`. It fails without the fix and passes with it.
+**Test.** `a_held_up_delete_of_a_cancelled_deletion_does_not_apply_during_the_next`. It fails without the fix and passes with it.

@@ -10,4 +10,4 @@ Suspected by a model-run test of full disks, and shown with tests of the catalog
 
 **Cost.** On such a disk, one more sync for each split or merge, and that replica applies nothing while it waits. The second sync can still fail if the last bytes go between the two.
 
-**Tests.** `a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_room` and `an_erasure_on_a_full_disk_fails_no_node_and_ends_once_it_is_durable` fail without the fix and pass with it. `an_apply_waits_until_there_is_room_or_the_replica_stops` covers Raft's part.
+**Tests.** `a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_space` and `an_erasure_on_a_full_disk_fails_no_node_and_ends_once_it_is_durable` fail without the fix and pass with it. `an_apply_waits_until_there_is_space_or_the_replica_stops` covers Raft's part.

@@ -10,4 +10,4 @@ Scripts: `repro/cases/known-unreadable_drops_stops_start.py`, `repro/cases/store
 
 **Cost.** Dropped copies come back until the scrub finds them, and a running job's totals on that node start again.
 
-**Test.** `a_bad_block_in_the_log_of_drops_stops_no_start_and_the_log_cannot_come_back` and `a_bad_block_in_the_fences_stops_no_start_and_spares_the_other_slot` failed without the fix and pass with it. Both scripts hold.
+**Test.** `a_bad_block_in_the_log_of_drops_stops_no_start_and_the_log_cannot_come_back` and `a_bad_block_in_the_fences_stops_no_start_and_keeps_the_other_slot` failed without the fix and pass with it. Both scripts hold.

@@ -10,4 +10,4 @@ Found by a model-run test of the S3 clients.
 
 **Cost.** At the limit, a flood of mute connections is taken in at four times the limit a second.
 
-**Test.** `a_connection_that_waited_for_room_is_not_itself_asked_for_it`. It fails without the fix and passes with it, and the case that showed the bug holds on real processes.
+**Test.** `a_connection_that_waited_for_a_slot_is_not_itself_asked_to_close`. It fails without the fix and passes with it, and the case that showed the bug holds on real processes.

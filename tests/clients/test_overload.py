@@ -123,14 +123,14 @@ def test_listings_that_are_not_read_count_as_buffers(tenant: Tenant, s3: S3Clien
 
 
 @pytest.mark.usefixtures("s3")
-def test_idle_connections_make_room_for_a_working_one(tenant: Tenant) -> None:
+def test_idle_connections_close_for_a_working_one(tenant: Tenant) -> None:
     with ExitStack() as stack:
         idle = [stack.enter_context(closing(raw.connect(tenant))) for _ in range(2 * CONNECTIONS)]
         for connection in idle:
             connection.connect()
         assert raw.send_signed(tenant, "GET", "/data").status == 200
         assert idle[0].sock.recv(1) == b""
-        # The newest is still open, so it was not the timeout that made room.
+        # The newest is still open, so it was not the timeout that closed the others.
         idle[-1].request("GET", "/data", headers=raw.sign(tenant, "GET", "/data"))
         assert idle[-1].getresponse().status == 200
 

@@ -1,4 +1,4 @@
-"""On full disks, reads, deletes and jobs go on, no node ends, and deleting makes room."""
+"""On full disks, reads, deletes and jobs go on, no node ends, and deleting makes space."""
 
 from __future__ import annotations
 
@@ -97,9 +97,9 @@ def test_deleting_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab, one_i
         )
     require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
 
-    has_room = within(30, lambda: not full_nodes(lab))
+    has_space = within(30, lambda: not full_nodes(lab))
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
-    expect(has_room, f"after the deletes, {full_nodes(lab)} are full; MiB free: {free}")
+    expect(has_space, f"after the deletes, {full_nodes(lab)} are full; MiB free: {free}")
     expect(within(10, lambda: put_metadata(bucket, "new") == 200), "new objects are refused")
 
 
@@ -120,8 +120,8 @@ def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> No
         )
     require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
 
-    has_room = within(20, lambda: free_bytes(lab, "storage-3") > 16 * MIB)
-    expect(has_room, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
+    has_space = within(20, lambda: free_bytes(lab, "storage-3") > 16 * MIB)
+    expect(has_space, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
 
 
 @open_bug("backlog-ends-full-voter")
@@ -144,7 +144,7 @@ def test_a_range_serves_with_one_voter_down_and_another_full_and_behind(lab: Lab
 
 
 @pytest.mark.time_limit(180)
-def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
+def test_a_fourth_node_makes_space_on_three_full_ones(lab: Lab) -> None:
     found_on_small_disks(lab, 64)
     put_until_full(lab.bucket("acme"), 25_000)
     lab.home("storage-4").mkdir()
@@ -154,10 +154,10 @@ def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
 
     require(within(45, lambda: lab.member("storage-4")["groups"] >= 22), "no groups moved")
     lab.settle()
-    has_room = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 13 * MIB)
+    has_space = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 13 * MIB)
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
     dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
-    expect(has_room, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
+    expect(has_space, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
 
 
 def test_a_disk_without_inodes_is_named_as_such(lab: Lab) -> None:

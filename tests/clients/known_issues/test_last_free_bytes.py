@@ -103,7 +103,7 @@ def raft_files(lab: Lab, name: str) -> list[Path]:
 def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: Lab) -> None:
     found_on_small_disks(lab, 160)
     idle, busy = lab.bucket("idle"), lab.bucket("busy")
-    room = 11 * MIB  # The headroom is 10 MiB.
+    left_free = 11 * MIB  # The headroom is 10 MiB.
     first = {name: raft_files(lab, name) for name in STORAGE}
 
     def overwrite(bucket: Bucket) -> None:
@@ -117,12 +117,12 @@ def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: 
     while first["storage-1"][0].stat().st_size < 13 * MIB:
         overwrite(idle)
     for name in STORAGE:
-        take_space(lab, name, leave=room)
+        take_space(lab, name, leave=left_free)
     pool = ThreadPoolExecutor(1)
     writes = pool.submit(overwrite, busy)
     while not rewriting():
         for name in STORAGE:  # The other program only ever gives space up.
-            foreign, lacking = lab.data(name) / "foreign", room - free_bytes(lab, name)
+            foreign, lacking = lab.data(name) / "foreign", left_free - free_bytes(lab, name)
             if lacking > 0 and name not in rewriting():
                 os.truncate(foreign, foreign.stat().st_size - lacking)
         if writes.done():
@@ -184,8 +184,8 @@ def test_deletes_make_room_when_the_rows_in_memory_outgrow_the_free_space(lab: L
         s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": key} for key in batch]})
     require(bucket.send("HEAD", on_disk[-1]).status == 404, "the deletes failed")
 
-    has_room = within(20, lambda: put_metadata(bucket, "new") == 200)
+    has_space = within(20, lambda: put_metadata(bucket, "new") == 200)
     free = sorted(free_bytes(lab, name) for name in STORAGE)
     # Under half the headroom, it would be the bug of a voter that is too full to follow.
     follows = 100 * MIB // 32 < free[1] < 5 * MIB
-    expect(has_room, f"15 MB are deleted, and PUTs are refused; bytes free: {free}", sign=follows)
+    expect(has_space, f"15 MB are deleted, and PUTs are refused; bytes free: {free}", sign=follows)

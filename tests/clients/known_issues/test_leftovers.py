@@ -124,7 +124,7 @@ def test_a_node_that_was_evicted_while_down_erases_its_replicas(lab: Lab) -> Non
     expect(is_erased, "it keeps names and metadata", sign=lab.member("storage-3")["up"])
 
 
-def test_scheduled_rotation_leaves_room_for_a_revocation(lab: Lab) -> None:
+def test_scheduled_rotation_leaves_space_for_a_revocation(lab: Lab) -> None:
     lab.plan()
     volumes = [lab.data(name) for name in VOTERS]
     for volume in volumes:

@@ -7,7 +7,7 @@ from .lab import Lab
 from .verdicts import expect, require, within
 
 
-def test_a_rebuild_leaves_room_for_clients(lab: Lab) -> None:
+def test_a_rebuild_leaves_space_for_clients(lab: Lab) -> None:
     found_on_small_disks(lab, 64, zones="abcde")
     bucket = lab.bucket("acme")
     bucket.store(1650, 50_000)  # Three copies take four fifths of the five disks.

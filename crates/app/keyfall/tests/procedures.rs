@@ -232,8 +232,8 @@ async fn every_node_moves_to_another_host_and_an_empty_disk_still_finds_the_vote
         cluster.dev(&format!("start {}", node.name));
         cluster.wait_until_settled();
     }
-    let standings = cluster.json("pki status --dir .");
-    assert!(standings.as_array().unwrap().iter().all(|node| node["up"] == true), "{standings}");
+    let statuses = cluster.json("pki status --dir .");
+    assert!(statuses.as_array().unwrap().iter().all(|node| node["up"] == true), "{statuses}");
     cluster.dev("stop storage-1");
     start_on_an_empty_disk(&cluster, "storage-1");
     cluster.wait_until_settled();

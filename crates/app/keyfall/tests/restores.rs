@@ -575,7 +575,7 @@ fn second_key(cluster: &Cluster) -> String {
 }
 
 /// Makes it the offline backup of a voter whose last entries came after the backup `committed`.
-fn doubt_backup(cluster: &Cluster, dir: &str, committed: &str) {
+fn distrust_backup(cluster: &Cluster, dir: &str, committed: &str) {
     let mut backup = load_backup(cluster, dir);
     backup.0.doubt_changes_since(&load_backup(cluster, committed).0.view);
     backup.save(&cluster.dir().join(dir).join("control.state")).unwrap();
@@ -595,7 +595,7 @@ async fn with_two_keys_of_one_number() -> (Cluster, Vec<Client>, String) {
     cluster.dev("up");
     insist(&cluster, "key rotate acme");
     back_up(&cluster, "in-vain");
-    doubt_backup(&cluster, "in-vain", "old");
+    distrust_backup(&cluster, "in-vain", "old");
     cluster.dev("down");
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     copy("nodes-before", "nodes");
@@ -616,9 +616,9 @@ fn restore_keys(cluster: &Cluster, dir: &str, voter: &Node) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_key_that_was_made_in_vain_does_not_replace_a_real_one_that_is_in_doubt() {
+async fn a_key_that_was_made_in_vain_does_not_replace_a_real_one_that_is_unverified() {
     let (cluster, s3, real) = with_two_keys_of_one_number().await;
-    doubt_backup(&cluster, "new", "old");
+    distrust_backup(&cluster, "new", "old");
     let voters = cluster.key_nodes();
     restore_from(&cluster, "new", &voters);
     cluster.dev("up");

@@ -92,13 +92,13 @@ impl StorageParts {
         );
         let custodian = Custodian::start(opener);
         let writer = replicas.clone();
-        let repairing = tokio::spawn(repair.run(move || writer.take_abandoned()));
+        let repairing = tokio::spawn(repair.run(move || writer.take_unused()));
         let repairing = AbortOnDropHandle::new(repairing);
 
         let gateway =
             Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas.clone())?;
         gateway.serve(&net);
-        let finishing = gateway.clone().finish_bucket_changes(ranges.unsettled_buckets());
+        let finishing = gateway.clone().finish_bucket_changes(ranges.unfinished_buckets());
         let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
         Ok(Self {
             member,

@@ -131,7 +131,7 @@ impl Inode {
     fn forget_lost_writes(&mut self) {
         if std::mem::take(&mut self.has_lost_writes) {
             let mut rest = self.clone();
-            rest.settle(self.bytes.len(), || true);
+            rest.persist(self.bytes.len(), || true);
             self.bytes = rest.synced;
         }
     }
@@ -147,7 +147,7 @@ impl Inode {
     }
 
     /// Makes a file of `len` bytes durable, with those unsynced sectors that `keeps` picks.
-    fn settle(&mut self, len: usize, mut keeps: impl FnMut() -> bool) {
+    fn persist(&mut self, len: usize, mut keeps: impl FnMut() -> bool) {
         if self.unsynced.is_empty() && self.synced.len() == len {
             return;
         }
@@ -318,7 +318,7 @@ impl MemoryDisk {
             let (old, new) = (inode.synced.len(), inode.bytes.len());
             let between = rng.random_range(old.min(new)..=old.max(new));
             let len = [old, between, new, new][rng.random_range(0..4)];
-            inode.settle(len, || rng.random_bool(share));
+            inode.persist(len, || rng.random_bool(share));
             inode.bytes = inode.synced.clone();
             inode.drop_cache();
         }
@@ -661,7 +661,7 @@ impl File for MemoryFile {
         let mut medium = self.disk.lock_to_change()?;
         let outcome = medium.failing_syncs.take(&self.disk.path);
         let inode = medium.inode(self.inode);
-        inode.settle(inode.bytes.len(), || outcome.is_ok());
+        inode.persist(inode.bytes.len(), || outcome.is_ok());
         inode.has_lost_writes |= outcome.is_err();
         outcome
     }

@@ -325,7 +325,7 @@ impl Net {
                 }
             }
             tries.was_refused |= !tries.answered.contains(&from)
-                && from.peer().is_some_and(|peer| self.score(peer) == Score::Spared);
+                && from.peer().is_some_and(|peer| self.score(peer) == Score::Avoided);
             if !tries.done.contains(&from) {
                 tries.done.push(from);
             }

@@ -17,9 +17,9 @@ mod pins;
 pub mod pki;
 mod queue;
 mod request;
-mod room;
 mod shed;
 mod tls;
+mod turnover;
 
 pub use ask::{Ask, Candidate, Miss};
 pub use connect::connect_to_any;
@@ -28,4 +28,4 @@ pub use net::Net;
 pub use peers::Score;
 pub use queue::{Overloaded, Queue};
 pub use request::{Lane, Peer, Request, Role, RpcError};
-pub use room::Room;
+pub use turnover::Turnover;

@@ -347,7 +347,7 @@ impl Net {
         self.host.peers.refused(node);
     }
 
-    /// A node that is behind in a job is spared other work.
+    /// A node that is behind in a job is relieved of other work.
     pub fn set_behind(&self, node: NodeId, is_behind: bool) {
         self.host.peers.set_behind(node, is_behind);
     }

@@ -26,7 +26,7 @@ pub enum Score {
     Good,
     Slow,
     /// It has just refused a call, or is behind the others. Others should do the work if they can.
-    Spared,
+    Avoided,
     /// It cannot be reached, or has left a probe unanswered.
     Silent,
 }
@@ -59,7 +59,7 @@ impl Record {
         if self.failed || (is_unanswered && is_older(self.silent_since, PROBE_AFTER)) {
             Score::Silent
         } else if self.is_behind || self.refused.is_some_and(|at| at.elapsed() < MEMORY) {
-            Score::Spared
+            Score::Avoided
         } else if self.slowness() > SLOW {
             Score::Slow
         } else {
@@ -159,7 +159,7 @@ mod tests {
         (0..3).for_each(|_| peers.sample(NODE, 100.0, false));
         assert_eq!(peers.judge(NODE).0, Score::Slow);
         peers.refused(NODE);
-        assert_eq!(peers.judge(NODE).0, Score::Spared);
+        assert_eq!(peers.judge(NODE).0, Score::Avoided);
         advance(MEMORY * 2).await;
         assert_eq!(peers.judge(NODE).0, Score::Good);
     }

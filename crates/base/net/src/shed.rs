@@ -1,4 +1,4 @@
-//! Which calls a server drops unstarted: those that have expired, and those in a standing queue.
+//! Which calls a server drops unstarted: those that have expired, and those in a persistent queue.
 //!
 //! Most of a call's wait is in buffers that neither end can see. So each carries its sender's steady
 //! clock, and has waited as much longer than the quickest recent call on its connection. No safety
@@ -16,8 +16,8 @@ use crate::{Lane, RpcError};
 /// The quickest call is forgotten after twice this, since clocks drift or stop.
 const QUICKEST_KEPT: Duration = Duration::from_secs(1);
 /// A queue stands once no call has been prompt for this long. A stall's backlog clears sooner.
-const STANDING_AFTER: Duration = Duration::from_millis(200);
-/// Of background calls in a standing queue, every so-manieth is served, so that a job still ends.
+const PERSISTENT_AFTER: Duration = Duration::from_millis(200);
+/// Of background calls in a persistent queue, every so-manieth is served, so that a job still ends.
 const LEAST_BACKGROUND_SHARE: u32 = 4;
 
 fn prompt_within(lane: Lane) -> Duration {
@@ -77,7 +77,7 @@ struct LateCalls {
 #[derive(Default)]
 struct Backlog {
     late: Option<LateCalls>,
-    standing: u32,
+    late_calls: u32,
 }
 
 #[derive(Default)]
@@ -100,18 +100,18 @@ impl Shedder {
             backlog.late = None;
             return Ok(());
         }
-        backlog.late.take_if(|late| now - late.latest >= STANDING_AFTER);
+        backlog.late.take_if(|late| now - late.latest >= PERSISTENT_AFTER);
         let late = backlog.late.get_or_insert(LateCalls {
             first: now,
             latest: now,
             only_from: Some(from),
         });
         (late.latest, late.only_from) = (now, late.only_from.filter(|only| *only == from));
-        if now - late.first < STANDING_AFTER || late.only_from.is_some() {
+        if now - late.first < PERSISTENT_AFTER || late.only_from.is_some() {
             return Ok(());
         }
-        backlog.standing = (backlog.standing + 1) % LEAST_BACKGROUND_SHARE;
-        let is_share = lane == Lane::Background && backlog.standing == 0;
+        backlog.late_calls = (backlog.late_calls + 1) % LEAST_BACKGROUND_SHARE;
+        let is_share = lane == Lane::Background && backlog.late_calls == 0;
         is_share.then_some(()).ok_or(RpcError::Overloaded)
     }
 }
@@ -154,7 +154,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_standing_queue_sheds_background_first_and_consensus_never() {
+    async fn a_persistent_queue_sheds_background_first_and_consensus_never() {
         for (wait_ms, expected) in [(50, [100, 100, 40]), (150, [100, 20, 40])] {
             for (lane, expected) in Lane::ALL.into_iter().zip(expected) {
                 let served = served(lane, [wait_ms; 100]).await;
@@ -164,7 +164,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_slow_link_is_no_standing_queue() {
+    async fn one_slow_link_is_no_persistent_queue() {
         assert_eq!(served_from(1, Lane::Foreground, [150; 100]).await, [true; 100]);
     }
 

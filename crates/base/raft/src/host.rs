@@ -422,7 +422,7 @@ fn resume_starts(me: NodeId, now: Timestamp, proof: &Arc<Proof>) -> Starts {
     starts
 }
 
-/// A doubtful log vouches for nobody, so the doubt must end once every replica has caught up.
+/// A suspect log vouches for nobody, so the suspicion must end once every replica has caught up.
 async fn forget_damage(inner: Weak<Inner>, context: Arc<Context>) {
     while context.wal.has_shown_damage() && !context.stopped.is_cancelled() {
         if inner.upgrade().is_some_and(|inner| Host(inner).is_complete()) {

@@ -49,7 +49,7 @@ pub trait Machine: Send + Sync + 'static {
     async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()>;
 
     /// While this is true, an install is given no further piece.
-    fn awaits_room(&self) -> bool {
+    fn awaits_space(&self) -> bool {
         false
     }
 

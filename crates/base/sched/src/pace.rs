@@ -2,7 +2,7 @@
 //!
 //! p99 allows one request in a hundred to be slow. So harm is counted as the seconds' worth of
 //! requests that were slow because of this node, and each such second cuts the rate, which otherwise
-//! climbs in a straight line. Harm that the rate causes settles at a third of what p99 allows. Harm
+//! climbs in a straight line. Harm that the rate causes levels off at a third of what p99 allows. Harm
 //! that it does not cause lowers the rate in proportion, and not to nothing.
 
 use std::f64::consts::LN_2;
@@ -29,7 +29,7 @@ const CLIMB_TAKES: Duration = Duration::from_secs(40);
 /// Above the peak, where nothing is known.
 const DOUBLES_IN: Duration = ms(700);
 /// A stall may be chance, or a cap. So the rate soon doubles again to find out: at first after a
-/// moment, and once the signs of a cap add up, no more often than p99 has room for a stall.
+/// moment, and once the signs of a cap add up, no more often than p99 allows a stall.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_CAP_AFTER: Duration = Duration::from_secs(11);
 const RETRY_LASTS: Duration = Duration::from_secs(3);
@@ -190,7 +190,7 @@ impl Pace {
         } else {
             (self.transfer_takes, 1.0)
         };
-        // Settles where three in four are quick enough, whatever the slowest take.
+        // The size levels off where three in four are quick enough, whatever the slowest take.
         let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
         self.transfer_bytes = bytes.clamp(smallest * least_share, largest);
         self.rest_after(took)
@@ -326,9 +326,9 @@ mod tests {
 
     #[test]
     fn rule_12_the_background_backs_off_before_clients_suffer_from_its_queue() {
-        for spare in [60e6, 600e6] {
-            let rate = mean_rate(|_, rate| (if rate > spare { 45 } else { 5 }, 0));
-            assert!((0.8 * spare..spare).contains(&rate), "{rate} of {spare}");
+        for unused in [60e6, 600e6] {
+            let rate = mean_rate(|_, rate| (if rate > unused { 45 } else { 5 }, 0));
+            assert!((0.8 * unused..unused).contains(&rate), "{rate} of {unused}");
         }
     }
 

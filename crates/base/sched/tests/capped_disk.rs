@@ -107,7 +107,7 @@ impl Node {
     }
 }
 
-/// The share of the spare capacity that the sweep used, and the worst window's p99.
+/// The share of the unused capacity that the sweep used, and the worst window's p99.
 async fn run(cap: Cap, needed_bytes_per_s: f64) -> (f64, Duration) {
     let direction = |_| Direction { cap, free_at_s: 0.0, budget_bytes: 0.0 }.into();
     let node = Arc::new(Node {

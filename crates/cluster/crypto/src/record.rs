@@ -42,7 +42,7 @@ pub fn seal(key: &MintedKey, group: GroupId, owner: Owner, plaintext: &[u8]) -> 
     Record { header, ciphertext: ciphertext.into() }
 }
 
-/// `buffer` holds the plaintext, and then [`TAG_BYTES`] of room.
+/// `buffer` holds the plaintext, and then [`TAG_BYTES`] of space.
 pub fn seal_in_place(key: &DataKey, header: &RecordHeader, buffer: &mut [u8]) {
     let (body, tag) = buffer.split_at_mut(header.chunk.len as usize);
     let (cipher, nonce, aad) = prepare(key, header);

@@ -339,7 +339,7 @@ impl Member {
     }
 
     /// Gives up the lease and ends the background tasks, as a crash would.
-    pub fn abandon(&self) {
+    pub fn halt(&self) {
         self.shared.stopped.cancel();
         self.shared.lease.send_modify(Lease::give_up);
         // Keepers usually hold a `Member`.
@@ -349,7 +349,7 @@ impl Member {
 
     /// Call this once everything is synced. If control cannot be told, the stop counts as a crash.
     pub async fn stop_cleanly(&self) {
-        self.abandon();
+        self.halt();
         if self.is_fake() {
             return;
         }

@@ -41,7 +41,7 @@ impl Memory {
         let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));
         let sealing = view.credential_key.map(KnownKeys::of_credential_key);
         let mut keys = BTreeMap::from_iter(tenants.chain(sealing.map(|it| (CREDENTIAL_KEY.0, it))));
-        // A key that one restored control doubted must not be confirmed to the next.
+        // A key that one restored control left unverified must not be confirmed to the next.
         for (id, version) in &view.restoration.doubtful_keys {
             if let Some(key) = keys.get_mut(id).and_then(|known| known.live.get_mut(version)) {
                 key.fingerprint = Fingerprint::UNKNOWN;
@@ -60,9 +60,9 @@ pub struct KeyTraces {
     pub name: Option<String>,
     /// The versions that segments are under.
     pub used: BTreeMap<KeyVersion, Option<Fingerprint>>,
-    /// This version was active once. Lower ones are revoked, except those `spared`.
+    /// This version was active once. Lower ones are revoked, except those in `exempt`.
     pub fenced_below: KeyVersion,
-    pub spared: BTreeSet<KeyVersion>,
+    pub exempt: BTreeSet<KeyVersion>,
 }
 
 impl KeyTraces {
@@ -71,7 +71,7 @@ impl KeyTraces {
     }
 
     pub fn fences(&self, version: KeyVersion) -> bool {
-        version < self.fenced_below && !self.spared.contains(&version)
+        version < self.fenced_below && !self.exempt.contains(&version)
     }
 }
 

@@ -1,5 +1,5 @@
 //! A folder that is empty or old at a start may be a mount that is not there yet. To give the disk up for it
-//! cannot be undone, so nodes do that only as far as their groups and ranges can spare them (rule 11).
+//! cannot be undone, so nodes do that only as far as their groups and ranges can do without them (rule 11).
 
 use std::collections::BTreeSet;
 use std::io;
@@ -24,7 +24,7 @@ const RANGES_PER_CALL: u32 = 4096;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
 impl Member {
-    /// Returns once the cluster can spare this node's disk. If the folder comes back meanwhile, this
+    /// Returns once the cluster can do without this node's disk. If the folder comes back meanwhile, this
     /// fails with [`io::ErrorKind::Interrupted`], and the next start finds the disk whole.
     pub async fn wait_to_give_up(
         &self,
@@ -81,7 +81,7 @@ impl Member {
         }
     }
 
-    /// Why this node's disk cannot be spared now. It can as the only one of each of its groups, and
+    /// Why the cluster still needs this node's disk. It may go as the only loss of each of its groups, and
     /// beside a majority of each of its ranges. Silence shows no majority, so those must answer.
     async fn obstacle(&self) -> Option<String> {
         // It is in no group or range then, and control would not list them for it.
@@ -99,15 +99,15 @@ impl Member {
         let partners: BTreeSet<_> =
             groups.flat_map(|it| it.nodes()).filter(|id| *id != me).collect();
         let voters = ranges.iter().flat_map(|range| range.voters.iter().copied());
-        let (started, doubted) = tokio::join!(
+        let (started, at_risk) = tokio::join!(
             self.started_among(voters.chain(partners.iter().copied()).collect()),
-            self.other_nodes_in_doubt()
+            self.other_nodes_at_risk()
         );
         // A node may have become a new incarnation before it answered.
         let view = self.view();
         // One that has just restarted counts as up until its lease has ended.
         let is_starting = |id: &NodeId| view.is_up(*id) && !started.contains(id);
-        let partner = partners.into_iter().find(|id| doubted.contains(id) || is_starting(id));
+        let partner = partners.into_iter().find(|id| at_risk.contains(id) || is_starting(id));
         let voter = || ranges.iter().find_map(|range| missed_by(range, me, &started, &view));
         let other = partner.or_else(voter)?;
         let name = view.nodes.get(&other).map_or("a node", |node| &node.name);
@@ -138,7 +138,7 @@ impl Member {
     }
 
     /// Those that are being refilled, or that run with no lease and so may be waiting here too.
-    async fn other_nodes_in_doubt(&self) -> BTreeSet<NodeId> {
+    async fn other_nodes_at_risk(&self) -> BTreeSet<NodeId> {
         let view = self.view();
         let is_other = |id: &NodeId| *id != self.me() && !view.is_evicted(*id);
         let members = view.groups.values().flat_map(|group| &group.members);

@@ -69,7 +69,7 @@ fn shortened(cause: &str) -> String {
 
 impl Member {
     /// Says that `work` fails, with the file or peer and the system's error, or with `None` that it
-    /// succeeds again. Other nodes then spare this one that work, so the caller must go on trying.
+    /// succeeds again. Other nodes then relieve this one of that work, so the caller must go on trying.
     pub fn report_trouble(&self, work: Work, cause: Option<String>) {
         self.shared.report_trouble(work, cause);
     }

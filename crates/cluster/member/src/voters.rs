@@ -90,9 +90,9 @@ impl Addresses {
         let net = self.finder.net();
         loop {
             sleep(ASK_EVERY).await;
-            let mut in_doubt = self.candidates.lock().clone();
-            in_doubt.retain(|id, known| known.len() > 1 && *id != net.me() && net.is_silent(*id));
-            let trials = in_doubt.into_iter().map(|(id, tried)| async move {
+            let mut ambiguous = self.candidates.lock().clone();
+            ambiguous.retain(|id, known| known.len() > 1 && *id != net.me() && net.is_silent(*id));
+            let trials = ambiguous.into_iter().map(|(id, tried)| async move {
                 if net.call(id, ListVoters, ADDRESS_TRIAL).await.is_err_and(is_absent)
                     && let Some(known) = self.candidates.lock().get_mut(&id)
                     && *known == tried

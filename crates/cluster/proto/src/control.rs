@@ -240,7 +240,7 @@ pub struct KeyGaps {
     /// The node's key files with the number of a version whose fingerprint control does not know.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub unidentified: Vec<(TenantId, KeyVersion, keyfall_types::Fingerprint)>,
-    /// Its files for such a version, or for one in doubt, whose keys are known to have been committed.
+    /// Its files for such a version, or for an unverified one, whose keys are known to have been committed.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub committed: Vec<(TenantId, KeyVersion, keyfall_types::Fingerprint)>,
 }

@@ -18,7 +18,7 @@ pub struct Exposure {
     pub except: BTreeSet<KeyVersion>,
     /// Included versions whose copies an earlier job spread over several, not all of which are exposed.
     #[serde(default, with = "keyfall_types::since_v4")]
-    pub doubtful: BTreeSet<KeyVersion>,
+    pub uncertain: BTreeSet<KeyVersion>,
     /// The revision that began the first count since the latest revocation, or [`Self::UNCOUNTED`].
     /// `None` before format 4, where no version is marked as late.
     #[serde(default, with = "keyfall_types::since_v4")]
@@ -33,7 +33,7 @@ impl Exposure {
     }
 
     pub fn surely_includes(&self, written_under: KeyVersion) -> bool {
-        self.includes(written_under) && !self.doubtful.contains(&written_under)
+        self.includes(written_under) && !self.uncertain.contains(&written_under)
     }
 
     /// A later job's is greater, and so is that of the same job after a further revocation.
@@ -61,7 +61,7 @@ pub struct ExposedVersion {
     pub modified: Timestamp,
     /// Deleted or overwritten since the fence.
     pub deleted: bool,
-    /// False if the job spared some versions, and its copies may all have been under those.
+    /// False if the job left out some versions, and its copies may all have been under those.
     pub certain: bool,
     /// Its chunks' ids, as the audit names them for reads. `None` if they have been collected, or
     /// are too many for a page.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum Work {
     /// Write, sync or read its copies.
     Store,
-    /// Find room for new data.
+    /// Find space for new data.
     Space,
     /// Rewrite what it has under a revoked key.
     Sweep,

@@ -196,8 +196,8 @@ export function showJob(s, now, isShownAbove) {
   ];
   if (s.phase === "sweeping") {
     const limit = s.steering.limit_bytes_per_s;
-    const standing = (s.deadline ?? now) < now ? " has passed" : s.deadline_at_risk ? " is at risk" : "";
-    const deadline = `Deadline ${time(s.deadline ?? "")} UTC${standing}.`;
+    const outlook = (s.deadline ?? now) < now ? " has passed" : s.deadline_at_risk ? " is at risk" : "";
+    const deadline = `Deadline ${time(s.deadline ?? "")} UTC${outlook}.`;
     // A node that has not said how much it has left is taken to have as much as the others had.
     const whole = ((s.bytes_done + s.bytes_left) * s.nodes_total) / Math.max(1, s.nodes_total - s.nodes_unknown);
     const limited = limit === null ? "" : ` Limited to ${bytes(limit)}/s on each node.`;

@@ -10,13 +10,13 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use keyfall_net::{Net, Room};
+use keyfall_net::{Net, Turnover};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-/// At this many, the oldest is closed, between requests, to make room.
+/// At this many, the oldest is closed, between requests, so that a new one gets in.
 const MAX_CONNECTIONS: usize = 256;
 /// For the handshake, and for each request's head.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,13 +24,13 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Dropping this future closes the listener and every connection.
 pub async fn serve(listener: TcpListener, net: Net, router: Router) {
-    let room = Arc::new(Room::default());
+    let turnover = Arc::new(Turnover::default());
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((tcp, from)) => {
-                room.make(&mut connections, MAX_CONNECTIONS).await;
-                let served = serve_connection(tcp, net.clone(), router.clone(), room.clone());
+                turnover.free_a_slot(&mut connections, MAX_CONNECTIONS).await;
+                let served = serve_connection(tcp, net.clone(), router.clone(), turnover.clone());
                 connections.spawn(async move {
                     if let Err(cause) = served.await {
                         tracing::debug!(%from, %cause, "an admin connection ended");
@@ -49,12 +49,12 @@ async fn serve_connection(
     tcp: TcpStream,
     net: Net,
     router: Router,
-    room: Arc<Room>,
+    turnover: Arc<Turnover>,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let identity = net.identity().ok_or_else(|| io::Error::other("the node has no certificate"))?;
     let handshake = TlsAcceptor::from(identity.https_config()).accept(tcp);
-    let mut asked_to_close = pin!(room.is_wanted());
+    let mut asked_to_close = pin!(turnover.is_wanted());
     let stream = tokio::select! {
         stream = timeout(CLIENT_TIMEOUT, handshake) => stream??,
         () = &mut asked_to_close => return Ok(()),

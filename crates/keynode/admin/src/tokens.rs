@@ -53,8 +53,9 @@ impl Admins {
         self.0
             .retain(|name, hash| hash.is_empty() || !view.restoration.rules_out_token(name, hash));
         for (name, hash) in &view.admins {
-            let is_doubted = view.restoration.awaits_disks && self.0.get(name) != hash.as_ref();
-            self.0.insert(name.clone(), hash.clone().filter(|_| !is_doubted).unwrap_or_default());
+            let is_unverified = view.restoration.awaits_disks && self.0.get(name) != hash.as_ref();
+            self.0
+                .insert(name.clone(), hash.clone().filter(|_| !is_unverified).unwrap_or_default());
         }
         self
     }

@@ -325,7 +325,7 @@ impl ChainCopy {
         self.move_to(&self.suspect_file())
     }
 
-    /// The same by an operator's order, which settles the matter.
+    /// The same by an operator's order, which decides the matter.
     pub fn set_aside(&self) -> io::Result<()> {
         self.move_to(&self.damaged_file())
     }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
 use crate::peers::{AllTips, Answer, Append, ReadPiece, ask, gather_tips};
-use crate::reserve::check_room;
+use crate::reserve::check_space;
 
 pub(crate) const FOLDER: &str = "audit";
 const FETCH_EVERY: Duration = Duration::from_secs(10);
@@ -117,7 +117,7 @@ impl Library {
     async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
         let disk = self.disk.clone();
         let append = move |copy: &ChainCopy| {
-            check_room(&*disk)?;
+            check_space(&*disk)?;
             copy.append(offset, &piece)
         };
         let length = self.with_copy(&chain, Queue::Writes, append).await;

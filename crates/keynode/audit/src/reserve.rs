@@ -1,7 +1,7 @@
-//! Keeps room on a key node's disk for control's log, key files and the lease counter.
+//! Keeps space on a key node's disk for control's log, key files and the lease counter.
 //!
 //! A ballast file holds space, and gives it up as the disk fills, so that audited reads go on while
-//! the operator makes room. The audit is the only thing that grows without end, and it leaves the
+//! the operator frees space. The audit is the only thing that grows without end, and it leaves the
 //! last of the disk to the rest.
 
 use std::io;
@@ -26,11 +26,11 @@ fn floor_bytes(space: Space) -> u64 {
 }
 
 /// Blocks.
-pub(crate) fn check_room(disk: &dyn Disk) -> io::Result<()> {
+pub(crate) fn check_space(disk: &dyn Disk) -> io::Result<()> {
     let space = disk.space()?;
     let why = "the disk is full; free some space, or run `keyfall audit archive`";
-    let has_room = space.free_bytes >= floor_bytes(space);
-    if has_room { Ok(()) } else { Err(io::Error::new(io::ErrorKind::StorageFull, why)) }
+    let has_space = space.free_bytes >= floor_bytes(space);
+    if has_space { Ok(()) } else { Err(io::Error::new(io::ErrorKind::StorageFull, why)) }
 }
 
 /// Sizes the ballast so that twice the floor is free, if it can be. Counts as free only what lies

@@ -18,7 +18,7 @@ use crate::entry::node_name;
 use crate::frame::Walk;
 use crate::library::Library;
 use crate::peers::{Answer, CheckCopies, ask, gather_tips};
-use crate::reserve::check_room;
+use crate::reserve::check_space;
 
 const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends before the API gives up, so that a voter that hangs is named.
@@ -199,8 +199,8 @@ impl Library {
         let mut faulty = findings.values().filter(|it| it.damage.is_some() || !it.unmet.is_empty());
         if faulty.clone().next().is_some() && faulty.all(Finding::is_only_short) {
             let disk = self.disk.clone();
-            let room = self.disk.run(Queue::Reads, move || check_room(&*disk));
-            room.await.map_err(|error| error.to_string())?;
+            let checked = self.disk.run(Queue::Reads, move || check_space(&*disk));
+            checked.await.map_err(|error| error.to_string())?;
         }
         Ok(findings)
     }

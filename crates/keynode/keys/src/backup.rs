@@ -128,7 +128,7 @@ pub struct Restored {
 }
 
 /// Only adds files. The node must be stopped. Without `live`, its roster says which keys there are.
-/// Only the `committed` ones may later take the place of a key that control doubts.
+/// Only the `committed` ones may later take the place of an unverified key.
 pub async fn restore_keys(
     backup: KeyPlace<'_>,
     node: KeyPlace<'_>,

@@ -33,7 +33,7 @@ pub(crate) struct Roster {
     emptied: BTreeSet<TenantId>,
     /// A restored control may have the wrong key for these.
     #[serde(default, with = "keyfall_types::since_v4")]
-    doubtful: BTreeSet<(TenantId, KeyVersion)>,
+    unverified: BTreeSet<(TenantId, KeyVersion)>,
     /// A restored control has yet to hear the disks, so any key may turn out wrong.
     #[serde(default, with = "keyfall_types::since_v4")]
     is_provisional: bool,
@@ -77,7 +77,7 @@ impl Roster {
                 .filter(|(_, t)| t.is_emptied())
                 .map(|(id, _)| *id)
                 .collect(),
-            doubtful: view.restoration.doubtful_keys.iter().copied().collect(),
+            unverified: view.restoration.doubtful_keys.iter().copied().collect(),
             is_provisional: view.restoration.awaits_disks,
             committed: BTreeSet::new(),
         }
@@ -103,9 +103,9 @@ impl Roster {
         self.fingerprint_for(name) == Some(Fingerprint::UNKNOWN)
     }
 
-    /// Whether this key was committed, and control knows none of its number or doubts its own.
-    pub fn settles_doubt(&self, name: &KeyName) -> bool {
-        self.committed.contains(name) && self.is_in_doubt(name)
+    /// Whether this key was committed, and control knows none of its number or has not verified its own.
+    pub fn verifies(&self, name: &KeyName) -> bool {
+        self.committed.contains(name) && self.needs_verifying(name)
     }
 
     pub fn note_committed(&mut self, names: impl IntoIterator<Item = KeyName>) {
@@ -126,13 +126,13 @@ impl Roster {
         Some(versions[index].1)
     }
 
-    fn is_in_doubt(&self, name: &KeyName) -> bool {
-        self.is_unidentified(name) || self.doubtful.contains(&(name.tenant, name.version))
+    fn needs_verifying(&self, name: &KeyName) -> bool {
+        self.is_unidentified(name) || self.unverified.contains(&(name.tenant, name.version))
     }
 
-    /// Whether it is settled which live key has that number.
+    /// Whether it is certain which live key has that number.
     fn is_sure_of(&self, name: &KeyName) -> bool {
-        !self.is_provisional && self.fingerprint_for(name).is_some() && !self.is_in_doubt(name)
+        !self.is_provisional && self.fingerprint_for(name).is_some() && !self.needs_verifying(name)
     }
 
     /// Whether the key's version is destroyed, which proved that no disk has anything under that

@@ -104,8 +104,7 @@ impl KeyRing {
             let names = state.filed.keys().filter(|name| is_wanted(roster, name));
             Vec::from_iter(names.map(|it| (it.tenant, it.version, it.fingerprint)))
         };
-        let (unidentified, committed) =
-            (files(Roster::is_unidentified), files(Roster::settles_doubt));
+        let (unidentified, committed) = (files(Roster::is_unidentified), files(Roster::verifies));
         let has_gaps = !holds || !has_erased || !committed.is_empty();
         let gaps = KeyGaps {
             revision: roster.revision,

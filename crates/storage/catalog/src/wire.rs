@@ -266,7 +266,7 @@ pub struct Absorb {
 
 /// How much of its headroom a disk has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Room {
+pub enum SpaceLevel {
     #[default]
     Enough,
     /// Too little for new data.
@@ -277,7 +277,7 @@ pub enum Room {
 
 /// From a follower to its leader. Answered with the ranges that have a majority without the sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShortOfSpace(pub Room);
+pub struct ShortOfSpace(pub SpaceLevel);
 
 /// What a node leads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

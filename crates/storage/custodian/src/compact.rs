@@ -36,7 +36,7 @@ impl Task for Compaction {
         // With tens of thousands of keys this takes too long for a thread that serves clients.
         let plan = store.disk().run(Queue::Background, move || {
             let (mut segments, is_fenced) = (job_store.segment_infos(), job_store.fenced());
-            let (spare_bytes, part_bytes) = job_store.measure_room()?;
+            let (spare_bytes, part_bytes) = job_store.measure_space()?;
             let stored_bytes = segments.iter().map(|s| s.file_bytes).sum();
             let fullness = Fullness { stored_bytes, spare_bytes, part_bytes };
             segments.retain(|s| !s.name.is_foreign(&view));

@@ -96,7 +96,7 @@ pub struct Fullness {
 }
 
 impl Fullness {
-    /// The share of a segment that may be dead: a third, or as much as is spare of the disk.
+    /// The share of a segment that may be dead: a third, or the disk's spare share if that is less.
     fn dead_share(self, segment: &SegmentInfo) -> f64 {
         // Up to an eighth of a fresh segment is padding, which is not worth rewriting a whole disk for.
         let least = if segment.dead_copies > 0 { 1.0 / 64.0 } else { 1.0 / 8.0 };
@@ -221,12 +221,12 @@ mod tests {
     fn compaction_takes_the_wasteful_and_crowds_of_small_segments() {
         let mut segments = vec![segment(1, 60, 64, 0), segment(2, 30, 64, 0), segment(3, 9, 64, 0)];
         segments.extend((10..17).map(|id| segment(id, 1, 1, 0)));
-        let roomy =
+        let ample =
             Fullness { stored_bytes: 200 * MIB, spare_bytes: 200 * MIB, part_bytes: u64::MAX };
-        assert_eq!(ids(&compaction(segments.clone(), 64 * MIB, roomy).steps), [[3, 2]]);
+        assert_eq!(ids(&compaction(segments.clone(), 64 * MIB, ample).steps), [[3, 2]]);
         segments.push(segment(17, 1, 1, 0));
         assert_eq!(
-            ids(&compaction(segments, 64 * MIB, roomy).steps),
+            ids(&compaction(segments, 64 * MIB, ample).steps),
             [vec![3, 2], (10..18).collect()]
         );
     }

@@ -90,7 +90,7 @@ impl ProgressReports {
             progress.lacks_keys |=
                 any_lacks_keys && progress.trouble.is_none() && sweep.waits_for_turn_or_keys();
             if !sweep.steered.is_paused() {
-                // Aimed at half time, which leaves room for the proof and for a rebuild.
+                // Aimed at half time, which leaves time for the proof and for a rebuild.
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);
                 need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }

@@ -1,7 +1,7 @@
 //! Copies the live records of some segments into a new one, swaps, and unlinks (rule 2).
 //!
 //! The sweep gives it keys, and compaction does not. It can be dropped at any await: the sources
-//! stay until the index has left them, and an abandoned output is only dead space,
+//! stay until the index has left them, and an unfinished output is only dead space,
 //! which compaction frees.
 
 use std::collections::VecDeque;
@@ -16,7 +16,8 @@ use keyfall_sched::Class;
 use keyfall_store::format::footer::{Listed, footer_len};
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
-    Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Rewritten, Room, SegmentKey,
+    Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Reservation, Rewritten,
+    SegmentKey,
 };
 
 use crate::buffers::{BufferPool, Buffers};
@@ -61,14 +62,14 @@ fn space_for(copy: &Listed) -> u64 {
     (copy.entry.bytes() + footer_len(1) - footer_len(0)) as u64
 }
 
-fn count_fitting(sizes: impl Iterator<Item = u64>, room_bytes: u64) -> usize {
-    sizes.scan(room_bytes, |left, size| left.checked_sub(size).map(|rest| *left = rest)).count()
+fn count_fitting(sizes: impl Iterator<Item = u64>, reserved_bytes: u64) -> usize {
+    sizes.scan(reserved_bytes, |left, size| left.checked_sub(size).map(|rest| *left = rest)).count()
 }
 
 /// Takes the copies that fit off the front, and at least one.
-fn take_part(rest: &mut VecDeque<Source>, room_bytes: u64) -> Vec<Arc<Source>> {
+fn take_part(rest: &mut VecDeque<Source>, reserved_bytes: u64) -> Vec<Arc<Source>> {
     let sizes = rest.iter().flat_map(|source| &source.listing.copies).map(space_for);
-    let (mut count, mut part) = (count_fitting(sizes, room_bytes).max(1), Vec::new());
+    let (mut count, mut part) = (count_fitting(sizes, reserved_bytes).max(1), Vec::new());
     while let Some(Source { claim, listing, keys }) = rest.front_mut().filter(|_| count > 0) {
         let taken = count.min(listing.copies.len());
         count -= taken;
@@ -160,17 +161,17 @@ impl Rewriter {
             source.claim.unlink_if_empty().await?;
         }
         while !rest.is_empty() {
-            let (mut room, has_waited) = self.room_for(&rest, steered).await?;
-            let part = take_part(&mut rest, room.bytes);
+            let (mut reservation, has_waited) = self.reserve(&rest, steered).await?;
+            let part = take_part(&mut rest, reservation.bytes);
             let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
             let output =
                 self.opener.store.create_output(key, bytes as usize, copies as usize).await?;
-            room.note_allocated();
+            reservation.note_allocated();
             let filled = self.fill(&output, &part, class, Pending::new(steered, has_waited)).await;
             let claim = output.claim().clone();
             drop(output);
             for claim in iter::once(&claim).chain(part.iter().map(|source| &source.claim)) {
-                if !claim.unlink_if_empty().await? && (has_waited || room.is_of_headroom()) {
+                if !claim.unlink_if_empty().await? && (has_waited || reservation.is_of_headroom()) {
                     claim.punch_holes().await;
                 }
             }
@@ -184,16 +185,16 @@ impl Rewriter {
     /// Also says whether the wait for the operator's limit is over. Where space is short that wait
     /// comes first, for a second's worth, so that no space is held through it. Without holes a part
     /// frees nothing, so the wait is then for all the rest, which no pause cuts short.
-    async fn room_for(
+    async fn reserve(
         &self,
         rest: &VecDeque<Source>,
         steered: &Steered,
-    ) -> Result<(Room, bool), RewriteError> {
+    ) -> Result<(Reservation, bool), RewriteError> {
         let (store, limit) = (&self.opener.store, steered.limit_of_pass());
         let sizes = || rest.iter().flat_map(|source| &source.listing.copies).map(space_for);
         let mut bytes = sizes().sum();
-        if let Some(room) = store.spare_room(bytes, limit.is_some()).await? {
-            return Ok((room, false));
+        if let Some(reservation) = store.reserve_spare(bytes, limit.is_some()).await? {
+            return Ok((reservation, false));
         }
         let has_holes = rest[0].claim.can_punch_holes().await;
         if let Some(limit) = limit.filter(|_| has_holes) {
@@ -204,7 +205,7 @@ impl Rewriter {
         if waits_first {
             steered.before_block(bytes as usize).await?;
         }
-        Ok((store.room_for_part(bytes, has_holes).await?, waits_first))
+        Ok((store.reserve_part(bytes, has_holes).await?, waits_first))
     }
 
     async fn fill(

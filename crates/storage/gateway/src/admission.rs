@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::budget::{Budget, PATIENCE, RECHECK, Share};
 
 const TARGET: Duration = Duration::from_millis(15);
-/// On top of what the rate allows: room for bursts, and for a gateway to win its share of the cluster.
+/// On top of what the rate allows: a margin for bursts, and for a gateway to win its share of the cluster.
 const ALWAYS_AT_WORK: u64 = 24;
 const TICK: Duration = RECHECK;
 /// Rates are taken over this many ticks. A request that works longer has stalled, as in a failover, and
@@ -236,7 +236,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn overload_keeps_the_peak_rate_spares_a_quiet_tenant_and_ends_with_the_load() {
+    async fn overload_keeps_the_peak_rate_serves_a_quiet_tenant_and_ends_with_the_load() {
         for times in [2, 5] {
             let model = Model::new();
             let (_, greedy, quiet, after) = tokio::join!(

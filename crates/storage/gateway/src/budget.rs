@@ -56,7 +56,7 @@ impl Budget {
 
     /// What is held beyond a smaller capacity stays held.
     pub fn resize(&self, capacity: u64) {
-        self.settle(|accounts| std::mem::replace(&mut accounts.capacity, capacity) < capacity);
+        self.update(|accounts| std::mem::replace(&mut accounts.capacity, capacity) < capacity);
     }
 
     /// A share that is to [grow](Share::try_resize).
@@ -97,7 +97,7 @@ impl Budget {
             return Err(slow_down());
         }
         let (began, (grant, mut granted)) = (Instant::now(), oneshot::channel());
-        self.settle(|accounts| {
+        self.update(|accounts| {
             accounts.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
             true
         });
@@ -110,12 +110,12 @@ impl Budget {
         }
         drop(granted);
         // A smaller request may have been queued behind this one.
-        self.settle(|_| true);
+        self.update(|_| true);
         Err(slow_down())
     }
 
-    /// Serves the waiters for whom there is now room, if `change` says that there may be more.
-    fn settle(&self, change: impl FnOnce(&mut Accounts) -> bool) {
+    /// Serves the waiters for whom there are now bytes, if `change` says that there may be more.
+    fn update(&self, change: impl FnOnce(&mut Accounts) -> bool) {
         let served = {
             let mut accounts = self.0.lock();
             if change(&mut accounts) { accounts.serve_waiters() } else { Vec::new() }
@@ -160,7 +160,7 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.budget.settle(|accounts| {
+        self.budget.update(|accounts| {
             accounts.give_back(self.tenant, self.amount);
             true
         });

@@ -44,7 +44,7 @@ pub struct GatewayConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// At this many, the oldest connection is closed, between requests, to make room.
+    /// At this many, the oldest connection is closed, between requests, so that a new one gets in.
     pub connections: usize,
     /// Requests being worked on. Further ones wait briefly, then get `SlowDown`.
     pub requests: u64,
@@ -87,8 +87,8 @@ impl Limits {
     /// As many as leave the node the files that it needs for segments, the catalog and its peers.
     pub(crate) fn connections_within(&self, open_files: u64) -> usize {
         const FOR_THE_REST: u64 = 4096;
-        let spare = open_files.saturating_sub(FOR_THE_REST).max(open_files / 4);
-        (self.connections as u64).min(spare) as usize
+        let allowed = open_files.saturating_sub(FOR_THE_REST).max(open_files / 4);
+        (self.connections as u64).min(allowed) as usize
     }
 
     pub(crate) fn check(&self) -> io::Result<()> {

@@ -93,12 +93,12 @@ impl Gateway {
 
     /// A request that began a bucket's change may have been dropped. Left so, the bucket's ranges
     /// would disagree, or a deletion would wait for the day that the bucket is empty.
-    pub async fn finish_bucket_changes(self, unsettled: impl Stream<Item = BucketName>) {
+    pub async fn finish_bucket_changes(self, unfinished: impl Stream<Item = BucketName>) {
         const AT_ONCE: usize = 16;
         let backend = &self.front.backend;
         // One that fails is named again.
         let finish = |bucket| async move { drop(backend.home(&bucket).await) };
-        unsettled.for_each_concurrent(AT_ONCE, finish).await;
+        unfinished.for_each_concurrent(AT_ONCE, finish).await;
     }
 
     /// Answers a request that came by no socket.

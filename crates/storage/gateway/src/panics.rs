@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::Poll;
 
 thread_local! {
-    /// Whether the code that this thread is running can be abandoned halfway.
+    /// Whether the code that this thread is running can be stopped halfway.
     static CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -28,7 +28,7 @@ pub fn abort_on_panics_outside_requests() {
 
 /// `None` if `work` panicked. Tasks that it spawns are not covered.
 ///
-/// It is borrowed, as a future that is moved in takes its room twice and is copied.
+/// It is borrowed, as a future that is moved in takes its space twice and is copied.
 pub(crate) fn contain<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = Option<F::Output>> {
     poll_fn(move |cx| {
         let poll = AssertUnwindSafe(|| with_containment(true, || work.as_mut().poll(cx)));

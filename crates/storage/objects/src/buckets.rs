@@ -17,10 +17,10 @@ pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal
 }
 
 /// The buckets whose homes are in `bounds`, and have a change under way.
-pub fn unsettled_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
+pub fn unfinished_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
     let homes = scan_span(rows, Table::Homes, bounds);
     let names =
-        homes.filter(|(_, home)| !decode::<Home>(home).settled).map(|(key, _)| name_of(&key).0);
+        homes.filter(|(_, home)| !decode::<Home>(home).installed).map(|(key, _)| name_of(&key).0);
     names.map(|home| BucketName { tenant: home.tenant, name: home.key }).collect()
 }
 
@@ -38,11 +38,11 @@ pub(crate) fn change_home(
             let versioning = if object_lock { Versioning::Enabled } else { Versioning::Never };
             let config = BucketConfig { versioning, object_lock, default_retention: None };
             let state = BucketState { epoch, phase: Phase::Open, config };
-            Home { state, settled: false, created: clock.now, tags: Vec::new() }
+            Home { state, installed: false, created: clock.now, tags: Vec::new() }
         }
         (None, _) => return Err(Refusal::NoSuchBucket),
     };
-    if home.settled && home.state.phase == Phase::Gone {
+    if home.installed && home.state.phase == Phase::Gone {
         rows.delete(Table::Homes, &key);
         store(rows, Table::FormerHomes, key, &home.state.epoch);
     } else {
@@ -56,13 +56,13 @@ fn next_home(mut home: Home, change: HomeChange) -> Result<Home, Refusal> {
     match change {
         HomeChange::Installed { epoch } if epoch == current => match phase {
             Phase::Closed => phase = Phase::Gone,
-            Phase::Open | Phase::Gone => home.settled = true,
+            Phase::Open | Phase::Gone => home.installed = true,
         },
         HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
             phase = Phase::Open;
         }
         HomeChange::Installed { .. } | HomeChange::NotEmpty { .. } => {}
-        _ if !home.settled => return Err(Refusal::BucketChanging),
+        _ if !home.installed => return Err(Refusal::BucketChanging),
         HomeChange::Create { .. } => return Err(Refusal::BucketExists),
         HomeChange::SetVersioning { enabled: true } => config.versioning = Versioning::Enabled,
         HomeChange::SetVersioning { enabled: false } => config.versioning = Versioning::Suspended,
@@ -78,7 +78,7 @@ fn next_home(mut home: Home, change: HomeChange) -> Result<Home, Refusal> {
     }
     if (phase, config) != (home.state.phase, home.state.config) {
         home.state = BucketState { epoch: current + 1, phase, config };
-        home.settled = false;
+        home.installed = false;
     }
     Ok(home)
 }

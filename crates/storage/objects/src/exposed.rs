@@ -166,7 +166,7 @@ pub(crate) fn page(
             certain: object.key_versions.iter().any(|one| exposure.surely_includes(*one))
                 || object.key_versions.is_empty()
                     && exposure.except.is_empty()
-                    && exposure.doubtful.is_empty(),
+                    && exposure.uncertain.is_empty(),
             chunks: chunk_ids(rows, &split_point(&one.place)?, object.layout),
             late: is_late(exposure, object),
         })

@@ -20,7 +20,7 @@ mod rows;
 mod uploads;
 mod writes;
 
-pub use buckets::{finish_merge, prepare_split, unsettled_buckets};
+pub use buckets::{finish_merge, prepare_split, unfinished_buckets};
 pub use growth::{Growth, growth};
 #[cfg(feature = "memory")]
 pub use memory::MemoryRows;

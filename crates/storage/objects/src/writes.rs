@@ -124,7 +124,7 @@ impl<'a> Writer<'a> {
             return Err(Refusal::Locked);
         }
         check_conditions(&commit.conditions, &version)?;
-        // The steady clock shows that every replica knows the row that spares the search.
+        // The steady clock shows that every replica knows the row that saves the search.
         history::remove(self.rows, &self.at, &version, self.clock.steady.is_some());
         self.release(&version, commit);
         Ok(self.report(Some(&version)))

@@ -60,7 +60,7 @@ impl Task for GroupTask {
         match duty(repair.net.me(), group) {
             // The members may lack a write that this node has, so the offer does not wait.
             Duty::HandOver if self.was_due_back => {
-                repair.store.settle(id, group.epoch).await?;
+                repair.store.drain_writes(id, group.epoch).await?;
                 repair.offer(id, group).await?;
                 self.until_comparison = view.settings.compare_every;
             }
@@ -270,7 +270,7 @@ impl Repair {
     }
 
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
-        self.store.settle(id, group.epoch).await?;
+        self.store.drain_writes(id, group.epoch).await?;
         // Only these are dropped. What an unread segment adds meanwhile waits for the next offer.
         let copies: Vec<_> = self.store.all_entries(id).collect();
         let has_sound = copies.iter().any(|copy| !copy.is_damaged());
@@ -332,7 +332,7 @@ impl Repair {
 
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {
         let pulled = async {
-            self.store.settle(id, epoch).await?;
+            self.store.drain_writes(id, epoch).await?;
             let slices = self.compare_with(from, id, epoch).await?.slices;
             self.pull(from, id, &slices, Take::Uncondemned).await
         };

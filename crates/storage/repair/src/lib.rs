@@ -3,9 +3,8 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
-//! cannot, and `scrub` and `abandoned` find damage and garbage.
+//! cannot, and `scrub` and `unused` find damage and garbage.
 
-mod abandoned;
 mod compare;
 mod copy;
 mod damage;
@@ -14,6 +13,7 @@ mod groups;
 mod mend;
 mod scrub;
 mod serve;
+mod unused;
 mod wire;
 
 use std::sync::Arc;
@@ -84,15 +84,15 @@ impl Repair {
         repair
     }
 
-    /// Never returns; drop it to stop. `take_abandoned` gives the gateway's tries that were not used.
-    pub async fn run(self, take_abandoned: impl Fn() -> Vec<(ChunkRef, Owner)>) {
+    /// Never returns; drop it to stop. `take_unused` gives the gateway's tries that were not used.
+    pub async fn run(self, take_unused: impl Fn() -> Vec<(ChunkRef, Owner)>) {
         let scheduler = self.member.scheduler();
         let mend = scheduler.run(mend::Mend::new(self.clone()));
         tokio::join!(
             self.tend_groups(),
             mend,
             scheduler.run(scrub::Scrub::new(self.clone())),
-            self.drop_abandoned(take_abandoned)
+            self.drop_unused(take_unused)
         );
     }
 

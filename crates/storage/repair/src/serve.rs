@@ -60,7 +60,7 @@ impl Repair {
     }
 
     async fn differing_slices(&self, request: CompareCopies) -> Result<Comparison, StoreError> {
-        self.store.settle(request.group, request.epoch).await?;
+        self.store.drain_writes(request.group, request.epoch).await?;
         // The summary leaves damage out, which may be found or mended while it is taken.
         let has_unread_segments = self.store.has_unread_segments();
         let mut damaged = self.damaged_in(request.group);

@@ -129,7 +129,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn it_makes_room_for_data_keys_even_while_nobody_reads() {
+    async fn it_makes_space_for_data_keys_even_while_nobody_reads() {
         let data_key_bytes = watch::Sender::new(0);
         let (cache, content) =
             (ChunkCache::new(data_key_bytes.subscribe()), Bytes::from(vec![0; 1 << 17]));

@@ -46,11 +46,11 @@ struct Inner {
     locality: locality::Locality,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
-    abandoned: Mutex<Vec<(ChunkRef, Owner)>>,
+    unused: Mutex<Vec<(ChunkRef, Owner)>>,
 }
 
 impl Replicas {
-    /// The cache of chunks leaves room for `data_key_bytes`.
+    /// The cache of chunks leaves space for `data_key_bytes`.
     pub fn new(
         net: Net,
         member: Member,
@@ -66,7 +66,7 @@ impl Replicas {
             keys,
             cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
-            abandoned: Mutex::default(),
+            unused: Mutex::default(),
         });
         relay::serve(&inner);
         inner.member.add_fence_keeper(inner.cache.keeper(inner.member.me()));

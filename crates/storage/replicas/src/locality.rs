@@ -1,4 +1,4 @@
-//! Whether a new chunk goes to one of this node's own groups, which spares the network a third of
+//! Whether a new chunk goes to one of this node's own groups, which saves the network a third of
 //! its copies.
 //!
 //! The fullest node sets a job's finish time, so a gateway does that only while its node gets no
@@ -32,7 +32,7 @@ impl Tally {
         self.estimated_mean = self.estimated_mean * kept + to_mean;
     }
 
-    fn has_room(&self) -> bool {
+    fn is_under_share(&self) -> bool {
         self.here < self.estimated_mean * FAIR_EXCESS
     }
 }
@@ -58,8 +58,9 @@ impl Locality {
     }
 
     pub fn preferred_groups(&self, view: &ClusterView, tenant: TenantId) -> Arc<[GroupId]> {
-        let has_room = self.tallies.get(&tenant).is_some_and(|tally| tally.lock().has_room());
-        if has_room { self.own_groups(view) } else { Arc::default() }
+        let is_under_share =
+            self.tallies.get(&tenant).is_some_and(|tally| tally.lock().is_under_share());
+        if is_under_share { self.own_groups(view) } else { Arc::default() }
     }
 
     fn own_groups(&self, view: &ClusterView) -> Arc<[GroupId]> {

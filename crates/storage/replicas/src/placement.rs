@@ -123,7 +123,7 @@ mod tests {
         assert_eq!(order(&group), [3, 2, 1]);
         group.members[2].filled = false;
         assert_eq!(order(&group), [2, 3, 1]);
-        for score in [Score::Slow, Score::Spared] {
+        for score in [Score::Slow, Score::Avoided] {
             let order = read_order(&group, &chunk, NodeId(9), scores(1, score));
             assert_eq!(order.map(|node| node.0), [2, 1, 3]);
         }

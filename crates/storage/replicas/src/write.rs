@@ -30,10 +30,10 @@ const WRITE: Ask = Ask {
 };
 const GROUPS_PER_ROUND: usize = 3;
 const LONGEST_WAIT_FOR_LAST_COPY: Duration = Duration::from_millis(200);
-/// Disks in so many groups were full that others are unlikely to have room.
+/// Disks in so many groups were full that others are unlikely to have space.
 const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
 /// The scrub finds the rest.
-const MAX_ABANDONED: usize = 16_384;
+const MAX_UNUSED: usize = 16_384;
 
 #[derive(Default)]
 struct Tried {
@@ -63,16 +63,16 @@ impl Replicas {
         let mut unused = tried.into_inner().chunks;
         unused.retain(|chunk| !written.as_ref().is_ok_and(|(used, _)| used == chunk));
         if !unused.is_empty() {
-            let mut abandoned = self.0.abandoned.lock();
-            abandoned.extend(unused.into_iter().map(|chunk| (chunk, owner.clone())));
-            abandoned.truncate(MAX_ABANDONED);
+            let mut to_drop = self.0.unused.lock();
+            to_drop.extend(unused.into_iter().map(|chunk| (chunk, owner.clone())));
+            to_drop.truncate(MAX_UNUSED);
         }
         written.map_err(|cause| cause.unwrap_or_else(too_late))
     }
 
     /// The tries since the last call that failed, or lost to another.
-    pub fn take_abandoned(&self) -> Vec<(ChunkRef, Owner)> {
-        std::mem::take(&mut self.0.abandoned.lock())
+    pub fn take_unused(&self) -> Vec<(ChunkRef, Owner)> {
+        std::mem::take(&mut self.0.unused.lock())
     }
 }
 
@@ -117,7 +117,7 @@ impl Inner {
                 async move { (member, net.call(member.node, put, CALL_TIMEOUT).await) }
             })
             .collect();
-        let (mut synced, mut spare) = (0, witnesses - MAJORITY);
+        let (mut synced, mut failures_allowed) = (0, witnesses - MAJORITY);
         while synced < MAJORITY {
             let (member, outcome) = calls.next().await.expect("enough witnesses are left");
             let error = match outcome {
@@ -136,7 +136,7 @@ impl Inner {
                 Err(error) => unavailable(error),
             };
             self.net.note_refusal(member.node);
-            spare = spare.checked_sub(1).ok_or(error)?;
+            failures_allowed = failures_allowed.checked_sub(1).ok_or(error)?;
         }
         if !calls.is_empty() {
             self.let_trail(group, put.record.header.chunk.len, calls.count()).await;

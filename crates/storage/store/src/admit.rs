@@ -16,7 +16,7 @@ use crate::format::record::Head;
 use crate::space::Need;
 use crate::store::Store;
 
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Store {
     /// Stores a record from outside, in place of any earlier copy. Returns once it is synced.
@@ -58,11 +58,11 @@ impl Store {
 
     /// Returns once the view has the group at `epoch` or later, and every write that was admitted
     /// under an earlier one has finished (rule 10).
-    pub async fn settle(&self, group: GroupId, epoch: GroupEpoch) -> Result<(), StoreError> {
+    pub async fn drain_writes(&self, group: GroupId, epoch: GroupEpoch) -> Result<(), StoreError> {
         let mut views = self.0.member.watch();
         let reached =
             views.wait_for(|view| view.groups.get(&group).is_some_and(|g| g.epoch >= epoch));
-        if !timeout(SETTLE_TIMEOUT, reached).await.is_ok_and(|view| view.is_ok()) {
+        if !timeout(EPOCH_TIMEOUT, reached).await.is_ok_and(|view| view.is_ok()) {
             return Err(StoreError::GroupChanged(self.0.member.view().revision));
         }
         self.0.door.drain_group(group, epoch).await;

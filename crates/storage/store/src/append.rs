@@ -64,7 +64,7 @@ pub struct Appenders {
     unlisted: BTreeMap<u64, SegmentKey>,
     unlisted_weight: usize,
     batches: u64,
-    spare_buffers: Vec<AlignedBuffer>,
+    idle_buffers: Vec<AlignedBuffer>,
     buffers_were_used: bool,
 }
 
@@ -132,9 +132,9 @@ impl Appender {
     fn take_batch(&mut self, max_bytes: usize) -> Vec<Append> {
         let mut bytes = 0;
         let fitting = self.queue.iter().take_while(|append| {
-            let has_room = bytes < max_bytes;
+            let has_space = bytes < max_bytes;
             bytes += append.head.record_len().max(MIN_RECORD_WEIGHT);
-            has_room
+            has_space
         });
         let count = fitting.count();
         self.queue.drain(..count).collect()
@@ -145,7 +145,7 @@ impl Appenders {
     /// Gives up the buffers, or all but a few if any was used since the last call.
     pub fn shrink(&mut self) -> Vec<AlignedBuffer> {
         let kept = if std::mem::take(&mut self.buffers_were_used) { KEPT_BUFFERS } else { 0 };
-        self.spare_buffers.split_off(kept.min(self.spare_buffers.len()))
+        self.idle_buffers.split_off(kept.min(self.idle_buffers.len()))
     }
 
     fn set_unlisted_weight(&mut self, key: SegmentKey, weight: usize) -> &mut Appender {
@@ -244,7 +244,7 @@ impl Shared {
         for need in [Need::MovedCopy, Need::NewData, Need::MissingCopy, Need::Replacement] {
             let bytes = batch.iter().map(|append| append.head.record_len() as u64).sum();
             if batch.iter().any(|append| append.need == need)
-                && let Err(error) = self.space.check_room_for_records(need, bytes)
+                && let Err(error) = self.space.check_space_for_records(need, bytes)
             {
                 let error = store_error(error);
                 let refused = batch.extract_if(.., |append| append.need == need);
@@ -366,15 +366,15 @@ impl Shared {
         parts: &[IoSlice<'_>],
         span: Range<usize>,
     ) -> io::Result<Arc<dyn File>> {
-        let spare = self.appenders.lock().spare_buffers.pop();
-        let mut buffer = spare.unwrap_or_else(|| AlignedBuffer::new(DIRECT_BUFFER_BYTES));
-        let mut room = &mut buffer[..span.len()];
-        parts.iter().for_each(|part| room.put_slice(part));
-        room.fill(0);
+        let idle = self.appenders.lock().idle_buffers.pop();
+        let mut buffer = idle.unwrap_or_else(|| AlignedBuffer::new(DIRECT_BUFFER_BYTES));
+        let mut rest = &mut buffer[..span.len()];
+        parts.iter().for_each(|part| rest.put_slice(part));
+        rest.fill(0);
         let file = self.disk.open(&name.file_name(), Access::Direct)?;
         file.write_at(&buffer[..span.len()], span.start as u64)?;
         let mut appenders = self.appenders.lock();
-        appenders.spare_buffers.push(buffer);
+        appenders.idle_buffers.push(buffer);
         appenders.buffers_were_used = true;
         Ok(file)
     }

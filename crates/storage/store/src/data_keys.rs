@@ -71,7 +71,7 @@ impl Store {
         self.0.data_keys.bytes.subscribe()
     }
 
-    pub fn has_room_for_data_keys(&self) -> bool {
+    pub fn has_space_for_data_keys(&self) -> bool {
         *self.0.data_keys.bytes.borrow() < MAX_BYTES
     }
 
@@ -92,7 +92,7 @@ impl Store {
         let may_keep = |key: &SegmentKey| !self.fenced()(*key) && !self.0.member.is_denied_keys();
         let Some(key) = key.filter(may_keep) else { return };
         let (_, keys) = by_segment.entry(segment).or_insert((key, Vec::new()));
-        if keys.len() + new.len() > keys.capacity() && self.has_room_for_data_keys() {
+        if keys.len() + new.len() > keys.capacity() && self.has_space_for_data_keys() {
             // A vector that grew by itself would leave its keys behind in freed memory.
             let mut larger = Vec::with_capacity(keys.len() + new.len().max(keys.len() / 8));
             larger.resize(keys.len(), Kept::default());

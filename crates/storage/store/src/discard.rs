@@ -20,7 +20,7 @@ impl Store {
             .await;
     }
 
-    /// The same, but spares a copy with another digest: it may have replaced a forged one just now.
+    /// The same, but keeps a copy with another digest: it may have replaced a forged one just now.
     pub async fn drop_matching(&self, copies: &[(GroupId, ChunkId, ShortDigest)]) {
         self.drop_each(copies, |inventory, &(group, chunk, digest)| {
             if inventory.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {

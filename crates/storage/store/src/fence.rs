@@ -15,11 +15,11 @@ pub const FILE_NAME: &str = "fences";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences(BTreeMap<TenantId, Fence>);
 
-/// Every version below `below`, except those `spared`. Stays small however many there have been.
+/// Every version below `below`, except those in `exempt`. Stays small however many there have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Fence {
     below: KeyVersion,
-    spared: BTreeSet<KeyVersion>,
+    exempt: BTreeSet<KeyVersion>,
 }
 
 impl Format for Fences {
@@ -31,19 +31,19 @@ impl Fence {
     /// `None` if the tenant has never had a version revoked.
     fn of(tenant: &Tenant) -> Option<Self> {
         let usable = tenant.live_keys.iter().filter(|(_, key)| !key.revoked);
-        let spared: BTreeSet<_> = usable.map(|(v, _)| *v).filter(|v| *v < tenant.active).collect();
-        (spared.len() + 1 < tenant.active.0 as usize)
-            .then_some(Self { below: tenant.active, spared })
+        let exempt: BTreeSet<_> = usable.map(|(v, _)| *v).filter(|v| *v < tenant.active).collect();
+        (exempt.len() + 1 < tenant.active.0 as usize)
+            .then_some(Self { below: tenant.active, exempt })
     }
 
     fn covers(&self, version: KeyVersion) -> bool {
-        version < self.below && !self.spared.contains(&version)
+        version < self.below && !self.exempt.contains(&version)
     }
 
     fn union(&self, other: &Self) -> Self {
-        let spared = self.spared.union(&other.spared).copied();
-        let spared = spared.filter(|v| !self.covers(*v) && !other.covers(*v)).collect();
-        Self { below: self.below.max(other.below), spared }
+        let exempt = self.exempt.union(&other.exempt).copied();
+        let exempt = exempt.filter(|v| !self.covers(*v) && !other.covers(*v)).collect();
+        Self { below: self.below.max(other.below), exempt }
     }
 }
 
@@ -53,10 +53,10 @@ impl Fences {
     }
 
     pub fn traces(&self) -> impl Iterator<Item = (TenantId, KeyTraces)> {
-        self.0.iter().map(|(id, Fence { below, spared })| {
+        self.0.iter().map(|(id, Fence { below, exempt })| {
             (
                 *id,
-                KeyTraces { fenced_below: *below, spared: spared.clone(), ..KeyTraces::default() },
+                KeyTraces { fenced_below: *below, exempt: exempt.clone(), ..KeyTraces::default() },
             )
         })
     }

@@ -39,7 +39,7 @@ impl Shared {
             fences.covers(key) || view.key_state(key.tenant, key.version) > Some(KeyState::Active)
         });
         if let Err(error) = saving.await {
-            // Room for the next try. The sweep would make it, but waits for these very fences.
+            // Reservation for the next try. The sweep would make it, but waits for these very fences.
             if error.kind() == io::ErrorKind::StorageFull {
                 Store(self.clone()).unlink_empty_segments().await?;
             }

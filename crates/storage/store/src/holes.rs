@@ -1,4 +1,4 @@
-//! Frees a segment's dead space where it lies. Unlike a rewrite, that needs no room and no keys.
+//! Frees a segment's dead space where it lies. Unlike a rewrite, that needs no space and no keys.
 
 use std::io;
 use std::sync::Arc;
@@ -72,7 +72,7 @@ impl Shared {
         punch_between(&*file, &records, footer_start)
     }
 
-    /// Makes a start scan the file. It writes in place, so it needs no room.
+    /// Makes a start scan the file. It writes in place, so it needs no space.
     fn spoil_footers(
         &self,
         name: SegmentName,

@@ -64,7 +64,7 @@ impl Bucket {
     }
 
     /// Doubling would waste up to half of the node's largest structure.
-    fn make_room(&mut self) {
+    fn grow_if_full(&mut self) {
         if self.entries.len() == self.entries.capacity() {
             self.entries.reserve_exact(self.entries.len() / 8 + 2);
         }
@@ -88,7 +88,7 @@ impl Index {
         let old = match bucket.find(entry.chunk) {
             Ok(at) => Some(std::mem::replace(&mut bucket.entries[at], entry)),
             Err(at) => {
-                bucket.make_room();
+                bucket.grow_if_full();
                 bucket.entries.insert(at, entry);
                 group.copies += 1;
                 None

@@ -47,6 +47,6 @@ pub use inspect::{Holding, all_records, inspect, segments_dir};
 pub use inventory::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
-pub use space::{MAX_SEGMENT_COPIES, Room, release_ballast_if_full};
+pub use space::{MAX_SEGMENT_COPIES, Reservation, release_ballast_if_full};
 pub use store::Store;
 pub use traces::find_traces;

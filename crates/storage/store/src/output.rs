@@ -155,7 +155,7 @@ impl Shared {
 }
 
 impl Store {
-    /// A segment with room for `copies` records of `bytes` in all.
+    /// A segment with space for `copies` records of `bytes` in all.
     pub async fn create_output(
         &self,
         key: SegmentKey,

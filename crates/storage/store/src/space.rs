@@ -37,7 +37,7 @@ pub struct SpaceKeeper {
     segment_bytes: AtomicU64,
     /// `None` until it is measured or changed, as an earlier start may have left some.
     ballast_bytes: Mutex<Option<u64>>,
-    /// Of the outputs that have been given room, and have yet to allocate it.
+    /// Of the outputs that have a reservation, and have yet to allocate it.
     promised_bytes: Arc<Mutex<u64>>,
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
     lacks_inodes: AtomicBool,
@@ -48,7 +48,7 @@ pub struct SpaceKeeper {
 /// How much of the headroom a record may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// Of a group that is moving here. It leaves some room to clients as well.
+    /// Of a group that is moving here. It leaves some space to clients as well.
     MovedCopy,
     NewData,
     /// A proof waits for it.
@@ -58,13 +58,13 @@ pub enum Need {
 }
 
 /// Space for one output. If it is of the headroom, no other output gets any until this is dropped.
-pub struct Room {
+pub struct Reservation {
     pub bytes: u64,
     promised_bytes: Option<Arc<Mutex<u64>>>,
     turn: Option<OwnedMutexGuard<()>>,
 }
 
-impl Room {
+impl Reservation {
     pub fn is_of_headroom(&self) -> bool {
         self.turn.is_some()
     }
@@ -77,15 +77,19 @@ impl Room {
     }
 }
 
-impl Drop for Room {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.note_allocated();
     }
 }
 
 impl Store {
-    /// Room for all of `bytes` above the headroom, if there is so much.
-    pub async fn spare_room(&self, bytes: u64, is_slow: bool) -> io::Result<Option<Room>> {
+    /// Reserves all of `bytes` above the headroom, if there is so much.
+    pub async fn reserve_spare(
+        &self,
+        bytes: u64,
+        is_slow: bool,
+    ) -> io::Result<Option<Reservation>> {
         let job = self.0.run(Queue::Writes, move |shared| {
             let (space, mut promised) = (&shared.space, shared.space.promised_bytes.lock());
             let left = u64::from(is_slow) * SEGMENTS_LEFT_BY_SLOW_REWRITES * space.segment_bytes();
@@ -96,9 +100,9 @@ impl Store {
         job.await
     }
 
-    /// Room for as much of `bytes` as fits, or for all that cannot be split. Whoever has it must not
+    /// Reserves as much of `bytes` as fits, or all that cannot be split. Whoever has it must not
     /// wait for long.
-    pub async fn room_for_part(&self, bytes: u64, can_split: bool) -> io::Result<Room> {
+    pub async fn reserve_part(&self, bytes: u64, can_split: bool) -> io::Result<Reservation> {
         let turn = self.0.space.headroom_turn.clone().lock_owned().await;
         let job = self.0.run(Queue::Writes, move |shared| {
             let space = &shared.space;
@@ -114,7 +118,7 @@ impl Store {
     }
 
     /// The bytes free for new records, and the largest output that fits. Blocks.
-    pub fn measure_room(&self) -> io::Result<(u64, u64)> {
+    pub fn measure_space(&self) -> io::Result<(u64, u64)> {
         let (space, free_bytes) = (&self.0.space, self.0.disk.space()?.free_bytes);
         Ok((free_bytes.saturating_sub(space.headroom_bytes()), space.part_bytes(free_bytes)))
     }
@@ -192,11 +196,11 @@ impl SpaceKeeper {
         spare_bytes < stored_bytes / 20
     }
 
-    pub fn check_room_for_records(&self, need: Need, bytes: u64) -> io::Result<()> {
+    pub fn check_space_for_records(&self, need: Need, bytes: u64) -> io::Result<()> {
         match need {
             Need::MovedCopy => {
                 let kept_bytes = self.kept_from_moves.load(Ordering::Relaxed);
-                self.check_room_for_records(Need::NewData, kept_bytes + bytes)
+                self.check_space_for_records(Need::NewData, kept_bytes + bytes)
             }
             Need::NewData if self.lacks_inodes() => Err(io::ErrorKind::StorageFull.into()),
             Need::NewData => self.check_free(self.headroom_bytes() + bytes),
@@ -216,9 +220,14 @@ impl SpaceKeeper {
         free_bytes.saturating_sub(segment_bytes * 9 / 4).max(segment_bytes / 8)
     }
 
-    fn promise(&self, promised: &mut u64, bytes: u64, turn: Option<OwnedMutexGuard<()>>) -> Room {
+    fn promise(
+        &self,
+        promised: &mut u64,
+        bytes: u64,
+        turn: Option<OwnedMutexGuard<()>>,
+    ) -> Reservation {
         *promised += bytes;
-        Room { bytes, promised_bytes: Some(self.promised_bytes.clone()), turn }
+        Reservation { bytes, promised_bytes: Some(self.promised_bytes.clone()), turn }
     }
 
     /// Takes the space for a rewrite's output, from the reserves if need be. A small one may go

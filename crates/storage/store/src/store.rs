@@ -144,7 +144,7 @@ impl Store {
         }
         shared.tend().await;
         match shared.store_fences(&member.view()).await {
-            // The node gets no lease until they are stored, and keeps trying to make the room.
+            // The node gets no lease until they are stored, and keeps trying to free the space.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::error!("the disk is full, so this node cannot serve; free some space");
             }

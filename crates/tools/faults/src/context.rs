@@ -32,14 +32,14 @@ pub const NEVER_SWEPT_TENANT: &str = "unswept";
 /// Has jobs of its own beside the others', each with a scheduled destruction.
 pub const SCHEDULED_TENANT: &str = "scheduled";
 /// Has a job only when a fault needs one of its own.
-pub const SPARE_TENANT: &str = "spare";
+pub const SIDE_TENANT: &str = "side";
 pub const ALL_TENANTS: [&str; 6] = [
     LOADED_TENANTS[0],
     LOADED_TENANTS[1],
     QUIET_TENANT,
     NEVER_SWEPT_TENANT,
     SCHEDULED_TENANT,
-    SPARE_TENANT,
+    SIDE_TENANT,
 ];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);

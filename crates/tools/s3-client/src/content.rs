@@ -27,7 +27,7 @@ pub struct Content {
 pub struct WrongContent(String);
 
 impl Content {
-    /// Room for the header, and for enough key stream to prove it.
+    /// Space for the header, and for enough key stream to prove it.
     pub const MIN_BYTES: u64 = 32;
 
     /// A `size` under [`MIN_BYTES`](Self::MIN_BYTES) is raised to it.

@@ -155,10 +155,10 @@ impl DevCluster {
         let https = Https::new(&Trust::load(&self.dir.trust_path())?)?;
         let (began, deadline) = (Instant::now(), Instant::now() + patience);
         // A node that was drained is never ready, until it is resumed.
-        let is_settled = |h: Health| h.ready || (h.evicted && began.elapsed() > BRIEF_WAIT);
+        let has_started = |h: Health| h.ready || (h.evicted && began.elapsed() > BRIEF_WAIT);
         let wait = async |process: Process| {
             let mut pause = POLL;
-            while !https.health(&process.node.admin_address()).await.is_some_and(is_settled) {
+            while !https.health(&process.node.admin_address()).await.is_some_and(has_started) {
                 if Instant::now() > deadline {
                     return Ok(Some(process));
                 }

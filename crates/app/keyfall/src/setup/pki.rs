@@ -43,7 +43,7 @@ pub struct Step {
 }
 
 #[derive(Serialize)]
-struct Standing {
+struct TrustStatus {
     name: String,
     up: bool,
     /// Whether it trusts exactly the CAs in `ca.pem`.
@@ -185,7 +185,7 @@ async fn require(
     cluster: &ClusterDir,
     step: &Step,
     session: &Session,
-    ready: fn(&Standing) -> bool,
+    ready: fn(&TrustStatus) -> bool,
     lack: &str,
 ) -> Result<()> {
     // A host in the wrong hands may still answer, and must be brought nothing.
@@ -194,7 +194,7 @@ async fn require(
         let state = members.iter().rfind(|node| node.name == *name).map(|node| node.state);
         matches!(state, Some(NodeState::Evicting | NodeState::Evicted))
     };
-    let counts = |node: &Standing| node.up && (ready(node) || !is_out(&node.name));
+    let counts = |node: &TrustStatus| node.up && (ready(node) || !is_out(&node.name));
     let (up, down): (Vec<_>, Vec<_>) = survey(cluster).await?.into_iter().partition(counts);
     let behind = output::list(up.iter().filter(|node| !ready(node)).map(|node| &node.name));
     if !behind.is_empty() {
@@ -211,14 +211,14 @@ async fn require(
     Ok(())
 }
 
-async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
+async fn survey(cluster: &ClusterDir) -> Result<Vec<TrustStatus>> {
     let trust = Trust::load(&cluster.trust_path())?;
     let any_ca = Https::new(&trust)?;
     let newest_ca = Https::new(Authority::load(&cluster.authority_path())?.trust())?;
     let ask = async |node: &NodeEntry| {
         let address = node.admin_address();
         let (health, renewed) = tokio::join!(any_ca.health(&address), newest_ca.health(&address));
-        Standing {
+        TrustStatus {
             name: node.name.clone(),
             up: health.is_some(),
             trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust_fingerprint(&trust)),
@@ -232,7 +232,7 @@ async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
 async fn status(cluster: &ClusterDir, out: Output) -> Result<()> {
     let nodes = survey(cluster).await?;
     warn_of_expiry(cluster)?;
-    let row = |node: &Standing| {
+    let row = |node: &TrustStatus| {
         let say = |holds, yes, no| {
             String::from(if !node.up {
                 "no answer"

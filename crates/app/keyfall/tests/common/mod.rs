@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 /// Only ends a test that hangs; it says nothing about speed.
 const PATIENCE: Duration = Duration::from_secs(90);
-/// Room for 13 nodes. The first port of a block is held as its lock.
+/// Enough for 13 nodes. The first port of a block is held as its lock.
 const PORTS_PER_CLUSTER: u16 = 40;
 const PORT_BLOCKS: u16 = 12;
 const DEFAULT_FIRST_PORT: u16 = 24_000;

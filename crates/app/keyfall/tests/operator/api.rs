@@ -342,7 +342,7 @@ fn monitors_that_keep_their_connections_lock_nobody_out_and_cut_no_request_short
 }
 
 #[test]
-fn the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name() {
+fn the_repeat_of_a_second_order_to_delete_keeps_a_later_tenant_of_that_name() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     cluster.run("tenant delete acme --yes");
@@ -399,7 +399,7 @@ fn the_repeat_of_a_creation_neither_revives_its_tenant_nor_shows_a_later_ones_se
 }
 
 #[test]
-fn the_repeat_of_an_order_about_all_tenants_spares_those_made_since() {
+fn the_repeat_of_an_order_about_all_tenants_skips_those_made_since() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     let http = keyed(&cluster, "all");

@@ -149,10 +149,10 @@ fn a_ca_that_is_about_to_expire_is_told_of() {
 fn a_token_that_is_removed_finishes_no_request_that_it_had_begun() {
     let cluster = Cluster::up(3);
     cluster.run("admin-token add dana --dir .");
-    let spare = format!(r#"{{"name": "spare", "sha256": "{}"}}"#, "0".repeat(64));
+    let extra = format!(r#"{{"name": "extra", "sha256": "{}"}}"#, "0".repeat(64));
     let remove = || drop(cluster.run("admin-token remove admin --dir ."));
     let http = Http::to(&cluster, "key-1", true);
-    assert_eq!(http.send_late("POST", "/v1/admin-tokens", &spare, Some(remove)).0, 401);
+    assert_eq!(http.send_late("POST", "/v1/admin-tokens", &extra, Some(remove)).0, 401);
     assert_eq!(cluster.run("admin-token list --dir .").trim(), "dana");
 }
 

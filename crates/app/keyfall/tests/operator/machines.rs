@@ -105,7 +105,7 @@ async fn most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost()
 }
 
 /// An address in the cluster's block of ports that no node has.
-fn spare_address(cluster: &Cluster, number: u16) -> String {
+fn unused_address(cluster: &Cluster, number: u16) -> String {
     let port = |node: &Node| NodeConfig::load(&node.config_path()).unwrap().listen.port();
     format!("127.0.0.1:{}", cluster.nodes().iter().map(port).min().unwrap() + 30 + number)
 }
@@ -117,11 +117,11 @@ async fn key_nodes_move_to_other_addresses_all_at_once_or_one_by_one() {
     fill(&client).await;
     let (nodes, voters) = (cluster.nodes(), cluster.key_nodes());
     cluster.dev("down");
-    let spare: Vec<_> = (0..6).map(|number| spare_address(&cluster, number)).collect();
+    let unused: Vec<_> = (0..6).map(|number| unused_address(&cluster, number)).collect();
     let readdress = |node: &Node, number: usize, configs: &[Node]| {
         let old = NodeConfig::load(&node.config_path()).unwrap().advertise;
         for path in configs.iter().map(Node::config_path) {
-            let text = fs::read_to_string(&path).unwrap().replace(&old, &spare[number]);
+            let text = fs::read_to_string(&path).unwrap().replace(&old, &unused[number]);
             fs::write(path, text).unwrap();
         }
     };

@@ -36,7 +36,7 @@ async fn a_tenant_at_its_quota_stores_nothing_more_until_it_deletes() {
     other.put("files", "a", vec![0; 5000].into()).await.unwrap();
     acme.get("files", "b", None).await.unwrap();
     acme.delete("files", "b", None).await.unwrap();
-    POLLING.until("room again", async || !is_refused(&acme).await).await;
+    POLLING.until("space again", async || !is_refused(&acme).await).await;
 
     cluster.run("tenant quota acme --objects 2");
     POLLING.until("the refusal", async || is_refused(&acme).await).await;
@@ -55,7 +55,7 @@ async fn a_quota_clears_though_no_gateway_reports_what_freed_the_space() {
     cluster.run("tenant quota acme --bytes 3kB");
     POLLING.until("the refusal", async || is_refused(&acme).await).await;
     acme.delete_bucket("unfinished").await.unwrap();
-    POLLING.until("room again", async || !is_refused(&acme).await).await;
+    POLLING.until("space again", async || !is_refused(&acme).await).await;
 }
 
 #[tokio::test]

@@ -139,7 +139,7 @@ impl Connection {
             biased;
             ended = writer.run(&mut outgoing, count) => ended,
             ended = self.serve_requests(&mut incoming, send_queue) => ended,
-            () = self.until_abandoned() => Ok(()),
+            () = self.until_deserted() => Ok(()),
             () = self.until_distrusted(own) => Ok(()),
         }
     }
@@ -152,7 +152,7 @@ impl Connection {
         let mut transit = Transit::default();
         loop {
             // A caller that does not read its replies is not read from.
-            send_queue.has_room().await;
+            send_queue.has_capacity().await;
             let (id, payload) = read_frame(incoming).await?;
             // Refusing, not waiting: a waiting call could be the one that running handlers need.
             let cost = payload.len().max(LEAST_CALL_BYTES) as u32;
@@ -183,7 +183,7 @@ impl Connection {
         }
     }
 
-    async fn until_abandoned(&self) {
+    async fn until_deserted(&self) {
         loop {
             let before = self.pulse.count();
             sleep(2 * IDLE_TIMEOUT).await;

@@ -38,7 +38,7 @@ pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Resul
 #[derive(Clone)]
 pub(super) struct SendQueue {
     queue: mpsc::UnboundedSender<Queued>,
-    room: Arc<Semaphore>,
+    capacity: Arc<Semaphore>,
 }
 
 /// The end of an [`SendQueue`] that writes.
@@ -47,20 +47,20 @@ pub(super) struct Writer(mpsc::UnboundedReceiver<Queued>);
 impl SendQueue {
     pub fn new() -> (Self, Writer) {
         let (queue, queued) = mpsc::unbounded_channel();
-        (Self { queue, room: Arc::new(Semaphore::new(SEND_QUEUE_BYTES)) }, Writer(queued))
+        (Self { queue, capacity: Arc::new(Semaphore::new(SEND_QUEUE_BYTES)) }, Writer(queued))
     }
 
-    /// Waits for room. The frame is dropped if the connection has ended.
+    /// Waits for space in the queue. The frame is dropped if the connection has ended.
     pub async fn send(&self, frame: Frame) {
         let cost = (frame.len() + FRAME_OVERHEAD_BYTES) as u32;
-        if let Ok(permit) = self.room.clone().acquire_many_owned(cost).await {
+        if let Ok(permit) = self.capacity.clone().acquire_many_owned(cost).await {
             let _ = self.queue.send((frame, permit));
         }
     }
 
-    /// Waits until no earlier frame is waiting for room.
-    pub async fn has_room(&self) {
-        let _ = self.room.acquire().await;
+    /// Waits until no earlier frame is waiting for space.
+    pub async fn has_capacity(&self) {
+        let _ = self.capacity.acquire().await;
     }
 }
 

@@ -48,7 +48,7 @@ async fn a_slow_peer_is_hedged_and_a_refusal_moves_on_at_once_and_counts() {
     let rig = Rig::new();
     assert_eq!(rig.ask(ASK, 1, &[(500, true), (3, true)]).await, (vec![1], ms(13)));
     assert_eq!(rig.ask(ASK, 1, &[(2, false), (3, true)]).await, (vec![1], ms(5)));
-    assert_eq!([0, 1].map(|n| rig.net.score(NodeId(n))), [Score::Spared, Score::Good]);
+    assert_eq!([0, 1].map(|n| rig.net.score(NodeId(n))), [Score::Avoided, Score::Good]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,10 +29,10 @@ impl LogLimits {
         Self { most, catch_up_bytes: CATCH_UP_BYTES }
     }
 
-    /// With `room`, all logs together must shrink to that, or their file would grow until the disk is full.
-    pub fn within(self, room: Option<u64>, groups: usize) -> Self {
-        let Some(room) = room else { return self };
-        let bytes = self.most.bytes.min(room / groups.max(1) as u64);
+    /// With `usable_bytes`, all logs together must shrink to that, or their file would grow until the disk is full.
+    pub fn within(self, usable_bytes: Option<u64>, groups: usize) -> Self {
+        let Some(usable_bytes) = usable_bytes else { return self };
+        let bytes = self.most.bytes.min(usable_bytes / groups.max(1) as u64);
         Self { most: LogSize { bytes, ..self.most }, catch_up_bytes: 0 }
     }
 

@@ -33,7 +33,7 @@ impl Lineage {
         self.floors.get(&group).is_some_and(|floor| last >= *floor)
     }
 
-    /// A replica's standing as of its last possible loss. A crash that this covers is none.
+    /// A replica's recovery state as of its last possible loss. A crash that this covers is none.
     pub fn since_loss(&self, group: GroupKey, standing: Standing) -> Standing {
         match (standing, self.floors.get(&group)) {
             (Standing::Recovered { .. }, Some(floor)) => Standing::Recovered { floor: *floor },

@@ -142,7 +142,7 @@ impl Starts {
         }
     }
 
-    /// Numbers this start, unless it has a number. The date only spares it a second recovery, if an
+    /// Numbers this start, unless it has a number. The date only saves it a second recovery, if an
     /// earlier process gave its number to none of those that have answered.
     pub fn take_number(&self, random: u64) {
         let Some(opened_at) = self.opened_at else { return };

@@ -29,12 +29,12 @@ impl RaftLogReader<Types> for Log {
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
         let mut bytes = 0;
-        let has_room = |entry: &&LogEntry| {
+        let fits = |entry: &&LogEntry| {
             let before = bytes;
             bytes += entry_bytes(entry);
             before < APPEND_BYTES
         };
-        Ok(self.read().range(start, end).take_while(has_room).cloned().collect())
+        Ok(self.read().range(start, end).take_while(fits).cloned().collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

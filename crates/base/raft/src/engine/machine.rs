@@ -77,13 +77,13 @@ struct Shared {
 }
 
 impl Shared {
-    /// Ends with an error if the replica stops while the machine awaits room.
+    /// Ends with an error if the replica stops while the machine awaits space.
     fn paced(&self, pieces: SnapshotStream) -> SnapshotStream {
         let (machine, stopped) = (self.machine.clone(), self.indexes.stopped.clone());
         let paced = pieces.and_then(move |piece| {
             let (machine, stopped) = (machine.clone(), stopped.clone());
             async move {
-                while machine.awaits_room() {
+                while machine.awaits_space() {
                     let pause = stopped.run_until_cancelled(sleep(SYNC_AGAIN_AFTER)).await;
                     pause.ok_or_else(|| io::Error::other("the replica has stopped"))?;
                 }
@@ -93,7 +93,7 @@ impl Shared {
         paced.boxed()
     }
 
-    async fn once_there_is_room(&self, mut synced: io::Result<()>) -> io::Result<()> {
+    async fn once_there_is_space(&self, mut synced: io::Result<()>) -> io::Result<()> {
         if synced.as_ref().is_err_and(NoRoom::is_cause_of) {
             tracing::warn!("no room to store a replica's state; waiting for some");
         }
@@ -154,7 +154,7 @@ impl MachineAdapter {
         let replies = loop {
             match self.shared.machine.apply(batch.entries.clone(), applied.clone()).await {
                 Err(error) if NoRoom::is_cause_of(&error) => {
-                    self.shared.once_there_is_room(Err(error)).await?;
+                    self.shared.once_there_is_space(Err(error)).await?;
                 }
                 replies => break replies,
             }
@@ -226,7 +226,7 @@ impl RaftStateMachine<Types> for MachineAdapter {
         let applied = self.applied();
         let index = applied.index();
         let installed = machine.install(applied, self.shared.paced(pieces)).await;
-        self.shared.once_there_is_room(installed).await?;
+        self.shared.once_there_is_space(installed).await?;
         indexes.durable_index.fetch_max(index, Ordering::SeqCst);
         indexes.applied_index.send_replace(index);
         Ok(())
@@ -248,7 +248,7 @@ impl RaftSnapshotBuilder<Types> for MachineAdapter {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Shared { machine, indexes, replacing, .. } = &*self.shared;
         let _replacing = replacing.lock().await;
-        let synced = self.shared.once_there_is_room(machine.make_durable().await).await;
+        let synced = self.shared.once_there_is_space(machine.make_durable().await).await;
         self.shared.unless_stalled(synced).await?;
         indexes.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
         Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
@@ -297,7 +297,7 @@ mod tests {
             self.make_durable().await
         }
 
-        fn awaits_room(&self) -> bool {
+        fn awaits_space(&self) -> bool {
             self.holds_back_pieces && self.is_full.load(Ordering::SeqCst)
         }
 
@@ -307,7 +307,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_apply_waits_until_there_is_room_or_the_replica_stops() {
+    async fn an_apply_waits_until_there_is_space_or_the_replica_stops() {
         for stops in [false, true] {
             let machine = Arc::new(Cramped { is_full: true.into(), ..Cramped::default() });
             let indexes = Arc::<MachineIndexes>::default();
@@ -324,7 +324,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_install_waits_until_there_is_room_or_the_replica_stops() {
+    async fn an_install_waits_until_there_is_space_or_the_replica_stops() {
         for (holds_back_pieces, stops) in
             [(false, false), (false, true), (true, false), (true, true)]
         {

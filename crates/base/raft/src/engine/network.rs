@@ -87,7 +87,7 @@ impl Client {
         }
         let is_lazy = followers.is_lazy(self.to) && !self.network.announce_commits;
         let call = self.send(Message::Append { request, pipelined, is_lazy }, ticks);
-        // A follower that is behind, or has no room, answers heartbeats promptly too.
+        // A follower that is behind, or has no space, answers heartbeats promptly too.
         let is_appended = |answer: &Rpc<Reply>| matches!(answer, Ok(Reply::Appended(_)));
         let answer = if has_entries {
             followers.watch(self.to, call, is_appended).await

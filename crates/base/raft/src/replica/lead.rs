@@ -29,7 +29,7 @@ type Change = ChangeMembers<ReplicaId, ()>;
 impl Replica {
     pub async fn propose(self: &Arc<Self>, command: Bytes) -> Result<Bytes, RaftError> {
         let kib = command.len().div_ceil(1024).max(1) as u32;
-        let _room = self.proposal_kib.try_acquire_many(kib).map_err(|_| RaftError::Busy)?;
+        let _reservation = self.proposal_kib.try_acquire_many(kib).map_err(|_| RaftError::Busy)?;
         Ok(self.write(self.raft.client_write(Command(command))).await?.data)
     }
 
@@ -245,8 +245,8 @@ impl Replica {
             }
         });
         let mut status = self.status.subscribe();
-        let settled = status.wait_for(|status| status.term > term && status.leader.is_some());
-        match timeout(self.ticks(QUORUM_TIMEOUT_TICKS), settled).await {
+        let elected = status.wait_for(|status| status.term > term && status.leader.is_some());
+        match timeout(self.ticks(QUORUM_TIMEOUT_TICKS), elected).await {
             Ok(Ok(status)) if status.leader == Some(successor) => Ok(()),
             _ => Err(RaftError::Uncertain),
         }

@@ -4,7 +4,7 @@
 //! arrived in full, and a crash leaves nothing behind. Their blocks outlast them, so they are sealed
 //! under a key that is only ever in memory.
 //!
-//! An install that fails stops the host, and one that lacks room has to wait. So the spool
+//! An install that fails stops the host, and one that lacks space has to wait. So the spool
 //! is read through first, and is also the claim on the disk's space: it is cut into files, and each is
 //! freed as the machine takes it in.
 
@@ -31,7 +31,7 @@ use crate::{Applied, GroupKey, HostConfig, ReplicaId, SnapshotStream};
 const CALL_BYTES: usize = 1 << 20;
 const MAX_PIECE_BYTES: usize = 4 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+const STALE_AFTER: Duration = Duration::from_secs(60);
 /// After a snapshot that did not fit, offers are refused for this long, or ten times as long as it took.
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(5);
 
@@ -256,9 +256,9 @@ impl Replica {
         Ok(Reply::Installed(response.map_err(Refusal::failed)?.vote))
     }
 
-    pub(super) fn drop_abandoned_snapshot(&self) {
+    pub(super) fn drop_stale_snapshot(&self) {
         if let Ok(mut incoming) = self.incoming_snapshot.try_lock() {
-            incoming.spool.take_if(|spool| spool.touched.elapsed() > ABANDONED_AFTER);
+            incoming.spool.take_if(|spool| spool.touched.elapsed() > STALE_AFTER);
         }
     }
 }

@@ -264,7 +264,7 @@ impl Replica {
         drop(timers);
         if is_due(self.key.0) {
             self.review_recovery();
-            self.drop_abandoned_snapshot();
+            self.drop_stale_snapshot();
         }
         self.checkpoint(limits);
     }

@@ -51,8 +51,8 @@ pub struct Wal {
     written: Mutex<Written>,
     /// The newest file must be replaced, whatever its size.
     is_rotten: AtomicBool,
-    /// While a copy waits for room: how many live bytes would fit.
-    scarce_room: Mutex<Option<u64>>,
+    /// While a copy waits for space: how many live bytes would fit.
+    scarce_space: Mutex<Option<u64>>,
     /// A file of more bytes is replaced as soon as purges have left a quarter of it live.
     wanted_file_bytes: AtomicU64,
     groups: Mutex<Groups>,
@@ -104,7 +104,7 @@ impl Wal {
             let proof = Proof::open(memory, &*same_disk, &ends);
             if proof.shows_rollback {
                 tracing::warn!("the Raft log is older than this machine last saw it");
-                // If that fails, the doubt still lasts as long as this process.
+                // If that fails, the suspicion still lasts as long as this process.
                 _ = files::note_damage(&*same_disk);
             }
             // Or crashes in a row would leave the log more than one frame ahead.
@@ -129,7 +129,7 @@ impl Wal {
             is_sealed,
             written,
             is_rotten: AtomicBool::new(false),
-            scarce_room: Mutex::default(),
+            scarce_space: Mutex::default(),
             wanted_file_bytes: u64::MAX.into(),
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
@@ -162,10 +162,10 @@ impl Wal {
         self.groups.lock().live.values().map(|log| log.lock().bytes).sum()
     }
 
-    /// If a copy waits for room, tries it again, and returns how many live bytes would have fitted.
+    /// If a copy waits for space, tries it again, and returns how many live bytes would have fitted.
     pub fn retry_copy(self: &Arc<Self>) -> Option<u64> {
-        let room = *self.scarce_room.lock();
-        room.inspect(|_| self.wake_writer())
+        let usable_bytes = *self.scarce_space.lock();
+        usable_bytes.inspect(|_| self.wake_writer())
     }
 
     pub fn shrink_to(self: &Arc<Self>, file_bytes: Option<u64>) {
@@ -211,7 +211,7 @@ impl Wal {
     pub async fn seal(self: &Arc<Self>, timing: Timing) -> io::Result<()> {
         while !self.is_sealed.load(Ordering::Relaxed) {
             self.write(Record::Started).await?;
-            while self.scarce_room.lock().is_some() && !self.is_closed() {
+            while self.scarce_space.lock().is_some() && !self.is_closed() {
                 sleep(timing.tick).await;
             }
         }
@@ -335,10 +335,10 @@ impl Wal {
         let is_too_large = files.tail_bytes() > self.wanted_file_bytes.load(Ordering::Relaxed);
         let most_live_bytes =
             if is_due { Some(u64::MAX) } else { is_too_large.then(|| files.tail_bytes() / 4) };
-        let scarce_room =
-            most_live_bytes.and_then(|most| self.room_if_scarce(to_copy.as_deref(), most));
-        *self.scarce_room.lock() = scarce_room;
-        if most_live_bytes.is_none() || scarce_room.is_some() {
+        let scarce_space =
+            most_live_bytes.and_then(|most| self.space_if_scarce(to_copy.as_deref(), most));
+        *self.scarce_space.lock() = scarce_space;
+        if most_live_bytes.is_none() || scarce_space.is_some() {
             return Ok(());
         }
         if !files.has_older_files() {
@@ -378,15 +378,16 @@ impl Wal {
     }
 
     /// How many live bytes fit, up to `most_bytes`, if the logs of `to_copy`, or else of all groups, have more.
-    fn room_if_scarce(&self, to_copy: Option<&[GroupKey]>, most_bytes: u64) -> Option<u64> {
+    fn space_if_scarce(&self, to_copy: Option<&[GroupKey]>, most_bytes: u64) -> Option<u64> {
         let free_bytes = self.disk.space().map_or(u64::MAX, |space| space.free_bytes);
         // The rest is for the writes that come meanwhile.
-        let room = most_bytes.min(free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3);
+        let usable_bytes =
+            most_bytes.min(free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3);
         let bytes_of = |keys: &[GroupKey]| {
             let groups = self.groups.lock();
             keys.iter().filter_map(|key| groups.live.get(key)).map(|log| log.lock().bytes).sum()
         };
-        (to_copy.map_or_else(|| self.live_bytes(), bytes_of) > room).then_some(room)
+        (to_copy.map_or_else(|| self.live_bytes(), bytes_of) > usable_bytes).then_some(usable_bytes)
     }
 }
 

@@ -193,7 +193,7 @@ async fn a_rewrite_that_does_not_fit_waits_until_the_logs_are_purged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rewrite_that_a_start_takes_up_waits_for_room_too() {
+async fn a_rewrite_that_a_start_takes_up_waits_for_space_too() {
     let mut cluster = with_idle_log().await;
     cluster.stop(1).await;
     let header = cluster.copy_disk(1).await[FIRST_FILE][..20].to_vec();
@@ -205,7 +205,7 @@ async fn a_rewrite_that_a_start_takes_up_waits_for_room_too() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rewrite_for_rot_waits_for_room_too() {
+async fn a_rewrite_for_rot_waits_for_space_too() {
     let cluster = with_idle_log().await;
     leave_log_2_mb(&cluster);
     cluster.disks[&1].flip_bit(FIRST_FILE, 100, 0);
@@ -214,7 +214,7 @@ async fn a_rewrite_for_rot_waits_for_room_too() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sealing_waits_for_room_too() {
+async fn sealing_waits_for_space_too() {
     struct NoSecret;
     impl LogKey for NoSecret {
         fn seal(&self, _: u64, _: u64, _: &mut Vec<u8>, _: usize) {}

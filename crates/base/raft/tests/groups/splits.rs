@@ -143,20 +143,20 @@ async fn no_empty_replica_takes_the_place_of_a_split_that_waits_for_a_stalled_ma
 #[tokio::test(start_paused = true)]
 async fn no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_arrive() {
     let mut cluster = Cluster::of(5).await;
-    let has_room = Arc::new(AtomicBool::new(true));
+    let has_space = Arc::new(AtomicBool::new(true));
     for node in [4, 5] {
         cluster.stop(node).await;
-        let has_room = has_room.clone();
-        cluster.entry_gates.insert(node, Arc::new(move |_| has_room.load(Ordering::SeqCst)));
+        let has_space = has_space.clone();
+        cluster.entry_gates.insert(node, Arc::new(move |_| has_space.load(Ordering::SeqCst)));
         cluster.open(node, true).await.unwrap();
     }
     seconds(2).await;
-    has_room.store(false, Ordering::SeqCst);
+    has_space.store(false, Ordering::SeqCst);
     cluster.commit(SPLIT).await;
     cluster.crash(2).await;
     cluster.crash(3).await;
     seconds(10).await;
-    has_room.store(true, Ordering::SeqCst);
+    has_space.store(true, Ordering::SeqCst);
     cluster.converge(GROUP).await;
     cluster.leader(GROUP).await.transfer_leadership(NodeId(4)).await.unwrap();
     cluster.commit_many(200).await;
@@ -199,15 +199,15 @@ async fn a_child_that_has_had_a_leader_waits_for_no_other_group() {
 
 /// These nodes take no entries of the child until the returned flag is set.
 async fn hold_back_the_child(cluster: &mut Cluster, nodes: &[u32]) -> Arc<AtomicBool> {
-    let has_room = Arc::new(AtomicBool::new(false));
+    let has_space = Arc::new(AtomicBool::new(false));
     for node in nodes.iter().copied() {
         cluster.stop(node).await;
-        let has_room = has_room.clone();
-        let gate = move |group| group == GROUP || has_room.load(Ordering::SeqCst);
+        let has_space = has_space.clone();
+        let gate = move |group| group == GROUP || has_space.load(Ordering::SeqCst);
         cluster.entry_gates.insert(node, Arc::new(gate));
         cluster.open(node, true).await.unwrap();
     }
-    has_room
+    has_space
 }
 
 /// Node 3 needs a snapshot of the parent, which waits for the child, which needs node 3.
@@ -218,12 +218,12 @@ async fn a_child_whose_first_leader_is_lost_is_not_held_up_by_its_parents_snapsh
     cluster.commit_many(200).await;
     seconds(2).await;
     // The child's first entry never reaches node 2.
-    let has_room = hold_back_the_child(&mut cluster, &[2]).await;
+    let has_space = hold_back_the_child(&mut cluster, &[2]).await;
     cluster.commit(SPLIT).await;
     eventually("the child's first leader", || cluster.find_leader(GroupKey(2)).is_some()).await;
     lose_disk(&mut cluster, 1).await;
     seconds(1).await;
-    has_room.store(true, Ordering::SeqCst);
+    has_space.store(true, Ordering::SeqCst);
     cluster.start(3).await;
     assert_child_serves(&cluster).await;
     cluster.commit("b").await;
@@ -233,11 +233,11 @@ async fn a_child_whose_first_leader_is_lost_is_not_held_up_by_its_parents_snapsh
 #[tokio::test(start_paused = true)]
 async fn a_parent_keeps_its_voters_until_its_child_has_committed() {
     let mut cluster = Cluster::of(3).await;
-    let has_room = hold_back_the_child(&mut cluster, &[2, 3]).await;
+    let has_space = hold_back_the_child(&mut cluster, &[2, 3]).await;
     cluster.commit(SPLIT).await;
     let leader = cluster.leader(GROUP).await;
     assert!(matches!(leader.remove(founder(3)).await, Err(RaftError::Busy)));
-    has_room.store(true, Ordering::SeqCst);
+    has_space.store(true, Ordering::SeqCst);
     cluster.converge(GroupKey(2)).await;
     leader.remove(founder(3)).await.unwrap();
 }
@@ -245,19 +245,19 @@ async fn a_parent_keeps_its_voters_until_its_child_has_committed() {
 #[tokio::test(start_paused = true)]
 async fn a_split_fills_a_child_that_was_made_empty_before_it() {
     let (mut cluster, child) = (split_on_one_node().await, GroupKey(2));
-    let has_room = Arc::new(AtomicBool::new(false));
+    let has_space = Arc::new(AtomicBool::new(false));
     // Node 2 cannot recover, and so learns of no commit.
     cluster.cut(2, &[3]);
     for node in [2, 3] {
-        let has_room = has_room.clone();
-        cluster.entry_gates.insert(node, Arc::new(move |_| has_room.load(Ordering::SeqCst)));
+        let has_space = has_space.clone();
+        cluster.entry_gates.insert(node, Arc::new(move |_| has_space.load(Ordering::SeqCst)));
         cluster.open(node, true).await.unwrap();
         eventually("the empty child", || cluster.host(node).group(child).is_some()).await;
     }
     lose_disk(&mut cluster, 1).await;
     seconds(1).await;
     assert!(cluster.commands(2, child).is_empty(), "not set up");
-    has_room.store(true, Ordering::SeqCst);
+    has_space.store(true, Ordering::SeqCst);
     cluster.network.heal();
     assert_child_serves(&cluster).await;
 }

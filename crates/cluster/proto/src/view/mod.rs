@@ -136,7 +136,7 @@ impl ClusterView {
     }
 
     /// Whether more groups or ranges may be put on it.
-    pub fn has_room(&self, node: NodeId) -> bool {
+    pub fn has_space(&self, node: NodeId) -> bool {
         self.is_fit(node) && !self.condition(node).full
     }
 
@@ -242,7 +242,7 @@ pub struct Condition {
     pub barred: bool,
     /// Groups of which it lacks copies.
     pub groups_short: BTreeSet<GroupId>,
-    /// It would finish its sweeps well before the others, so it leaves its clients more room.
+    /// It would finish its sweeps well before the others, so it leaves its clients more of its disk's time.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub ahead: bool,
     /// An operator has given it up for good, so nobody waits for it and its Raft replicas never vote
@@ -345,7 +345,7 @@ pub struct Tenant {
     pub exposure: Option<crate::exposure::Exposure>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub deletion: Option<Deletion>,
-    /// The id of the order behind `deletion`, which tells it from one that was abandoned.
+    /// The id of the order behind `deletion`, which tells it from one that was cancelled.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub deletion_order: Option<u64>,
     /// At the last count. Gateways then complete no upload either.

@@ -183,7 +183,7 @@ async fn a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entries() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_room_for_the_rest() {
+async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_the_rest() {
     const CAPACITY: u64 = 8 << 20;
     let rig = Rig::new().await;
     let mut reserves = Vec::new();

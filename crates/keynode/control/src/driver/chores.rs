@@ -190,7 +190,7 @@ impl Service {
             }
         }
         // Each rotation keeps a file for good, and the voters' reserve is for revocations.
-        if self.lacks_room_for_keys(&state) {
+        if self.lacks_space_for_keys(&state) {
             return Ok(());
         }
         let to_rotate = state.tenants.iter().filter(|(_, record)| {
@@ -203,12 +203,12 @@ impl Service {
     }
 
     /// Whether every majority of the voters that are up has one that is using its reserve.
-    fn lacks_room_for_keys(&self, state: &State) -> bool {
+    fn lacks_space_for_keys(&self, state: &State) -> bool {
         let (view, loads) = (&state.view, self.loads.lock());
         let is_full =
             |id: NodeId| loads.get(&id).is_some_and(|it| it.stored_bytes > 0 && it.free_bytes == 0);
-        let with_room = view.key_voters().filter(|id| view.is_up(*id) && !is_full(*id)).count();
-        view.key_voters().any(is_full) && with_room * 2 <= view.key_voters().count()
+        let with_space = view.key_voters().filter(|id| view.is_up(*id) && !is_full(*id)).count();
+        view.key_voters().any(is_full) && with_space * 2 <= view.key_voters().count()
     }
 
     async fn mark_positions(&self) -> ControlResult<()> {

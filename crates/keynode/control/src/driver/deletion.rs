@@ -93,7 +93,7 @@ impl Service {
         // A client may have set a lock between the order's count and that fence.
         if let Some(order) = state.uncleared_deletion(tenant) {
             let step = match self.count(tenant, COUNT_WAIT).await? {
-                (data, _) if data.held_versions > 0 => DeletionStep::Abandon(tenant),
+                (data, _) if data.held_versions > 0 => DeletionStep::Cancel(tenant),
                 (_, true) => DeletionStep::Cleared((tenant, order)),
                 (_, false) => {
                     return Err(unavailable("part of the catalog was not counted".into()));
@@ -105,7 +105,7 @@ impl Service {
         match reply.map_err(|error| error.to_string()).flatten().map_err(unavailable)? {
             Emptiness::MoreToDo => Ok(()),
             Emptiness::Locked => {
-                self.commit(Command::DeleteTenant(DeletionStep::Abandon(tenant))).await
+                self.commit(Command::DeleteTenant(DeletionStep::Cancel(tenant))).await
             }
             Emptiness::NoBucketLeft => {
                 self.commit(Command::DeleteTenant(DeletionStep::Emptied(tenant))).await

@@ -35,7 +35,7 @@ fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
 impl Placements {
     pub fn place(&mut self, state: &State, range: &RangeDescriptor) -> Vec<NodeId> {
         let is_ready = |id: &NodeId| {
-            state.view.has_room(*id) && state.view.nodes[id].membership == Membership::Member
+            state.view.has_space(*id) && state.view.nodes[id].membership == Membership::Member
         };
         self.0.retain(|_, placement| {
             placement.given.elapsed() < FORGET_AFTER
@@ -58,7 +58,8 @@ impl Placements {
                 .ranges_on(node)
                 .saturating_add_signed(pending.get(&node).copied().unwrap_or(0))
         };
-        let to = planner::place_range(state, &range.voters, load, |node| state.view.has_room(node));
+        let to =
+            planner::place_range(state, &range.voters, load, |node| state.view.has_space(node));
         if !to.is_empty() && !same_nodes(&to, &range.voters) {
             let start = range.span.start.clone();
             self.0.insert(range.id, Placement { start, to: to.clone(), given: Instant::now() });

@@ -47,13 +47,13 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     let (mut config, applied) = (HostConfig::new(log, incarnation, Role::Key), replica.applied());
     config.log_must_exist = true;
     let mut certain = applied.logged_since(&config, GROUP).await.map_err(io::Error::other)?;
-    let doubtful = certain.split_off(count_committed(&certain));
+    let uncertain = certain.split_off(count_committed(&certain));
     replica.apply(certain, applied.clone()).await?;
     let committed = replica.state().view;
-    replica.apply(doubtful, applied).await?;
+    replica.apply(uncertain, applied).await?;
     let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
     state.doubt_changes_since(&committed);
-    state.doubt_credential_key_since(&committed);
+    state.distrust_credential_key_since(&committed);
     Ok(Backup(state))
 }
 

@@ -1,6 +1,6 @@
 //! A job ends with its slowest node, and the slowest nodes set every client's p99. So the others take
 //! what they can of those nodes' leaderships, chunk reads and new copies, and the fastest leave
-//! their clients more room.
+//! their clients more of the disks' time.
 
 use std::collections::BTreeSet;
 

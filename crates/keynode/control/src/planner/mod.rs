@@ -43,7 +43,7 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
     steps.extend(retired::replacements(state));
-    steps.extend(more_groups(state, |node| state.view.has_room(node)));
+    steps.extend(more_groups(state, |node| state.view.has_space(node)));
     if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
 }
 
@@ -56,7 +56,7 @@ fn can_wait(state: &State, node: NodeId) -> bool {
 /// A node may be sound, and yet unable to reach one source. Another target may fare better.
 pub fn can_fill(state: &State, node: NodeId) -> bool {
     let standing = state.nodes[&node].standing.as_ref();
-    state.view.has_room(node) && standing.is_none_or(|standing| standing.fill_failure.is_none())
+    state.view.has_space(node) && standing.is_none_or(|standing| standing.fill_failure.is_none())
 }
 
 /// A group takes no writes while it moves, so a move that cannot finish must not linger. Nor does

@@ -28,7 +28,7 @@ struct Mover<'a> {
     state: &'a State,
     zones: Zones<'a>,
     balance: Balance,
-    /// Staying, fit and filled. A node needs no room to give groups away.
+    /// Staying, fit and filled. A node needs no space to give groups away.
     givers: Vec<NodeId>,
     /// Those of them that are able to fill more.
     ready: Vec<NodeId>,
@@ -80,7 +80,7 @@ impl<'a> Mover<'a> {
         [step.from, step.to].iter().for_each(|node| *self.busy.entry(*node).or_default() += 1);
     }
 
-    fn has_room(&self, node: NodeId, limit: u32) -> bool {
+    fn may_move(&self, node: NodeId, limit: u32) -> bool {
         self.moves_allowed > 0 && self.busy.get(&node).copied().unwrap_or(0) < limit
     }
 
@@ -144,7 +144,7 @@ impl<'a> Mover<'a> {
             let (cohort, from) = (cohort_of(self.state, *id), member.node);
             let staying = without(group.nodes(), from);
             let free = self.ready.iter().copied().filter(|node| {
-                !group.has_member(*node) && self.has_room(*node, MAX_REBUILDS_PER_NODE)
+                !group.has_member(*node) && self.may_move(*node, MAX_REBUILDS_PER_NODE)
             });
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
             let stays = view.nodes[&from].membership == Membership::Member;
@@ -189,7 +189,7 @@ impl<'a> Mover<'a> {
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
                 });
                 let step = Move { from: from.expect("a group has members"), to };
-                if self.has_room(to, MAX_REBUILDS_PER_NODE) && self.is_idle(id, group, MAJORITY) {
+                if self.may_move(to, MAX_REBUILDS_PER_NODE) && self.is_idle(id, group, MAJORITY) {
                     self.start(id, step);
                 } else {
                     // Otherwise evening out would copy groups to fill a gap that is about to close.
@@ -211,7 +211,7 @@ impl<'a> Mover<'a> {
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
             targets.retain(|node| {
-                can_fill(self.state, *node) && self.has_room(*node, MAX_BALANCING_PER_NODE)
+                can_fill(self.state, *node) && self.may_move(*node, MAX_BALANCING_PER_NODE)
             });
             targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
             let is_full = |node| self.state.view.condition(node).full;
@@ -236,15 +236,15 @@ impl<'a> Mover<'a> {
         groups: &[(GroupId, &Group)],
         targets: &[NodeId],
     ) -> Option<(GroupId, NodeId)> {
-        if !self.has_room(from, MAX_BALANCING_PER_NODE) {
+        if !self.may_move(from, MAX_BALANCING_PER_NODE) {
             return None;
         }
         let weight = self.balance.last_weight(cohort, from);
         let lighter =
             targets.iter().take_while(|to| self.balance.next_weight(cohort, **to) < weight);
         // A node below its due would only get back what it gives, unless no other can give.
-        let has_spare = u64::from(self.balance.count(cohort, from)) > due;
-        let lighter = if has_spare || self.busy.is_empty() { lighter.count() } else { 0 };
+        let has_surplus = u64::from(self.balance.count(cohort, from)) > due;
+        let lighter = if has_surplus || self.busy.is_empty() { lighter.count() } else { 0 };
         let mut idle = groups.iter().filter(|(id, group)| self.is_idle(*id, group, COPIES));
         idle.find_map(|(id, group)| {
             let staying = without(group.nodes(), from);

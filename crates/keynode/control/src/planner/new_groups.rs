@@ -28,7 +28,7 @@ pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<S
 /// no disk had stored a view. Any members will do, since the holders hand their copies over.
 pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
     let count = stored.0.checked_sub(state.next_group().0).filter(|_| state.was_restored())? + 1;
-    let nodes = state.staying_storage().map(|(id, _)| id).filter(|id| state.view.has_room(*id));
+    let nodes = state.staying_storage().map(|(id, _)| id).filter(|id| state.view.has_space(*id));
     cohort(state, &Vec::from_iter(nodes), count as usize)
 }
 

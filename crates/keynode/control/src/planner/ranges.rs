@@ -31,7 +31,7 @@ pub fn place_range(
     let mut voters: Vec<_> = current.iter().copied().filter(stays).collect();
     voters.sort_by_key(|node| (!is_ready(*node), load(*node)));
     voters.truncate(wanted);
-    let is_settled = voters.len() == wanted && current.len() == wanted;
+    let is_complete = voters.len() == wanted && current.len() == wanted;
     let leaving = current.iter().copied().filter(|node| !stays(node));
     let (working, failed): (Vec<_>, Vec<_>) = leaving.partition(|node| can_wait(state, *node));
     while voters.len() < wanted {
@@ -50,7 +50,7 @@ pub fn place_range(
             return current.to_vec();
         }
     }
-    if is_settled && voters.iter().all(|node| is_ready(*node)) {
+    if is_complete && voters.iter().all(|node| is_ready(*node)) {
         let swap = voters.iter().rev().find_map(|from| {
             let mut others = without(voters.iter().copied(), *from);
             let to = lightest(&others, true)?;

@@ -11,7 +11,7 @@ pub(super) fn replacements(state: &State) -> Vec<Step> {
         let from = state.retired_members(group).next().filter(|_| group.moving.is_none())?;
         let staying = without(group.nodes(), from);
         let free = state.staying_storage().map(|(node, _)| node);
-        let free = free.filter(|node| state.view.has_room(*node) && !group.has_member(*node));
+        let free = free.filter(|node| state.view.has_space(*node) && !group.has_member(*node));
         let to = free.min_by_key(|node| (!zones.fits(&staying, *node), shuffle(*node, id.0)))?;
         Some(Step::StartMove(*id, group.epoch, Move { from, to }))
     });

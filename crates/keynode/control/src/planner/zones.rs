@@ -17,8 +17,8 @@ fn most_in_one_zone(state: &State, replicas: usize, leaving: Option<NodeId>) -> 
     let mut sizes = BTreeMap::<_, usize>::new();
     let staying = state.staying_storage().filter(|(id, _)| Some(*id) != leaving);
     staying.for_each(|(_, node)| *sizes.entry(&node.zone).or_default() += 1);
-    let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
-    (1..replicas).find(|limit| room(*limit) >= replicas).unwrap_or(replicas)
+    let capacity = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
+    (1..replicas).find(|limit| capacity(*limit) >= replicas).unwrap_or(replicas)
 }
 
 /// Whether one zone would have to hold more of a chunk's copies, or newly most of a range's voters.

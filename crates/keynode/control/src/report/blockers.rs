@@ -17,7 +17,7 @@ fn lacking(state: &State, chunk: &LackingChunk, handing_over: Option<&str>) -> B
                       groups. Part of this object may be among them, so delete nothing. If this \
                       lasts, start any node that is down, and see this node's log.";
         Blocker::new("too-few-copies", advice).on(name)
-    } else if chunk.good_copies == 0 && state.doubts_a_live_key_of(chunk.object.tenant) {
+    } else if chunk.good_copies == 0 && state.has_unverified_live_key(chunk.object.tenant) {
         let advice = "Part of this object cannot be read. Control was restored, and may have the \
                       wrong key for it. Start any node that is down or was given up, or stop one \
                       voter and run `keyfall backup restore` there with a later backup, without \

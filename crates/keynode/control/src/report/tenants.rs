@@ -100,7 +100,7 @@ impl Reporter {
         let members = count(self.state.storage_members());
         let gone: Vec<_> =
             self.state.nodes.keys().filter(|node| self.state.view.is_evicted(**node)).collect();
-        // A node reports only so many sweeps. Counting spares a walk over all nodes for each job.
+        // A node reports only so many sweeps. Counting saves a walk over all nodes for each job.
         let nodes_unknown = |id: &TenantId| {
             let Some(job) = self.state.jobs.get(id) else { return 0 };
             let void = gone.iter().filter(|node| job.reports.contains_key(**node)).count();

@@ -87,7 +87,7 @@ impl Reporter {
         blockers
     }
 
-    /// A range changes its voters only while most of them can vote, and another node has room.
+    /// A range changes its voters only while most of them can vote, and another node has space.
     pub(super) fn range_waits(&self, node: NodeId) -> Vec<Blocker> {
         let ranges = self.state.directory.onward_from(&Default::default());
         let ranges: Vec<_> = ranges.filter(|range| range.voters.contains(&node)).collect();
@@ -97,8 +97,8 @@ impl Reporter {
             self.state.view.nodes.get(&node).is_some_and(|it| it.membership != Membership::Member);
         let needs_a_node = |range: &&&RangeDescriptor| leaves || range.voters.len() < wanted;
         let lacks_a_node = ranges.iter().filter(needs_a_node).any(|range| {
-            let has_room = |id| self.state.view.has_room(id);
-            let placed = planner::place_range(&self.state, &range.voters, |_| 0, has_room);
+            let has_space = |id| self.state.view.has_space(id);
+            let placed = planner::place_range(&self.state, &range.voters, |_| 0, has_space);
             placed.len() < wanted || (leaves && placed.contains(&node))
         });
         let awaited = staying().filter(|_| lacks_a_node);

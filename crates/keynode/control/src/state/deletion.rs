@@ -14,7 +14,7 @@ pub enum DeletionStep {
     /// A storage node has found that the tenant has no bucket.
     Emptied(TenantId),
     /// A version is held or retained (rule 8).
-    Abandon(TenantId),
+    Cancel(TenantId),
     /// A count that began after the fence of the order with this id has found none.
     #[serde(with = "keyfall_types::only_v4")]
     Cleared((TenantId, u64)),
@@ -24,7 +24,7 @@ impl State {
     pub(super) fn delete_tenant(&mut self, step: DeletionStep) -> ControlResult<()> {
         let (DeletionStep::Begin(_, id)
         | DeletionStep::Emptied(id)
-        | DeletionStep::Abandon(id)
+        | DeletionStep::Cancel(id)
         | DeletionStep::Cleared((id, _))) = step;
         let deletion = self.view.tenants.get(&id).and_then(|tenant| tenant.deletion);
         match (step, deletion, self.tenants.get(&id).and_then(|record| record.deleted_by.clone())) {
@@ -47,7 +47,7 @@ impl State {
                 self.revoke_access_keys(&order, id)?;
                 self.record_mut(id).is_clear_of_locks = true;
             }
-            (DeletionStep::Abandon(_), Some(Deletion::Emptying), Some(order)) => {
+            (DeletionStep::Cancel(_), Some(Deletion::Emptying), Some(order)) => {
                 self.audit(
                     &order.actor,
                     "delete-tenant-refused",

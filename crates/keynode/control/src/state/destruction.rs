@@ -278,12 +278,11 @@ impl State {
         self.uncertified.insert(serial);
         let is_full = self.destructions.len() * self.jobs[&id].reports.len() > MAX_REPORTS_KEPT;
         let is_unissued = |oldest| self.uncertified.contains(oldest);
-        let spares_oldest = self.format() >= FormatVersion::V4
+        let keeps_oldest = self.format() >= FormatVersion::V4
             && self.tenants[&id].destructions.first().is_some_and(is_unissued);
         let serials = &mut self.record_mut(id).destructions;
         serials.push(serial);
-        if !spares_oldest && serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT }
-        {
+        if !keeps_oldest && serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT } {
             let oldest = serials.remove(0);
             self.destructions.remove(&oldest);
             self.uncertified.remove(&oldest);

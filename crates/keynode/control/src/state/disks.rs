@@ -41,7 +41,7 @@ impl FormerDisks {
         self.disks.values().any(|disk| disk.left >= revision)
     }
 
-    /// Whether `present` may only be standing in for the disk that it displaced, as a directory does
+    /// Whether `present` may only be a substitute for the disk that it displaced, as a directory does
     /// for a missing mount.
     pub(super) fn awaits_one_before(&self, present: Incarnation) -> bool {
         let displaced = self.disks.iter().max_by_key(|(_, disk)| disk.left);

@@ -174,12 +174,12 @@ impl State {
         let (tenant, versions) = (&self.view.tenants[&id], &self.tenants[&id].versions);
         let earlier = tenant.exposure.as_ref().filter(|earlier| earlier.job == job);
         let mut exposed: BTreeSet<_> = tenant.revoked_versions().collect();
-        let mut doubtful = BTreeSet::new();
+        let mut uncertain = BTreeSet::new();
         let destroyed =
             versions.iter().filter(|(_, it)| it.revoked.is_some() && it.destroyed_at.is_some());
         for (version, _) in destroyed.rev() {
             let heirs = self.heirs(id, *version);
-            let is_certain = |heir| exposed.contains(heir) && !doubtful.contains(heir);
+            let is_certain = |heir| exposed.contains(heir) && !uncertain.contains(heir);
             let is_certain = !heirs.is_empty() && heirs.iter().all(is_certain)
                 || earlier.is_some_and(|it| it.surely_includes(*version));
             if heirs.iter().any(|heir| exposed.contains(heir))
@@ -187,7 +187,7 @@ impl State {
             {
                 exposed.insert(*version);
                 if !is_certain && self.format() >= FormatVersion::V4 {
-                    doubtful.insert(*version);
+                    uncertain.insert(*version);
                 }
             }
         }
@@ -196,14 +196,14 @@ impl State {
         let except: BTreeSet<_> = except.filter(|version| !exposed.contains(version)).collect();
         if self.format() >= FormatVersion::V4 {
             // A restore leaves no record of a version that was made and destroyed after the backup.
-            // Its copies may be under any later one, so also under the last that may be spared.
+            // Its copies may be under any later one, so also under the last that may be left out.
             let mut inactive = versions.range(..tenant.active).rev().map(|(version, _)| *version);
-            let spared = inactive.find(|it| !exposed.contains(it) || doubtful.contains(it));
-            let earlier = (1..spared.unwrap_or_default().min(through).0).map(KeyVersion);
-            doubtful.extend(earlier.filter(|version| !versions.contains_key(version)));
+            let left_out = inactive.find(|it| !exposed.contains(it) || uncertain.contains(it));
+            let earlier = (1..left_out.unwrap_or_default().min(through).0).map(KeyVersion);
+            uncertain.extend(earlier.filter(|version| !versions.contains_key(version)));
         }
         let counted_at = (self.format() >= FormatVersion::V4).then_some(Exposure::UNCOUNTED);
-        Exposure { job, through, except, doubtful, counted_at }
+        Exposure { job, through, except, uncertain, counted_at }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {
@@ -297,7 +297,7 @@ impl State {
         let mut members = None;
         for tenant in tenants {
             let Some(job) = self.jobs.get(&tenant) else { continue };
-            // Counting first spares a walk over all nodes for each report but the last.
+            // Counting first saves a walk over all nodes for each report but the last.
             let members = *members.get_or_insert_with(|| self.storage_members().count());
             match job.stage {
                 _ if job.reports.len() < members || self.awaits_fence(job) => {}

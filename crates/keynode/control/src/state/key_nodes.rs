@@ -74,7 +74,7 @@ impl State {
 
     /// Call it after [`Self::doubt_changes_since`]. The control that went on may have given that number to
     /// another key, because this one had leaked. So a restore replaces it.
-    pub fn doubt_credential_key_since(&mut self, committed: &ClusterView) {
+    pub fn distrust_credential_key_since(&mut self, committed: &ClusterView) {
         let version = self.view.credential_version();
         if let Some(recall) =
             self.recall.as_mut().filter(|_| committed.credential_version() < version)

@@ -124,7 +124,7 @@ impl State {
 
     fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
         let live = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
-        let (revoked, spared): (Vec<_>, Vec<_>) = live
+        let (revoked, kept): (Vec<_>, Vec<_>) = live
             .map(|(version, _)| *version)
             .partition(|version| chosen.is_empty() || chosen.contains(version));
         for version in revoked {
@@ -133,7 +133,7 @@ impl State {
         }
         let record = self.record_mut(id);
         (record.clean_start, record.reprotected) =
-            (spared.is_empty().then_some(fresh.version), false);
+            (kept.is_empty().then_some(fresh.version), false);
         self.add_version(order, id, fresh);
         self.open_job(id);
     }

@@ -29,7 +29,7 @@ impl State {
         key.fingerprint == Fingerprint::UNKNOWN || self.doubts_key((id, version))
     }
 
-    /// The key that has or had this number, unless a restore has left that unknown or in doubt.
+    /// The key that has or had this number, unless a restore has left that unknown or unverified.
     pub fn sure_key(&self, id: TenantId, version: KeyVersion) -> Option<Fingerprint> {
         let key = match self.tenants.get(&id) {
             Some(record) => record.versions.get(&version).map(|key| key.fingerprint),
@@ -204,7 +204,7 @@ impl State {
         }
     }
 
-    /// Gives a version that was known only by its number, or whose key is doubtful, a fingerprint.
+    /// Gives a version that was known only by its number, or whose key is unverified, a fingerprint.
     fn identify_key(
         &mut self,
         id: TenantId,
@@ -238,12 +238,12 @@ impl State {
         for ((tenant, version), key) in self.unrivalled_files(|gaps| &gaps.committed) {
             self.identify_key(tenant, version, key, source);
         }
-        // Any other may be from an order that failed. It is tried for reads, and stays in doubt.
+        // Any other may be from an order that failed. It is tried for reads, and stays unverified.
         for ((tenant, version), key) in self.unrivalled_files(|gaps| &gaps.unidentified) {
             let live = self.view.tenants.get(&tenant).and_then(|it| it.live_keys.get(&version));
             if live.is_some_and(|live| live.fingerprint == Fingerprint::UNKNOWN) {
                 self.identify_key(tenant, version, key, source);
-                self.keep_doubts([(tenant, version)]);
+                self.keep_unverified([(tenant, version)]);
             }
         }
     }

@@ -117,7 +117,7 @@ impl Cluster {
     pub async fn crash(&mut self, id: u32) {
         let node = self.nodes.remove(&id).unwrap();
         self.network.crash(NodeId(id));
-        node.member.borrow().iter().for_each(Member::abandon);
+        node.member.borrow().iter().for_each(Member::halt);
         node.task.abort();
         _ = node.task.await;
         self.disks.insert(id, self.disks[&id].crash());

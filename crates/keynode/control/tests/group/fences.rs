@@ -159,7 +159,7 @@ async fn a_node_that_fails_at_every_start_is_down_and_silent() {
     cluster.crash(11).await;
     for _ in 0..10 {
         let net = cluster.network.join(NodeId(11), Role::Storage);
-        Member::join(net, cluster.config(11)).await.unwrap().abandon();
+        Member::join(net, cluster.config(11)).await.unwrap().halt();
         cluster.network.crash(NodeId(11));
         sleep(LEASE / 3).await;
     }

@@ -11,10 +11,10 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, KEY_NODES, LEASE, eventually, order};
 
-/// Control still knows the tenant, and can run a job without the key node `spare`.
-async fn assert_works_without(cluster: &mut Cluster, spare: u32) {
+/// Control still knows the tenant, and can run a job without the key node `absent`.
+async fn assert_works_without(cluster: &mut Cluster, absent: u32) {
     cluster.settle().await;
-    cluster.crash(spare).await;
+    cluster.crash(absent).await;
     assert_eq!(cluster.reprotect().await.unwrap().len(), 1);
     cluster.finish_job().await;
 }
@@ -154,8 +154,8 @@ async fn a_key_node_is_replaced_by_a_new_one_even_if_it_leads() {
     cluster.member(leader).await.superseded().await;
     cluster.crash(leader).await;
     sleep(LEASE).await;
-    let spare = KEY_NODES.into_iter().find(|id| *id != leader).unwrap();
-    assert_works_without(&mut cluster, spare).await;
+    let absent = KEY_NODES.into_iter().find(|id| *id != leader).unwrap();
+    assert_works_without(&mut cluster, absent).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,10 +22,10 @@ impl World<'_> {
         }
         let is_short = |(n, chunk): (usize, &Chunk)| {
             let group = &view.groups[&chunk.id];
-            let spared = chunk.flipped
+            let is_excused = chunk.flipped
                 || group.members.iter().any(|m| !m.filled || self.nodes[&m.node].hides_loss);
             let good = group.nodes().filter(|id| self.is_good(*id, n)).count();
-            chunk.committed && good + usize::from(spared) < 2
+            chunk.committed && good + usize::from(is_excused) < 2
         };
         if self.chunks.iter().enumerate().any(is_short) {
             self.fail("P4 too few copies");

@@ -125,7 +125,7 @@ struct Chunk {
 
 struct Poll {
     survey: Survey,
-    doubts: Vec<usize>,
+    unchecked: Vec<usize>,
     view: usize,
     confirmed: BTreeSet<NodeId>,
 }

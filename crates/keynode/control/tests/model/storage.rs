@@ -284,17 +284,17 @@ impl World<'_> {
         let Some(mut poll) = self.polls.remove(&id) else {
             let is_asked =
                 |c: &Chunk| c.committed && survey.groups.as_ref().is_none_or(|g| g.contains(&c.id));
-            let doubts = (0..self.chunks.len()).filter(|n| is_asked(&self.chunks[*n])).collect();
+            let unchecked = (0..self.chunks.len()).filter(|n| is_asked(&self.chunks[*n])).collect();
             for chunk in self.chunks.iter_mut().filter(|chunk| !chunk.committed) {
                 chunk.missed_at = chunk.missed_at.max(Some(at));
             }
-            note!(self, "survey {id} of {:?} begins with {doubts:?}", survey.groups);
+            note!(self, "survey {id} of {:?} begins with {unchecked:?}", survey.groups);
             return self
                 .polls
-                .insert(id, Poll { survey, doubts, view: at, confirmed: BTreeSet::new() })
+                .insert(id, Poll { survey, unchecked, view: at, confirmed: BTreeSet::new() })
                 .map(drop);
         };
-        let Some(&n) = poll.doubts.last() else {
+        let Some(&n) = poll.unchecked.last() else {
             let (range, span, counts) = (RangeId(1), poll.survey.span, Default::default());
             self.post(Command::Findings(vec![SurveyFinding {
                 survey: id,
@@ -314,7 +314,7 @@ impl World<'_> {
             asked.filter(|w| self.confirms(*w, n, poll.view, poll.survey.accepts_revoked));
         poll.confirmed.extend(confirms);
         if poll.confirmed.len() >= poll.survey.copies_needed.into() || self.flag("no-survey") {
-            poll.doubts.pop();
+            poll.unchecked.pop();
             poll.confirmed.clear();
         } else if confirms.is_none() && self.chance(0.3) {
             (poll.view, poll.confirmed) = (poll.view.max(at), BTreeSet::new());

@@ -47,7 +47,7 @@ fn a_sick_node_is_named_passed_over_and_in_time_evicted() {
     let blockers = world.reporter().destruction_blockers(TENANT);
     assert_eq!(named(&blockers, "node-trouble"), ["node-16"]);
     assert!(blockers[0].advice.contains("7.seg: Input/output error"));
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(groups_on(&world, 16), 0, "its moves were given up");
     world.pass(MINUTE * 9);
     world.plan();
@@ -130,7 +130,7 @@ fn a_drain_names_the_node_that_it_waits_for() {
     let fill_failure = Some("group 3: no answer in time".into());
     world.stand(13, Standing { fill_failure, ..Standing::default() });
     assert_eq!(named(&world.info(11).blockers, "fill-failing"), ["node-13"]);
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(named(&world.info(11).blockers, "node-trouble"), ["node-12"]);
 }
 
@@ -175,12 +175,12 @@ fn groups_follow_capacity_but_not_its_small_changes() {
         world.start(id);
         with_capacity(&mut world, id, 500);
     }
-    world.settle_groups();
+    world.finish_group_moves();
     let due = world.state.view.groups.len() * 3 / 21;
     assert!((14..17).all(|id| groups_on(&world, id).abs_diff(due) <= 1), "{due} are due");
     with_capacity(&mut world, 12, 2800);
     with_capacity(&mut world, 15, 520);
-    assert_eq!(world.settle_groups(), 0);
+    assert_eq!(world.finish_group_moves(), 0);
 }
 
 #[test]
@@ -196,9 +196,9 @@ fn after_a_job_a_slow_node_holds_less_but_one_that_was_down_does_not() {
         let report = CleanReport { totals, ..world.clean_report() };
         nodes.for_each(|id| _ = world.renew(id, vec![report.clone()], None));
     }
-    assert_eq!(world.settle_groups(), 0);
+    assert_eq!(world.finish_group_moves(), 0);
     world.pass_surveys();
-    world.settle_groups();
+    world.finish_group_moves();
     assert!((15..=16).contains(&groups_on(&world, 11)) && groups_on(&world, 12) >= 31);
 }
 
@@ -226,7 +226,7 @@ fn a_job_that_was_paused_or_waited_for_the_key_nodes_moves_no_groups() {
         world.renew(11, vec![report], None);
         world.pass_surveys();
         assert!(world.state.jobs.is_empty());
-        assert_eq!(world.settle_groups(), 0, "paused: {is_paused}");
+        assert_eq!(world.finish_group_moves(), 0, "paused: {is_paused}");
     }
 }
 

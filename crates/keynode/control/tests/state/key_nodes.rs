@@ -163,9 +163,9 @@ fn a_credential_key_that_a_cut_off_leader_may_have_made_in_vain_is_replaced_once
     backup.doubt_changes_since(&committed);
     world.lose_control(&backup);
     assert_eq!(world.state.due_cluster_key(), None, "nothing else has it replaced");
-    backup.doubt_credential_key_since(&committed);
+    backup.distrust_credential_key_since(&committed);
     world.lose_control(&backup);
-    let third = world.state.due_cluster_key().expect("the doubtful key stays in use");
+    let third = world.state.due_cluster_key().expect("the unverified key stays in use");
     replace(&mut world, third, 3);
     assert_eq!(world.state.due_cluster_key(), None);
 }

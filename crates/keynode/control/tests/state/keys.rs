@@ -13,7 +13,7 @@ use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
 #[test]
-fn rotation_retires_and_revocation_spares_what_it_does_not_name() {
+fn rotation_retires_and_revocation_keeps_what_it_does_not_name() {
     let mut world = World::new(3);
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
     assert_eq!(world.key_states(), [Retired, Active]);
@@ -144,7 +144,7 @@ fn a_deletion_that_meets_a_lock_keeps_every_key_whatever_arrives_late() {
     let begin = Command::DeleteTenant(DeletionStep::Begin(order(), TENANT));
     let late_report = Command::DeleteTenant(DeletionStep::Emptied(TENANT));
     for command in
-        [begin.clone(), Command::DeleteTenant(DeletionStep::Abandon(TENANT)), begin, late_report]
+        [begin.clone(), Command::DeleteTenant(DeletionStep::Cancel(TENANT)), begin, late_report]
     {
         world.apply(command).unwrap();
     }
@@ -234,7 +234,7 @@ fn prune(world: &mut World, versions: &[u32]) {
 }
 
 #[test]
-fn a_prune_is_one_order_that_takes_only_retired_versions_and_spares_an_open_job() {
+fn a_prune_is_one_order_that_takes_only_retired_versions_and_skips_an_open_job() {
     let mut world = World::new(3);
     for _ in 0..2 {
         world.change_keys(order(), KeyOrder::Rotate).unwrap();

@@ -86,13 +86,13 @@ fn eviction_waits_for_groups_ranges_and_the_survey() {
     let mut world = World::new(6);
     world.kill(11);
     world.change_node(11, NodeChange::Evict).unwrap();
-    world.settle_groups();
+    world.finish_group_moves();
     let first_survey = world.survey();
     world.wipe(12);
     assert!(world.survey() > first_survey, "a lost disk voids what it confirmed");
     world.pass_surveys();
     assert_eq!(world.membership(11), Leaving);
-    world.settle_ranges();
+    world.finish_range_moves();
     assert_eq!(world.membership(11), Evicted);
     assert!(!world.renew(11, Vec::new(), None));
     let incarnation = world.start(11).disk.incarnation;
@@ -146,7 +146,7 @@ fn a_drained_node_goes_when_it_stops_and_stays_out_until_resumed() {
     world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
     assert_eq!(world.membership(11), Evicted);
     world.change_node(11, NodeChange::Resume).unwrap();
-    assert_eq!(world.settle_groups(), 30);
+    assert_eq!(world.finish_group_moves(), 30);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn two_dead_nodes_that_share_a_group_are_rebuilt_and_the_job_ends() {
     let (_, [first, second, _]) = members_of_first_group(&world);
     [first, second].into_iter().for_each(|id| world.kill(id));
     world.pass(MINUTE * 10);
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(world.state.view.degraded_groups().count(), 0, "repair needs no job");
     world.reprotect();
     world.finish_departures();
@@ -83,10 +83,10 @@ fn a_move_from_the_last_source_waits_out_the_other_members_restart() {
     world.kill(dead);
     world.pass(MINUTE * 10);
     world.kill(restarting);
-    world.settle_groups();
+    world.finish_group_moves();
     assert!(world.state.view.groups[&group].has_member(NodeId(dead)));
     world.pass(MINUTE);
-    world.settle_groups();
+    world.finish_group_moves();
     let members = &world.state.view.groups[&group];
     assert!(!members.has_member(NodeId(dead)) && members.has_member(NodeId(restarting)));
 }
@@ -104,8 +104,8 @@ fn a_chunk_that_the_last_source_lacks_keeps_both_nodes_and_the_key_and_is_named(
     let incarnation = world.state.view.nodes[&to].incarnation;
     let filled = GroupFilled { group, epoch, incarnation, in_doubt: true };
     world.apply(Command::GroupFilled(to, filled)).unwrap();
-    world.settle_groups();
-    world.settle_ranges();
+    world.finish_group_moves();
+    world.finish_range_moves();
     world.report_clean(&world.live_storage());
     let object = ObjectName { tenant: TENANT, bucket: "files".into(), key: "late".into() };
     let lacking = vec![LackingChunk { chunk: ChunkId([1; 16]), object, good_copies: 0 }];
@@ -186,8 +186,8 @@ fn abandoned_nodes_are_rebuilt_at_once_however_many_but_leave_only_after_a_surve
         lost.into_iter().for_each(|id| world.kill(id));
         abandon(&mut world, &lost);
         lost[..returning].iter().for_each(|id| _ = world.start(*id));
-        world.settle_groups();
-        world.settle_ranges();
+        world.finish_group_moves();
+        world.finish_range_moves();
         assert_eq!(world.state.view.degraded_groups().count(), 0, "{returning} return");
         assert_eq!(lost.map(|id| world.membership(id)), [Leaving; 3]);
         world.pass_surveys();
@@ -220,7 +220,7 @@ fn status_says_when_an_eviction_waits_for_a_range_without_a_majority() {
     let voters = world.ranges().remove(0).voters;
     voters[..3].iter().for_each(|id| world.kill(id.0));
     world.pass(MINUTE * 10);
-    world.settle_groups();
+    world.finish_group_moves();
     let said = &problems(&world, "eviction-waits")[0].advice;
     assert!(said.contains("no-quorum") && said.contains("keyfall node abandon"), "{said}");
 }
@@ -267,9 +267,9 @@ fn status_says_that_copies_share_a_zone_until_the_lost_one_is_back() {
     assert!(counts.iter().all(|it| said.contains(it)) && said.contains("missing zone"), "{said}");
 
     lost.iter().for_each(|id| rejoin(&mut world, *id));
-    world.settle_groups();
+    world.finish_group_moves();
     assert!(problems(&world, "zones-shared")[0].advice.starts_with("0 group(s)"));
-    world.settle_ranges();
+    world.finish_range_moves();
     assert_eq!(problems(&world, "zones-shared"), []);
     let mut groups = world.state.view.groups.values();
     assert!(groups.all(|group| planner::most_in_a_zone(&world.state, group.nodes()) == 1));
@@ -289,7 +289,7 @@ fn rebuilt_early(format: FormatVersion) -> World {
     world.reprotect();
     world.kill(11);
     world.pass(MINUTE);
-    assert_eq!(world.settle_groups(), 30);
+    assert_eq!(world.finish_group_moves(), 30);
     world
 }
 
@@ -302,9 +302,9 @@ fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
         world.reprotect();
         in_zone(&world, 0).into_iter().for_each(|id| world.kill(id));
         world.pass(MINUTE * 9);
-        assert_eq!(world.settle_groups(), moves, "on disks of {disk_bytes}");
+        assert_eq!(world.finish_group_moves(), moves, "on disks of {disk_bytes}");
         world.pass(MINUTE);
-        assert_eq!(world.settle_groups(), 120 - moves, "an eviction does not wait");
+        assert_eq!(world.finish_group_moves(), 120 - moves, "an eviction does not wait");
     }
 }
 
@@ -315,7 +315,7 @@ fn an_early_rebuild_does_not_fill_the_one_node_that_keeps_the_zones_apart() {
     world.reprotect();
     world.kill(11);
     world.pass(MINUTE);
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(groups_on(&world, 14).len(), 45);
 }
 
@@ -347,7 +347,7 @@ fn the_moves_off_a_node_end_when_it_returns() {
     world.pass(MINUTE);
     assert!(world.plan() > 0);
     world.start(11);
-    assert_eq!((world.settle_groups(), groups_due_back(&world, 11)), (0, [].into()));
+    assert_eq!((world.finish_group_moves(), groups_due_back(&world, 11)), (0, [].into()));
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn a_new_cluster_is_even_from_the_start() {
         let mut world = World::in_zones(nodes, zones);
         assert_zones_apart(&world);
         assert_eq!(world.state.view.groups.len(), nodes as usize * 10);
-        assert!(unevenness(&world) <= 1 && world.settle_groups() == 0, "{nodes} nodes");
+        assert!(unevenness(&world) <= 1 && world.finish_group_moves() == 0, "{nodes} nodes");
         let voters = if nodes < 5 { 3 } else { 5 };
         assert!(world.ranges().iter().all(|range| range.voters.len() == voters));
     }
@@ -71,7 +71,7 @@ fn growing_and_shrinking_keeps_every_cohort_even() {
         for id in 16..31 {
             world.start(id);
             if one_by_one {
-                world.settle_groups();
+                world.finish_group_moves();
             }
         }
         world.finish_departures();
@@ -91,7 +91,7 @@ fn growing_and_shrinking_keeps_every_cohort_even() {
 fn one_more_node_gets_its_share_and_nothing_else_moves() {
     let mut world = World::new(29);
     world.start(40);
-    assert_eq!(world.settle_groups(), 29);
+    assert_eq!(world.finish_group_moves(), 29);
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn zones_stay_apart_through_growth_and_come_apart_when_there_are_enough() {
     let mut world = World::in_zones(6, 3);
     (17..24).for_each(|id| _ = world.start(id));
     world.change_node(11, NodeChange::Drain).unwrap();
-    world.settle_groups();
+    world.finish_group_moves();
     assert_zones_apart(&world);
 
     let mut world = World::in_zones(4, 2);
@@ -112,7 +112,7 @@ fn zones_stay_apart_through_growth_and_come_apart_when_there_are_enough() {
     };
     world.disks.insert(15, registered.disk);
     world.renew(15, Vec::new(), None);
-    world.settle_groups();
+    world.finish_group_moves();
     assert_zones_apart(&world);
 }
 
@@ -166,7 +166,7 @@ fn a_target_that_cannot_fetch_its_groups_is_replaced_by_others() {
     world.plan();
     world.plan();
     assert_eq!(arriving(&world), 0);
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
 }
 
@@ -179,7 +179,7 @@ fn fill_disk(world: &mut World, id: u32) {
 fn place_ranges(world: &mut World) -> Vec<NodeId> {
     for range in world.ranges() {
         let state = &world.state;
-        let voters = place_range(state, &range.voters, |_| 0, |node| state.view.has_room(node));
+        let voters = place_range(state, &range.voters, |_| 0, |node| state.view.has_space(node));
         let (generation, incarnations) =
             (range.generation + 1, vec![Incarnation::FIRST; voters.len()]);
         let moved = RangeDescriptor { voters, generation, incarnations, ..range };
@@ -202,7 +202,7 @@ fn full_nodes_give_groups_to_new_ones_and_get_none() {
         world.plan();
         let mut moves = world.state.view.groups.values().filter_map(|group| group.moving);
         assert!(moves.all(|step| step.to == NodeId(14)));
-        world.settle_groups();
+        world.finish_group_moves();
         let groups = |id| world.state.groups_kept_on(NodeId(id)).count();
         assert!(groups(14) >= 22 && full.clone().all(|id| groups(id) <= 23), "{full:?}");
     }
@@ -214,7 +214,7 @@ fn a_disk_that_is_too_small_for_its_refill_gives_up_its_unfilled_groups() {
     world.wipe(11);
     fill_disk(&mut world, 11);
     world.pass(Duration::from_mins(1));
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(world.state.view.degraded_groups().count(), 0);
 }
 
@@ -227,7 +227,7 @@ fn a_dead_voter_goes_though_the_only_node_that_could_replace_it_is_full() {
     fill_disk(&mut world, full);
     world.kill(dead);
     world.change_node(dead, NodeChange::Evict).unwrap();
-    world.settle_groups();
+    world.finish_group_moves();
     assert_eq!(place_ranges(&mut world), voters[1..]);
     world.pass_surveys();
     assert_eq!(world.membership(dead), Membership::Evicted);
@@ -242,7 +242,7 @@ fn a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it() {
     let mut world = World::in_zones(6, 3);
     world.kill(14);
     world.change_node(11, NodeChange::Drain).unwrap();
-    world.settle_groups();
+    world.finish_group_moves();
     assert_zones_apart(&world);
     assert!(names(&world, 11, 14));
     world.start(14);
@@ -261,7 +261,7 @@ fn a_barred_node_waits_for_no_full_one() {
         let barred = if full < 14 { full + 3 } else { full - 3 };
         fill_disk(&mut world, full);
         world.change_node(barred, NodeChange::Evict).unwrap();
-        world.settle_groups();
+        world.finish_group_moves();
         assert_eq!(world.state.groups_kept_on(NodeId(barred)).count(), 0, "{zones} zones");
         assert!(!place_ranges(&mut world).contains(&NodeId(barred)), "{zones} zones");
         world.pass_surveys();
@@ -276,7 +276,7 @@ fn a_job_names_what_the_eviction_of_a_barred_node_waits_for() {
     world.report_clean(&[12, 13, 14]);
     fill_disk(&mut world, 14);
     world.change_node(11, NodeChange::Evict).unwrap();
-    world.settle_groups();
+    world.finish_group_moves();
     let blockers = world.reporter().destruction_blockers(TENANT);
     let has = |kind: &str, node: &str| {
         blockers.iter().any(|it| it.kind == kind && it.node.as_deref() == Some(node))

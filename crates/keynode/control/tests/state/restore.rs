@@ -41,18 +41,18 @@ fn after_a_restore_an_eviction_surveys_the_groups_that_moved_since_the_backup() 
         let mut world = World::new(6);
         let backup = world.state.clone();
         world.start(17);
-        assert!(world.settle_groups() > 0);
+        assert!(world.finish_group_moves() > 0);
         world.restore(&backup);
         (11..=17).for_each(|id| _ = world.start(id));
         world.kill(leaver);
         world.change_node(leaver, NodeChange::Evict).unwrap();
-        world.settle_groups();
+        world.finish_group_moves();
         assert_eq!(world.state.view.surveys[&world.survey()].groups, None, "node {leaver}");
     }
 }
 
 #[test]
-fn a_restore_does_not_take_up_a_deletion_that_may_have_been_abandoned() {
+fn a_restore_does_not_take_up_a_deletion_that_may_have_been_cancelled() {
     let mut world = World::new(3);
     world.apply(Command::DeleteTenant(DeletionStep::Begin(order(), TENANT))).unwrap();
     let backup = world.state.clone();

@@ -238,10 +238,10 @@ fn an_order_that_arrives_after_the_removal_of_its_token_is_refused() {
     };
     let removal = set("dana", "dana", None);
     world.apply(removal.clone()).unwrap();
-    assert!(world.apply(set("dana", "spare", Some("hash".into()))).is_err());
-    assert!(!world.state.view.admins.contains_key("spare"));
+    assert!(world.apply(set("dana", "extra", Some("hash".into()))).is_err());
+    assert!(!world.state.view.admins.contains_key("extra"));
     world.apply(removal).unwrap();
-    world.apply(set("olga", "spare", Some("hash".into()))).unwrap();
+    world.apply(set("olga", "extra", Some("hash".into()))).unwrap();
 }
 
 #[test]
@@ -255,15 +255,15 @@ fn an_order_that_arrives_after_its_admin_got_a_new_token_is_refused() {
     let with = |hash: &str, order: &Order| Order { token_hash: Some(hash.into()), ..order.clone() };
     let (done, late) = (Order::by("dana"), Order::by("dana"));
     world.apply(set(&Order::by("olga"), "dana", Some("old"))).unwrap();
-    world.apply(set(&with("old", &done), "spare", Some("hash"))).unwrap();
-    for (name, hash) in [("spare", None), ("dana", None), ("dana", Some("new"))] {
+    world.apply(set(&with("old", &done), "extra", Some("hash"))).unwrap();
+    for (name, hash) in [("extra", None), ("dana", None), ("dana", Some("new"))] {
         world.apply(set(&Order::by("olga"), name, hash)).unwrap();
     }
-    assert!(world.apply(set(&with("old", &late), "spare", Some("hash"))).is_err());
-    world.apply(set(&with("new", &done), "spare", Some("hash"))).unwrap();
-    assert_eq!(world.state.view.admins["spare"], None, "a repeat was obeyed again");
-    world.apply(set(&with("new", &late), "spare", Some("hash"))).unwrap();
-    assert!(world.state.view.admins["spare"].is_some());
+    assert!(world.apply(set(&with("old", &late), "extra", Some("hash"))).is_err());
+    world.apply(set(&with("new", &done), "extra", Some("hash"))).unwrap();
+    assert_eq!(world.state.view.admins["extra"], None, "a repeat was obeyed again");
+    world.apply(set(&with("new", &late), "extra", Some("hash"))).unwrap();
+    assert!(world.state.view.admins["extra"].is_some());
 }
 
 fn not_scanned_after_a_job(mut world: World) -> Vec<String> {

@@ -351,7 +351,7 @@ impl World {
     }
 
     /// Plans and finishes moves until there are none. Returns how many there were.
-    pub fn settle_groups(&mut self) -> usize {
+    pub fn finish_group_moves(&mut self) -> usize {
         let mut moves = 0;
         for _ in 0..1000 {
             let steps = self.plan();
@@ -372,7 +372,7 @@ impl World {
         self.state.directory.onward_from(&Default::default()).cloned().collect()
     }
 
-    pub fn settle_ranges(&mut self) {
+    pub fn finish_range_moves(&mut self) {
         for _ in 0..1000 {
             let state = &self.state;
             let misplaced = self.ranges().into_iter().find_map(|range| {
@@ -385,12 +385,12 @@ impl World {
             let Some(range) = misplaced else { return };
             self.apply(Command::Ranges(vec![range])).unwrap();
         }
-        panic!("the ranges never settle");
+        panic!("the ranges never stop moving");
     }
 
     pub fn finish_departures(&mut self) {
-        self.settle_groups();
-        self.settle_ranges();
+        self.finish_group_moves();
+        self.finish_range_moves();
         self.pass_surveys();
     }
 }

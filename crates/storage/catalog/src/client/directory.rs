@@ -31,7 +31,7 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 const LOOKUPS_UNDER_WAY: usize = 2;
 /// A crowded range is slow for every gateway at once. Together they ask control about slow ranges
 /// no more often than this, or its key nodes would be crowded too, and leases would end.
-const DOUBTS_IN_CLUSTER_EVERY: Duration = Duration::from_millis(4);
+const SUSPICIONS_IN_CLUSTER_EVERY: Duration = Duration::from_millis(4);
 /// How long a leader's request to spread calls is obeyed.
 const SPREAD_FOR: Duration = Duration::from_secs(3);
 /// A range that this node has not written to for this long is taken to be mostly read.
@@ -121,7 +121,7 @@ impl Route {
 pub struct Directory {
     by_start: RwLock<BTreeMap<Position, Arc<Route>>>,
     lookups: Arc<Semaphore>,
-    doubted: Mutex<Option<Instant>>,
+    suspected: Mutex<Option<Instant>>,
 }
 
 impl Directory {
@@ -131,16 +131,16 @@ impl Directory {
         Self {
             by_start: RwLock::new(first_ranges.iter().map(entry).collect()),
             lookups: Arc::new(Semaphore::new(LOOKUPS_UNDER_WAY)),
-            doubted: Mutex::default(),
+            suspected: Mutex::default(),
         }
     }
 
-    fn may_doubt(&self, nodes: usize) -> bool {
-        let mut doubted = self.doubted.lock();
+    fn may_suspect(&self, nodes: usize) -> bool {
+        let mut suspected = self.suspected.lock();
         let is_due =
-            doubted.is_none_or(|at| at.elapsed() >= DOUBTS_IN_CLUSTER_EVERY * nodes as u32);
+            suspected.is_none_or(|at| at.elapsed() >= SUSPICIONS_IN_CLUSTER_EVERY * nodes as u32);
         if is_due {
-            *doubted = Some(Instant::now());
+            *suspected = Some(Instant::now());
         }
         is_due
     }
@@ -236,8 +236,8 @@ impl Client {
     }
 
     /// The range does not answer. Mostly it is slow, but it may have moved to other nodes.
-    pub(super) fn doubt(self: &Arc<Self>, route: &Route, has_left_a_node: bool) {
-        if has_left_a_node || self.directory.may_doubt(self.member.view().nodes.len()) {
+    pub(super) fn suspect_route(self: &Arc<Self>, route: &Route, has_left_a_node: bool) {
+        if has_left_a_node || self.directory.may_suspect(self.member.view().nodes.len()) {
             self.look_up(route, route.descriptor().span.start);
         }
     }
@@ -310,11 +310,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_thousand_gateways_ask_control_about_slow_ranges_250_times_a_second_at_most() {
-        let (directory, mut doubts) = (Directory::new(&[]), 0);
+        let (directory, mut lookups) = (Directory::new(&[]), 0);
         for _ in 0..4000 {
-            doubts += u32::from(directory.may_doubt(1000));
+            lookups += u32::from(directory.may_suspect(1000));
             tokio::time::advance(Duration::from_millis(10)).await;
         }
-        assert_eq!(doubts * 1000 / 40, 250);
+        assert_eq!(lookups * 1000 / 40, 250);
     }
 }

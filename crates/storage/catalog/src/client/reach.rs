@@ -60,7 +60,7 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
     fn go_around_leader(&mut self) {}
 
     /// Another send of the call has had no answer, or none that says that it did nothing.
-    fn note_doubt(_: &mut Self::Answer) {}
+    fn note_unanswered_send(_: &mut Self::Answer) {}
 }
 
 impl RangeCall for Read {
@@ -84,7 +84,7 @@ impl RangeCall for Write {
         if self.may_relay { Asked::Follower } else { Asked::Leader }
     }
 
-    fn note_doubt(outcomes: &mut Vec<Outcome>) {
+    fn note_unanswered_send(outcomes: &mut Vec<Outcome>) {
         for outcome in outcomes.iter_mut().filter(|outcome| outcome.may_refuse_what_applied()) {
             *outcome = Outcome::Again;
         }
@@ -136,11 +136,11 @@ impl Client {
         let (began, turn) = (Instant::now(), rand::random::<u16>().into());
         let replicas = || {
             if began.elapsed() >= ASK_CONTROL_AFTER {
-                self.doubt(route, false);
+                self.suspect_route(route, false);
             }
             self.replicas(route, &request, turn)
         };
-        let unsettled_sends = &AtomicUsize::new(0);
+        let unanswered_sends = &AtomicUsize::new(0);
         let attempt = |node, left| {
             let mut request = request.clone();
             if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader)) {
@@ -158,24 +158,24 @@ impl Client {
                 if self.member.view().is_abandoned(node) {
                     return Err(missed(&"it is abandoned"));
                 }
-                unsettled_sends.fetch_add(1, Ordering::Relaxed);
+                unanswered_sends.fetch_add(1, Ordering::Relaxed);
                 let reply = self.net.call(node, request, left).await;
                 let RangeReply { result, hint } = reply.map_err(|cause| missed(&cause))?;
                 self.directory.take_hint(route, hint);
                 if matches!(result, Err(Declined::NoReplica)) {
-                    self.doubt(route, true);
+                    self.suspect_route(route, true);
                 }
                 if let Err(Declined::NoReplica | Declined::Raft(RaftError::NotLeader { .. })) =
                     result
                 {
-                    unsettled_sends.fetch_sub(1, Ordering::Relaxed);
+                    unanswered_sends.fetch_sub(1, Ordering::Relaxed);
                 }
                 result.map(Some).map_err(|cause| missed(&cause))
             }
         };
         let mut answer = self.net.ask(ask, replicas, attempt).await.ok()??;
-        if unsettled_sends.load(Ordering::Relaxed) > 1 {
-            R::note_doubt(&mut answer);
+        if unanswered_sends.load(Ordering::Relaxed) > 1 {
+            R::note_unanswered_send(&mut answer);
         }
         Some(answer)
     }

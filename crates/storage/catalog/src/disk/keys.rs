@@ -7,7 +7,7 @@
 //! | `m` | The number of the latest sync |
 //! | `r`, shelf (8), table (1), row key | A row of the object model |
 //! | `s`, range (8) | The replica's header |
-//! | `x`, shelf (8), start of span | [`Abandoned`] |
+//! | `x`, shelf (8), start of span | [`Orphaned`] |
 
 use keyfall_disk::Format;
 use keyfall_objects::Table;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub const FOUNDED: &[u8] = b"f";
 pub const MARK: &[u8] = b"m";
 pub const HEADERS: &[u8] = b"s";
-pub const ABANDONED: &[u8] = b"x";
+pub const ORPHANED: &[u8] = b"x";
 pub const OBJECT_ROWS: std::ops::Range<&[u8]> = b"r"..b"s";
 pub const ROW_PREFIX_BYTES: usize = 10;
 
@@ -59,19 +59,19 @@ impl Shelf {
 
 /// Rows that no replica owns any more, or yet. They are deleted in the background.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Abandoned {
+pub struct Orphaned {
     pub shelf: Shelf,
     pub span: Span,
 }
 
-impl Format for Abandoned {
+impl Format for Orphaned {
     const MAGIC: [u8; 4] = *b"KFCX";
     const VERSION: u16 = 1;
 }
 
-impl Abandoned {
+impl Orphaned {
     pub fn key(&self) -> Vec<u8> {
-        [ABANDONED, &self.shelf.0.to_be_bytes(), &self.span.start.0].concat()
+        [ORPHANED, &self.shelf.0.to_be_bytes(), &self.span.start.0].concat()
     }
 }
 
@@ -91,9 +91,9 @@ mod tests {
 
     /// A cluster at rest has none, so the fixtures of `old_formats` lack it.
     #[test]
-    fn abandoned_rows_of_format_1_are_still_read() {
+    fn orphaned_rows_of_format_1_are_still_read() {
         let span = Span { start: Position(b"a"[..].into()), end: Some(Position(b"b"[..].into())) };
-        let abandoned = Abandoned::decode(b"KFCX\x01\x00\xac\x02\x01a\x01\x01b\xb1t\xbc;").unwrap();
-        assert_eq!((abandoned.shelf, abandoned.span), (Shelf(300), span));
+        let orphaned = Orphaned::decode(b"KFCX\x01\x00\xac\x02\x01a\x01\x01b\xb1t\xbc;").unwrap();
+        assert_eq!((orphaned.shelf, orphaned.span), (Shelf(300), span));
     }
 }

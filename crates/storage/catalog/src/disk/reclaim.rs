@@ -9,7 +9,7 @@ use keyfall_disk::Space;
 use super::{LocalReplicas, Replica};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// With this much room, the rows in memory are too few to be worth counting.
+/// With this much space, the rows in memory are too few to be worth counting.
 const AMPLE_BYTES: u64 = 256 << 20;
 
 /// For writes that can wait. The rest is for those that would end the node if they failed.
@@ -24,7 +24,7 @@ impl LocalReplicas {
     }
 
     /// The usable bytes that the rows in memory will leave. It blocks.
-    pub fn room_left(&self) -> u64 {
+    pub fn bytes_left(&self) -> u64 {
         let usable = self.space().map_or(0, usable_bytes);
         let unflushed =
             if usable < AMPLE_BYTES { self.database.store.unflushed_bytes() } else { 0 };
@@ -32,11 +32,11 @@ impl LocalReplicas {
     }
 
     /// Syncs if that may help, since rows take less in a run than in memory.
-    pub(super) fn make_room_for(&self, bytes: u64) -> bool {
+    pub(super) fn make_space_for(&self, bytes: u64) -> bool {
         let may_help = || self.database.store.unflushed_bytes() >= bytes / 2;
         // A sync may fail, and be made again.
-        bytes <= self.room_left()
-            || may_help() && self.database.sync().is_ok() && bytes <= self.room_left()
+        bytes <= self.bytes_left()
+            || may_help() && self.database.sync().is_ok() && bytes <= self.bytes_left()
     }
 
     /// Returns whether it freed anything. Deletes free nothing while `replicas` or the store hold them

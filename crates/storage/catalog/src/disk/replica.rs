@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::database::{Batch, View};
-use super::keys::{self, Abandoned, Shelf};
+use super::keys::{self, Orphaned, Shelf};
 use super::rows::{Overlay, ShelfRows};
 use super::{LocalReplicas, confined, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
@@ -67,8 +67,8 @@ impl Header {
         self.shape.descriptor.id
     }
 
-    pub fn abandoned(&self) -> Abandoned {
-        Abandoned { shelf: self.shelf, span: self.shape.descriptor.span.clone() }
+    pub fn orphaned(&self) -> Orphaned {
+        Orphaned { shelf: self.shelf, span: self.shape.descriptor.span.clone() }
     }
 
     /// Adds this header, and what has changed in its ledger.
@@ -293,9 +293,7 @@ impl Replica {
             let mut reshaped = Reshaped::default();
             if let Some(start) = cut_at.filter(|at| header.shape.descriptor.span.contains(at)) {
                 let end = header.shape.descriptor.span.end.replace(start.clone());
-                reshaped
-                    .abandoned
-                    .push(Abandoned { shelf: header.shelf, span: Span { start, end } });
+                reshaped.orphaned.push(Orphaned { shelf: header.shelf, span: Span { start, end } });
             }
             replica.0.published.lock().header = Some(Arc::new(header));
             state.unwritten_bytes += 1;
@@ -330,7 +328,7 @@ impl Replica {
             }
             // This shelf may still hold an earlier life of the rows that come, or be losing them.
             if matches!(&order, RangeOrder::Absorb(offer) if range.shape.takes(offer)) {
-                reshaped.abandoned.push(rows.move_to_fresh_shelf(&range.shape.descriptor.span));
+                reshaped.orphaned.push(rows.move_to_fresh_shelf(&range.shape.descriptor.span));
             }
             let (outcomes, child) = range.apply(&mut rows, index, order);
             let bytes_put = rows.take_bytes_put();
@@ -352,17 +350,17 @@ impl Replica {
         if has_frozen {
             self.0.frozen.notify_one();
         }
-        if !reshaped.abandoned.is_empty() {
+        if !reshaped.orphaned.is_empty() {
             self.0.grown.notify_one();
         }
         Ok((replies, reshaped))
     }
 
-    /// The sync that ends a split or a merge cannot wait for room. This one can, and leaves it little to write.
-    async fn sync_if_room_is_short(&self) -> io::Result<()> {
+    /// The sync that ends a split or a merge cannot wait for space. This one can, and leaves it little to write.
+    async fn sync_if_space_is_short(&self) -> io::Result<()> {
         let home = self.0.home.clone();
-        let room = self.0.home.promptly(move || Ok(home.room_left())).await?;
-        if room < 2 * MAX_UNWRITTEN_BYTES { self.make_durable().await } else { Ok(()) }
+        let usable_bytes = self.0.home.promptly(move || Ok(home.bytes_left())).await?;
+        if usable_bytes < 2 * MAX_UNWRITTEN_BYTES { self.make_durable().await } else { Ok(()) }
     }
 
     fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
@@ -392,7 +390,7 @@ impl Replica {
         let mut batch = Batch::default();
         overlay.write_to(&mut batch);
         header.write_to(&mut batch, ledger);
-        if reshaped.children.is_empty() && reshaped.abandoned.is_empty() {
+        if reshaped.children.is_empty() && reshaped.orphaned.is_empty() {
             home.database.commit(batch)?;
         } else {
             home.commit_reshaped(self.0.id, reshaped, batch)?;
@@ -428,20 +426,20 @@ impl Replica {
         rows.into_iter().for_each(|(key, value)| batch.set(keys::ledger(id, &key), value));
         batch.set(keys::header(id), header.as_ref().map(|header| header.encode().into()));
         if let Some(header) = &header {
-            batch.delete(&header.abandoned().key());
+            batch.delete(&header.orphaned().key());
         }
-        let abandoned = self.header().map(|old| old.abandoned());
-        if let Some(abandoned) = &abandoned {
-            batch.put(&abandoned.key(), &abandoned.encode());
+        let orphaned = self.header().map(|old| old.orphaned());
+        if let Some(orphaned) = &orphaned {
+            batch.put(&orphaned.key(), &orphaned.encode());
         }
         self.0.published.lock().before_replace = Some(home.database.view());
         home.database.commit(batch)?;
         *self.0.published.lock() =
             Published { header: header.map(Arc::new), ..Published::default() };
         *ledger = new_ledger;
-        // A crash keeps no delete without the batch before it, so these need not wait for room to sync.
+        // A crash keeps no delete without the batch before it, so these need not wait for space to sync.
         let synced = home.database.sync();
-        abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
+        orphaned.into_iter().for_each(|orphaned| home.clear_away(orphaned));
         if is_erasure {
             home.forget(self);
         }
@@ -461,7 +459,7 @@ impl Replica {
 #[derive(Default)]
 pub(super) struct Reshaped {
     pub children: Vec<(Child, Shelf)>,
-    pub abandoned: Vec<Abandoned>,
+    pub orphaned: Vec<Orphaned>,
 }
 
 struct Work {
@@ -488,7 +486,7 @@ impl Machine for Replica {
         });
         let reshapes = |order: &_| matches!(order, RangeOrder::Split(_) | RangeOrder::Absorb(_));
         if orders.iter().any(|(.., order)| reshapes(order)) {
-            self.sync_if_room_is_short().await?;
+            self.sync_if_space_is_short().await?;
         }
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
@@ -519,14 +517,14 @@ impl Machine for Replica {
         snapshot::install(self, applied, pieces).await
     }
 
-    fn awaits_room(&self) -> bool {
+    fn awaits_space(&self) -> bool {
         self.0.home.database.store.is_backed_up()
     }
 
     async fn erase(&self) -> io::Result<()> {
         let (replica, home) = (self.clone(), &self.0.home);
         match home.repeatable(move || replica.replace(None)).await {
-            Err(error) if NoRoom::is_cause_of(&error) => home.sync_once_there_is_room().await?,
+            Err(error) if NoRoom::is_cause_of(&error) => home.sync_once_there_is_space().await?,
             erased => erased?,
         }
         self.0.erased.cancel();

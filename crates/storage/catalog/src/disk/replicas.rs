@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::database::Batch;
-use super::keys::{self, Abandoned, Shelf};
+use super::keys::{self, Orphaned, Shelf};
 use super::replica::{Birth, Header, Reshaped};
 use super::{Database, Replica, damage, is_confined, is_damage};
 use crate::machine::ledger::Ledger;
@@ -61,10 +61,10 @@ impl LocalReplicas {
             let ledger = Ledger::from_rows(view.under(&keys::ledger(header.id(), &[]))?);
             stored.push((header, ledger.ok_or_else(|| damage("a range's ledger"))?));
         }
-        let abandoned = view.under(keys::ABANDONED)?;
-        let abandoned: Result<Vec<_>, _> =
-            abandoned.iter().map(|(_, row)| Abandoned::decode(row)).collect();
-        let abandoned = abandoned?;
+        let orphaned = view.under(keys::ORPHANED)?;
+        let orphaned: Result<Vec<_>, _> =
+            orphaned.iter().map(|(_, row)| Orphaned::decode(row)).collect();
+        let orphaned = orphaned?;
         let (arrivals, announced) = mpsc::unbounded_channel();
         let home = Arc::new(Self {
             database,
@@ -80,7 +80,7 @@ impl LocalReplicas {
             closed: CancellationToken::new(),
         });
         stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
-        abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
+        orphaned.into_iter().for_each(|orphaned| home.clear_away(orphaned));
         let write_back = home.closed.clone().run_until_cancelled_owned(home.clone().write_back());
         home.tasks.spawn_on(write_back, &home.runtime);
         Ok((home, announced))
@@ -105,7 +105,7 @@ impl LocalReplicas {
         }
     }
 
-    pub(super) async fn sync_once_there_is_room(self: &Arc<Self>) -> io::Result<()> {
+    pub(super) async fn sync_once_there_is_space(self: &Arc<Self>) -> io::Result<()> {
         tracing::warn!("no room to sync the catalog; waiting for some");
         loop {
             let pause = self.closed.run_until_cancelled(tokio::time::sleep(WRITE_AGAIN_AFTER));
@@ -160,12 +160,12 @@ impl LocalReplicas {
         mut batch: Batch,
     ) -> io::Result<()> {
         let _births = self.births.lock();
-        let (mut born, mut unwanted) = (Vec::new(), reshaped.abandoned);
+        let (mut born, mut unwanted) = (Vec::new(), reshaped.orphaned);
         for (Child { range, founders, split_index }, shelf) in reshaped.children {
             // A learner applies splits too, and so does a leader that has just removed itself. Or the
             // child's leader got here before this replica caught up with the split.
             if !founders.contains(&self.me) || self.has_state_of(range.shape.descriptor.id) {
-                unwanted.push(Abandoned { shelf, span: range.shape.descriptor.span });
+                unwanted.push(Orphaned { shelf, span: range.shape.descriptor.span });
             } else {
                 let birth = Birth { founders, parent: Some((parent, split_index)) };
                 born.push(newborn(&mut batch, range, shelf, birth));
@@ -173,7 +173,7 @@ impl LocalReplicas {
         }
         unwanted.iter().for_each(|rows| batch.put(&rows.key(), &rows.encode()));
         self.database.commit(batch)?;
-        unwanted.into_iter().for_each(|abandoned| self.clear_away(abandoned));
+        unwanted.into_iter().for_each(|orphaned| self.clear_away(orphaned));
         self.announce_durably(born)
     }
 
@@ -212,22 +212,22 @@ impl LocalReplicas {
         self.all.lock().retain(|_, replica| !replica.is(erased));
     }
 
-    /// Deletes `abandoned`'s rows a batch at a time, then the row that lists it.
-    pub(super) fn clear_away(self: &Arc<Self>, abandoned: Abandoned) {
+    /// Deletes `orphaned`'s rows a batch at a time, then the row that lists it.
+    pub(super) fn clear_away(self: &Arc<Self>, orphaned: Orphaned) {
         let home = self.clone();
         let clear = self.closed.clone().run_until_cancelled_owned(async move {
             // A bad block among them stays in the way until it is written off.
-            while home.try_to_clear(&abandoned).await.is_err_and(|error| is_confined(&error)) {
+            while home.try_to_clear(&orphaned).await.is_err_and(|error| is_confined(&error)) {
                 tokio::time::sleep(CLEAR_AGAIN_AFTER).await;
             }
         });
         self.tasks.spawn_on(clear, &self.runtime);
     }
 
-    async fn try_to_clear(self: &Arc<Self>, abandoned: &Abandoned) -> io::Result<()> {
+    async fn try_to_clear(self: &Arc<Self>, orphaned: &Orphaned) -> io::Result<()> {
         let _turn = self.clearing.acquire().await;
         for table in Table::ALL {
-            let mut keys = abandoned.shelf.rows_in(table, &abandoned.span);
+            let mut keys = orphaned.shelf.rows_in(table, &orphaned.span);
             loop {
                 let (worker, left) = (self.clone(), keys.clone());
                 match self.blocking(move || worker.delete_some(left)).await? {
@@ -238,11 +238,11 @@ impl LocalReplicas {
             }
         }
         let mut batch = Batch::default();
-        batch.delete(&abandoned.key());
+        batch.delete(&orphaned.key());
         self.commit(batch).await
     }
 
-    /// Deletes take room before they free any.
+    /// Deletes take space before they free any.
     fn delete_some(&self, keys: KeyRange) -> io::Result<Cleared> {
         let (mut batch, mut last, mut bytes) = (Batch::default(), None, 0);
         for row in self.database.view().scan(keys).take(DELETES_PER_BATCH) {
@@ -255,7 +255,7 @@ impl LocalReplicas {
         }
         match last {
             None => Ok(Cleared::All),
-            Some(_) if !self.make_room_for(bytes) => Ok(Cleared::NoRoom),
+            Some(_) if !self.make_space_for(bytes) => Ok(Cleared::NoRoom),
             Some(last) => self.database.commit(batch).map(|()| Cleared::UpTo(last.to_vec())),
         }
     }
@@ -268,7 +268,7 @@ impl LocalReplicas {
         self.run_on(Queue::Writes, work).await
     }
 
-    /// The same for a sync or a write-back. A store that lacks room keeps its rows in memory, so
+    /// The same for a sync or a write-back. A store that lacks space keeps its rows in memory, so
     /// that fails with [`NoRoom`], and the node runs on.
     pub(super) async fn repeatable(
         &self,
@@ -388,7 +388,7 @@ mod tests {
             (Child { range, founders, split_index: id }, Shelf::fresh())
         };
         let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];
-        let reshaped = Reshaped { children, abandoned: Vec::new() };
+        let reshaped = Reshaped { children, orphaned: Vec::new() };
         home.commit_reshaped(RangeId(1), reshaped, Batch::default()).unwrap();
         assert_eq!(arrivals.try_recv().unwrap().id(), RangeId(3));
         assert!(arrivals.is_empty());
@@ -399,7 +399,7 @@ mod tests {
 
         // A split that comes after the child's first call still gives it its state.
         let reshaped =
-            Reshaped { children: vec![child(2, vec![founder(1)])], abandoned: Vec::new() };
+            Reshaped { children: vec![child(2, vec![founder(1)])], orphaned: Vec::new() };
         home.commit_reshaped(RangeId(1), reshaped, Batch::default()).unwrap();
         empty.until_filled().await;
         assert!(empty.founding().is_some() && arrivals.is_empty());

@@ -10,7 +10,7 @@ use keyfall_proto::catalog::Span;
 use parking_lot::Mutex;
 
 use super::database::{Batch, View};
-use super::keys::{Abandoned, ROW_PREFIX_BYTES, Shelf};
+use super::keys::{Orphaned, ROW_PREFIX_BYTES, Shelf};
 
 type Row = (Vec<u8>, Bytes);
 
@@ -64,7 +64,7 @@ impl ShelfRows {
     }
 
     /// Copies the rows of `span` to a fresh shelf, and carries on there. Returns what is left behind.
-    pub fn move_to_fresh_shelf(&mut self, span: &Span) -> Abandoned {
+    pub fn move_to_fresh_shelf(&mut self, span: &Span) -> Orphaned {
         let (fresh, mut copies) = (Shelf::fresh(), Vec::new());
         for table in Table::ALL {
             let rows = self.scan(table, &span.start.0, span.end.as_ref().map(|end| &end.0[..]));
@@ -74,7 +74,7 @@ impl ShelfRows {
             copies.extend(rows.map(copy));
         }
         self.overlay.changes.extend(copies);
-        Abandoned { shelf: std::mem::replace(&mut self.shelf, fresh), span: span.clone() }
+        Orphaned { shelf: std::mem::replace(&mut self.shelf, fresh), span: span.clone() }
     }
 
     pub fn into_overlay(self) -> io::Result<Overlay> {

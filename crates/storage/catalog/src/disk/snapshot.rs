@@ -69,7 +69,7 @@ fn in_pieces(
     })
 }
 
-/// Fills a new shelf, which counts as abandoned until the last step makes it the replica's.
+/// Fills a new shelf, which counts as orphaned until the last step makes it the replica's.
 pub async fn install(
     replica: &Replica,
     applied: Applied,
@@ -84,11 +84,11 @@ pub async fn install(
     let header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
     home.database.store.note_unused(&header.shelf.prefix());
     let mut batch = Batch::default();
-    batch.put(&header.abandoned().key(), &header.abandoned().encode());
+    batch.put(&header.orphaned().key(), &header.orphaned().encode());
     home.commit(batch).await?;
 
     let filled = fill(home, header.shelf, pieces).await;
-    let ledger = filled.inspect_err(|_| home.clear_away(header.abandoned()))?;
+    let ledger = filled.inspect_err(|_| home.clear_away(header.orphaned()))?;
     let replica = replica.clone();
     home.repeatable(move || replica.replace(Some((header, ledger)))).await
 }

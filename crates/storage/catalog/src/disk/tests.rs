@@ -300,9 +300,9 @@ fn with_unflushed_rows(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Vec<Vec<u8>>) 
 }
 
 #[tokio::test]
-async fn rows_in_memory_are_written_out_before_room_is_refused() {
+async fn rows_in_memory_are_written_out_before_space_is_refused() {
     let (home, _) = with_unflushed_rows(&MemoryDisk::new(500_000));
-    assert!(!home.make_room_for(400_000));
+    assert!(!home.make_space_for(400_000));
     assert_eq!(home.database.store.unflushed_bytes(), 0);
 }
 
@@ -329,7 +329,7 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
 }
 
 /// The rows in memory do not fit.
-fn with_no_room_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
+fn with_no_space_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
     let (home, replica) = found_in(open_on(disk));
     let mut batch = database::Batch::default();
     batch.put(b"z", &Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())));
@@ -339,9 +339,9 @@ fn with_no_room_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_room() {
+async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_space() {
     let disk = MemoryDisk::new(1 << 30);
-    let (home, replica) = with_no_room_to_sync(&disk);
+    let (home, replica) = with_no_space_to_sync(&disk);
     assert!(keyfall_raft::NoRoom::is_cause_of(&split(&replica).await.unwrap_err()));
     assert!(futures::FutureExt::now_or_never(home.failed()).is_none());
     assert_eq!(replica.reader().unwrap().span().end, None);
@@ -354,7 +354,7 @@ async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_room(
 #[tokio::test(start_paused = true)]
 async fn an_erasure_on_a_full_disk_fails_no_node_and_ends_once_it_is_durable() {
     let disk = MemoryDisk::new(1 << 30);
-    let (home, replica) = with_no_room_to_sync(&disk);
+    let (home, replica) = with_no_space_to_sync(&disk);
     let mut erasure = replica.erase();
     assert!(tokio::time::timeout(std::time::Duration::from_secs(10), &mut erasure).await.is_err());
     assert!(futures::FutureExt::now_or_never(home.failed()).is_none() && !replica.is_erased());

@@ -29,8 +29,8 @@ pub fn leader_load(server: &Server) -> LeaderLoad {
     load
 }
 
-fn is_spared(server: &Server, node: NodeId) -> bool {
-    server.net.score(node) >= Score::Spared
+fn is_avoided(server: &Server, node: NodeId) -> bool {
+    server.net.score(node) >= Score::Avoided
 }
 
 /// The other voters that could lead the range.
@@ -80,7 +80,7 @@ pub async fn keep_leaders_even(server: &Server) {
             ticks_to_wait = 1;
         }
         ticks += 1;
-        let sheds = mine.busy_ranges > 0 && is_spared(server, server.net.me());
+        let sheds = mine.busy_ranges > 0 && is_avoided(server, server.net.me());
         if ticks >= ticks_to_wait && (mine.ranges > 1 || sheds) {
             (ticks, ticks_to_wait) = (0, (ticks_to_wait * 2).min(MOST_TICKS));
             while hand_over_one(server).await {}
@@ -100,9 +100,9 @@ async fn hand_over_one(server: &Server) -> bool {
     for hosted in ranges {
         let Some(load) = hosted.meter.requests_per_s() else { continue };
         let others =
-            successors(server, &hosted).into_iter().filter(|node| !is_spared(server, *node));
+            successors(server, &hosted).into_iter().filter(|node| !is_avoided(server, *node));
         let others = others.filter_map(|node| Some((node, *loads.get(&node)?)));
-        if let Some(node) = better_leader(mine, is_spared(server, server.net.me()), load, others) {
+        if let Some(node) = better_leader(mine, is_avoided(server, server.net.me()), load, others) {
             let moved = hosted.group.transfer_leadership(node).await.is_ok();
             return moved && leader_load(server).ranges < mine.ranges;
         }
@@ -113,7 +113,7 @@ async fn hand_over_one(server: &Server) -> bool {
 /// The margins keep a range from being handed back.
 fn better_leader(
     mine: LeaderLoad,
-    is_spared: bool,
+    is_avoided: bool,
     load: u64,
     others: impl Iterator<Item = (NodeId, LeaderLoad)>,
 ) -> Option<NodeId> {
@@ -122,7 +122,7 @@ fn better_leader(
             .filter(|(_, other)| {
                 let after = other.requests_per_s + load;
                 let evens_out = after * 5 / 4 + BUSY_REQUESTS_PER_S < mine.requests_per_s;
-                !other.uncertain && (evens_out || is_spared && after < mine.requests_per_s * 2)
+                !other.uncertain && (evens_out || is_avoided && after < mine.requests_per_s * 2)
             })
             .min_by_key(|(_, other)| other.requests_per_s)
     } else {
@@ -135,13 +135,13 @@ fn better_leader(
 mod tests {
     use super::*;
 
-    fn hands_over(mine: &[u64], is_spared: bool, other: &[u64]) -> bool {
+    fn hands_over(mine: &[u64], is_avoided: bool, other: &[u64]) -> bool {
         let of = |loads: &[u64]| {
             let mut sum = LeaderLoad::default();
             loads.iter().for_each(|load| sum.add(Some(*load)));
             sum
         };
-        better_leader(of(mine), is_spared, mine[0], [(NodeId(2), of(other))].into_iter()).is_some()
+        better_leader(of(mine), is_avoided, mine[0], [(NodeId(2), of(other))].into_iter()).is_some()
     }
 
     #[test]
@@ -154,7 +154,7 @@ mod tests {
     }
 
     #[test]
-    fn a_spared_node_gives_up_its_only_busy_range_to_a_peer_that_is_less_busy() {
+    fn an_avoided_node_gives_up_its_only_busy_range_to_a_peer_that_is_less_busy() {
         assert!(hands_over(&[200], true, &[100]));
         assert!(!hands_over(&[200], true, &[200]));
     }

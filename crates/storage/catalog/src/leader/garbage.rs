@@ -185,11 +185,11 @@ async fn verdicts_of(
         asked.iter().map(look_up).collect::<Vec<_>>()
     });
     let listings = scan.await?;
-    let doubtful = listings.iter().filter_map(|listing| match listing {
+    let undecided = listings.iter().filter_map(|listing| match listing {
         Listing::Unlisted(write) => Some(*write),
         _ => None,
     });
-    let open = open_writes(&reader, doubtful.collect()).await?;
+    let open = open_writes(&reader, undecided.collect()).await?;
     let verdicts = listings.iter().map(|listing| match listing {
         Listing::InAnotherRange => None,
         Listing::Listed => Some(false),

@@ -29,7 +29,7 @@ pub use self::balance::{hand_over, leader_load};
 pub use self::garbage::{higher_floors, judge};
 pub use self::merging::{absorb, may_merge};
 use self::reports::Reports;
-pub use self::voters::can_spare;
+pub use self::voters::can_do_without;
 pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
 

@@ -88,7 +88,7 @@ impl Shaper<'_> {
             let history = self.history.lock();
             (history.load_cut(), history.tail())
         };
-        // An appended range is cut early, so that what it leaves behind has room to change.
+        // An appended range is cut early, so that what it leaves behind can still grow.
         let size_limit = if tail.is_some() { limit / 4 * 3 } else { limit };
         if reader.shape().bytes > size_limit.max(self.uncuttable * 2) {
             return self.split_by_size(&reader, tail, size_limit).await;

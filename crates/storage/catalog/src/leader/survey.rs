@@ -36,8 +36,8 @@ const SLICE_CHUNKS: usize = 2048;
 /// A batch costs a call to nearly every node, so it grows with the cluster.
 const BATCH_CHUNKS_PER_NODE: usize = 1024;
 const BATCH_CHUNKS: RangeInclusive<usize> = 4096..=131_072;
-/// With more lacking chunks than this, the range is scanned again once these are settled.
-const MAX_DOUBTS: usize = 8192;
+/// With more lacking chunks than this, the range is scanned again once these are made up.
+const MAX_SHORTFALLS: usize = 8192;
 const LACKING_REPORTED: usize = 16;
 const BACKOFF: Backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(4));
 
@@ -100,18 +100,18 @@ enum Answered {
 
 /// A chunk that had too few good copies.
 #[derive(Clone)]
-struct Doubt {
+struct Shortfall {
     owner: Owner,
     chunk: ChunkRef,
     good_copies: u8,
 }
 
-/// The outcome of a scan, kept current as its doubts are settled.
+/// The outcome of a scan, kept current as its shortfalls are made up.
 struct Scanned {
     span: Span,
     counts: SurveyCounts,
-    doubts: Vec<Doubt>,
-    /// There were more doubts than are listed.
+    shortfalls: Vec<Shortfall>,
+    /// There were more shortfalls than are listed.
     overflowed: bool,
 }
 
@@ -133,7 +133,7 @@ impl Surveyor<'_> {
     async fn answer(&self) -> Result<Answered, Declined> {
         let Some(mut scanned) = self.scan().await? else { return Ok(Answered::Finally) };
         let (mut backoff, mut is_first_pass) = (BACKOFF, true);
-        while !scanned.doubts.is_empty() {
+        while !scanned.shortfalls.is_empty() {
             // The first pass only drops what was deleted during the scan, which is no blocker.
             if !std::mem::take(&mut is_first_pass) {
                 self.report(&scanned);
@@ -143,7 +143,7 @@ impl Surveyor<'_> {
             if reader.span().intersect(&self.survey.span).as_ref() != Some(&scanned.span) {
                 return Ok(Answered::ScanAgain);
             }
-            scanned.doubts = self.recheck(&reader, scanned.doubts).await?;
+            scanned.shortfalls = self.recheck(&reader, scanned.shortfalls).await?;
         }
         if scanned.overflowed {
             return Ok(Answered::ScanAgain);
@@ -174,7 +174,7 @@ impl Surveyor<'_> {
         let mut scanned = Scanned {
             span: span.clone(),
             counts: SurveyCounts::default(),
-            doubts: Vec::new(),
+            shortfalls: Vec::new(),
             overflowed: false,
         };
         let leaders = &self.server.leaders;
@@ -191,9 +191,9 @@ impl Surveyor<'_> {
             let Census { chunks, counts, rest } = batch;
             let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
             scanned.counts = scanned.counts + counts;
-            scanned.doubts.extend(self.check(&reader, Span { start, end }, chunks).await?);
-            scanned.overflowed |= scanned.doubts.len() >= MAX_DOUBTS;
-            scanned.doubts.truncate(MAX_DOUBTS);
+            scanned.shortfalls.extend(self.check(&reader, Span { start, end }, chunks).await?);
+            scanned.overflowed |= scanned.shortfalls.len() >= MAX_SHORTFALLS;
+            scanned.shortfalls.truncate(MAX_SHORTFALLS);
             let Some(rest) = rest else { return Ok(Some(scanned)) };
             (start, batch) = (rest.start.clone(), Census { rest: Some(rest), ..Census::default() });
         }
@@ -247,7 +247,7 @@ impl Surveyor<'_> {
         reader: &Reader,
         span: Span,
         chunks: Vec<ChunkRef>,
-    ) -> Result<Vec<Doubt>, Declined> {
+    ) -> Result<Vec<Shortfall>, Declined> {
         let Server { net, member, .. } = self.server;
         let lacking = find_lacking(net, member, &self.survey, &chunks).await;
         if lacking.is_empty() {
@@ -256,50 +256,50 @@ impl Surveyor<'_> {
         let lacking: BTreeMap<_, _> =
             lacking.into_iter().map(|(index, good)| (chunks[index].id, good)).collect();
         let count = lacking.len();
-        let doubts = reader.scan(move |rows| {
-            let mut doubts = Vec::new();
+        let shortfalls = reader.scan(move |rows| {
+            let mut shortfalls = Vec::new();
             for Extent { owner, chunks } in extents::scan(rows, &span) {
-                doubts.extend(chunks.into_iter().filter_map(|chunk| {
+                shortfalls.extend(chunks.into_iter().filter_map(|chunk| {
                     let good_copies = *lacking.get(&chunk.id)?;
-                    Some(Doubt { owner: owner.clone(), chunk, good_copies })
+                    Some(Shortfall { owner: owner.clone(), chunk, good_copies })
                 }));
             }
-            doubts
+            shortfalls
         });
-        let doubts = doubts.await?;
-        assert!(doubts.len() >= count, "one snapshot gave two answers");
-        Ok(doubts)
+        let shortfalls = shortfalls.await?;
+        assert!(shortfalls.len() >= count, "one snapshot gave two answers");
+        Ok(shortfalls)
     }
 
-    /// The doubts that are still live in `reader`, and still lacking.
+    /// The shortfalls that are still live in `reader`, and still lacking.
     async fn recheck(
         &self,
         reader: &Reader,
-        mut doubts: Vec<Doubt>,
-    ) -> Result<Vec<Doubt>, Declined> {
+        mut shortfalls: Vec<Shortfall>,
+    ) -> Result<Vec<Shortfall>, Declined> {
         let live = reader.scan(move |rows| {
             // The chunks of one large write come together, and its row is long.
             let mut last: Option<(Owner, bool)> = None;
-            doubts.retain(|Doubt { owner, .. }| {
+            shortfalls.retain(|Shortfall { owner, .. }| {
                 last.take_if(|(other, _)| other != owner);
                 last.get_or_insert_with(|| (owner.clone(), extents::is_live(rows, owner))).1
             });
-            doubts
+            shortfalls
         });
         let live = live.await?;
-        let chunks: Vec<_> = live.iter().map(|doubt| doubt.chunk).collect();
+        let chunks: Vec<_> = live.iter().map(|shortfall| shortfall.chunk).collect();
         let Server { net, member, .. } = self.server;
         let lacking = find_lacking(net, member, &self.survey, &chunks).await.into_iter();
         Ok(lacking
-            .map(|(index, good_copies)| Doubt { good_copies, ..live[index].clone() })
+            .map(|(index, good_copies)| Shortfall { good_copies, ..live[index].clone() })
             .collect())
     }
 
     fn report(&self, scanned: &Scanned) {
-        let describe = |doubt: &Doubt| LackingChunk {
-            chunk: doubt.chunk.id,
-            object: doubt.owner.object.clone(),
-            good_copies: doubt.good_copies,
+        let describe = |shortfall: &Shortfall| LackingChunk {
+            chunk: shortfall.chunk.id,
+            object: shortfall.owner.object.clone(),
+            good_copies: shortfall.good_copies,
         };
         let range = self.hosted.replica.id();
         let finding = SurveyFinding {
@@ -307,7 +307,7 @@ impl Surveyor<'_> {
             range,
             span: scanned.span.clone(),
             counts: scanned.counts,
-            lacking: scanned.doubts.iter().take(LACKING_REPORTED).map(describe).collect(),
+            lacking: scanned.shortfalls.iter().take(LACKING_REPORTED).map(describe).collect(),
         };
         self.server.leaders.findings.post((self.id, range), finding);
     }

@@ -58,10 +58,10 @@ impl Placer {
         if std::mem::replace(&mut self.voters, status.voters.len()) > status.voters.len() {
             self.ask_soon();
         }
-        let unsettled = !status.learners.is_empty()
+        let needs_change = !status.learners.is_empty()
             || status.voters.iter().any(|voter| !is_sound(&view, *voter));
         self.ask_at.is_none_or(|planned| planned <= Instant::now())
-            || (unsettled && self.asked_at.is_none_or(|at| at.elapsed() >= RETRY))
+            || (needs_change && self.asked_at.is_none_or(|at| at.elapsed() >= RETRY))
     }
 
     pub async fn place(&mut self, server: &Server, hosted: &Hosted) -> Result<(), Declined> {
@@ -153,7 +153,7 @@ async fn move_to(server: &Server, hosted: &Hosted, nodes: &[NodeId]) -> Result<b
 }
 
 /// Succeeds if `fewest` voters would remain without `leaving`, and each of them takes entries now.
-pub async fn can_spare(
+pub async fn can_do_without(
     server: &Server,
     hosted: &Hosted,
     leaving: ReplicaId,
@@ -192,7 +192,7 @@ pub async fn drop_barred(server: &Server, hosted: &Hosted) -> Infallible {
         let dropped = async {
             let _changing = hosted.changing_voters.lock().await;
             let replica = barred(&server.member.view()).ok_or(RaftError::Busy)?;
-            can_spare(server, hosted, replica, FEWEST_WITHOUT_BARRED).await?;
+            can_do_without(server, hosted, replica, FEWEST_WITHOUT_BARRED).await?;
             tracing::info!(range = hosted.group.key().0, %replica, "dropping a barred replica");
             hosted.group.remove(replica).await
         };
@@ -232,10 +232,10 @@ fn next_voters(
     count: usize,
 ) -> BTreeSet<ReplicaId> {
     let replaced = |voter: &&ReplicaId| ready.iter().any(|other| other.node == voter.node);
-    let mut spare: Vec<_> = present.iter().filter(|voter| !replaced(voter)).copied().collect();
+    let mut others: Vec<_> = present.iter().filter(|voter| !replaced(voter)).copied().collect();
     let is_up = |voter: &ReplicaId| view.is_up(voter.node);
-    spare.sort_by_key(|voter| (!exists(view, *voter), !is_up(voter), !is_sound(view, *voter)));
-    spare.truncate(count.saturating_sub(ready.len()));
-    ready.extend(spare);
+    others.sort_by_key(|voter| (!exists(view, *voter), !is_up(voter), !is_sound(view, *voter)));
+    others.truncate(count.saturating_sub(ready.len()));
+    ready.extend(others);
     ready
 }

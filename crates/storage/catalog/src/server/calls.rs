@@ -66,9 +66,11 @@ pub fn serve(server: &Arc<Server>) {
         server.in_range(left, |_| false, answer).await
     });
     let weak = Arc::downgrade(server);
-    server.net.handle(move |peer, ShortOfSpace(room)| {
+    server.net.handle(move |peer, ShortOfSpace(level)| {
         ready(
-            weak.upgrade().map(|server| space::spare(&server, peer.node, room)).unwrap_or_default(),
+            weak.upgrade()
+                .map(|server| space::ranges_that_do_without(&server, peer.node, level))
+                .unwrap_or_default(),
         )
     });
     handle(server, |server, ListReplicas| async move {
@@ -249,7 +251,7 @@ async fn commit(
     mut call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
     let _proposing = exposure::note_newest(server, hosted, &mut call.submissions).await?;
-    let (spare, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
+    let (to_relay, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
     let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
     // With no reading on either side, wall clocks alone would begin and end a retention.
@@ -258,7 +260,7 @@ async fn commit(
     }
     let kept = keep_warranted(&member.view(), &mut call.submissions);
     // A follower tries too, which makes it check on its leader.
-    match (hosted.commit(&RangeOrder::of(call.submissions, stamp)).await, spare) {
+    match (hosted.commit(&RangeOrder::of(call.submissions, stamp)).await, to_relay) {
         (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submissions)) => {
             let relayed = submissions.into_iter().map(|one| relay(server, hosted, one));
             Ok(try_join_all(relayed).await?.concat())

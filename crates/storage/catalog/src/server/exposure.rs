@@ -68,11 +68,10 @@ pub fn gate_reads(server: &Arc<Server>, hosted: &Arc<Hosted>) {
     let (server, range) = (Arc::downgrade(server), Arc::downgrade(hosted));
     hosted.group.gate_reads(move |committed| {
         let (Some(server), Some(hosted)) = (server.upgrade(), range.upgrade()) else { return true };
-        let is_settled =
-            || hosted.proposing.all.is_empty() && committed >= hosted.group.log_end().1;
+        let is_final = || hosted.proposing.all.is_empty() && committed >= hosted.group.log_end().1;
         // A revocation does not wait for a node whose lease has ended. In this order, since the next
         // lease begins only once the fence is stored.
-        (server.member.has_lease() || is_settled()) && hosted.proposing.overdue.is_empty()
+        (server.member.has_lease() || is_final()) && hosted.proposing.overdue.is_empty()
     });
 }
 
@@ -113,7 +112,7 @@ async fn finish_or_hold_reads(hosted: Arc<Hosted>, patience: Duration) {
 async fn finish(hosted: Arc<Hosted>, proposals: TaskTracker) {
     proposals.close();
     proposals.wait().await;
-    // An entry whose proposal has failed may be in the log. A successor settles it before any read.
+    // An entry whose proposal has failed may be in the log. A successor commits or drops it before any read.
     let end = hosted.group.log_end().1;
     let is_behind = || hosted.replica.header().is_some_and(|at| at.applied.index() < end);
     while hosted.group.is_leader() && is_behind() {

@@ -139,13 +139,14 @@ async fn ask_for_removal(server: &Server, hosted: &Hosted) {
 
 /// On the leader. The range then lacks a voter, and gets one as after any loss.
 pub async fn remove(server: &Server, hosted: &Hosted, damaged: ReplicaId) -> Result<(), Declined> {
-    let can_spare = || crate::leader::can_spare(server, hosted, damaged, FEWEST_VOTERS - 1);
-    can_spare().await?;
+    let can_do_without =
+        || crate::leader::can_do_without(server, hosted, damaged, FEWEST_VOTERS - 1);
+    can_do_without().await?;
     // A bad block may still be in the cache, where reading would not show it.
     let reader = Some(hosted.current().await?).filter(|reader| !reader.is_damaged());
     reader.ok_or(RaftError::Busy)?.verify().await?;
     let _changing = hosted.changing_voters.lock().await;
-    can_spare().await?;
+    can_do_without().await?;
     tracing::warn!(range = %hosted.replica.id(), replica = %damaged, "removing a damaged replica");
     Ok(hosted.group.remove(damaged).await?)
 }

@@ -1,4 +1,4 @@
-//! Lets deletes make room on a disk that metadata has filled, and keeps a backlog from taking the rest.
+//! Lets deletes free space on a disk that metadata has filled, and keeps a backlog from taking the rest.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Keeps metadata from filling the disks. A range takes no new data while most of its voters are short
-//! of space, and a voter that is short alone falls behind until it has room again.
+//! of space, and a voter that is short alone falls behind until it has space again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,29 +15,29 @@ use tokio::time::{Instant, sleep};
 
 use super::{Hosted, Server};
 use crate::disk::LocalReplicas;
-use crate::wire::{Declined, Room, ShortOfSpace, Submission, decode};
+use crate::wire::{Declined, ShortOfSpace, SpaceLevel, Submission, decode};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const TELL_TIMEOUT: Duration = Duration::from_millis(500);
-/// A node that has stopped complaining for this long has room again.
+/// A node that has stopped complaining for this long has space again.
 const BELIEVED_FOR: Duration = Duration::from_secs(2);
-/// An entry takes room in the log, and again as rows.
+/// An entry takes space in the log, and again as rows.
 const DISK_BYTES_PER_LOG_BYTE: u64 = 3;
 
 #[derive(Default)]
 pub struct Spaces {
     /// The nodes that are short of space, this one too, and when each last said so.
-    short: Mutex<BTreeMap<NodeId, (Room, Instant)>>,
+    short: Mutex<BTreeMap<NodeId, (SpaceLevel, Instant)>>,
     /// The ranges whose entries this node refuses.
     pub paused: Arc<Mutex<BTreeSet<RangeId>>>,
 }
 
 /// New copies stop at the headroom. Metadata may take a quarter of it, and a sweep needs the rest.
-fn room_in(space: Space) -> Room {
+fn level_of_disk(space: Space) -> SpaceLevel {
     match space.free_bytes {
-        free if free < space.headroom_bytes() / 2 => Room::Critical,
-        free if free < space.headroom_bytes() / 4 * 3 => Room::Low,
-        _ => Room::Enough,
+        free if free < space.headroom_bytes() / 2 => SpaceLevel::Critical,
+        free if free < space.headroom_bytes() / 4 * 3 => SpaceLevel::Low,
+        _ => SpaceLevel::Enough,
     }
 }
 
@@ -47,45 +47,46 @@ fn least_log_bytes(space: Space) -> u64 {
 }
 
 impl Spaces {
-    fn of(&self, node: NodeId) -> Room {
+    fn of(&self, node: NodeId) -> SpaceLevel {
         let told = self.short.lock().get(&node).copied();
-        told.filter(|(_, at)| at.elapsed() < BELIEVED_FOR).map_or(Room::Enough, |(room, _)| room)
+        told.filter(|(_, at)| at.elapsed() < BELIEVED_FOR)
+            .map_or(SpaceLevel::Enough, |(level, _)| level)
     }
 
-    fn note(&self, node: NodeId, room: Room) {
+    fn note(&self, node: NodeId, level: SpaceLevel) {
         let mut short = self.short.lock();
         short.retain(|id, (_, at)| *id != node && at.elapsed() < BELIEVED_FOR);
-        short.extend((room != Room::Enough).then(|| (node, (room, Instant::now()))));
+        short.extend((level != SpaceLevel::Enough).then(|| (node, (level, Instant::now()))));
     }
 }
 
-/// What the roomiest majority of a range's voters has. One that is down, is denied names or awaits
+/// The best level that a majority of a range's voters has. One that is down, is denied names or awaits
 /// a snapshot is of no use.
-fn room_of(server: &Server, hosted: &Hosted) -> Room {
+fn level_of_range(server: &Server, hosted: &Hosted) -> SpaceLevel {
     if server.spaces.short.lock().is_empty() {
-        return Room::Enough;
+        return SpaceLevel::Enough;
     }
     // A leader cannot pause its own log.
-    if server.spaces.of(server.net.me()) == Room::Critical && heir(server, hosted).is_none() {
-        return Room::Critical;
+    if server.spaces.of(server.net.me()) == SpaceLevel::Critical && heir(server, hosted).is_none() {
+        return SpaceLevel::Critical;
     }
     let (view, voters) = (server.member.view(), hosted.group.status().voters);
     let useful = voters.iter().filter(|it| {
         view.is_up(it.node) && !view.is_denied_names(it.node) && !hosted.group.awaits_snapshot(**it)
     });
-    let mut rooms: Vec<_> = useful.map(|voter| server.spaces.of(voter.node)).collect();
-    rooms.sort();
-    rooms.get(voters.len() / 2).or(rooms.last()).copied().unwrap_or_default()
+    let mut levels: Vec<_> = useful.map(|voter| server.spaces.of(voter.node)).collect();
+    levels.sort();
+    levels.get(voters.len() / 2).or(levels.last()).copied().unwrap_or_default()
 }
 
-/// Takes out the commits for which there is no room. For each commit, says whether it was kept.
+/// Takes out the commits for which there is no space. For each commit, says whether it was kept.
 pub async fn keep_what_fits(
     server: &Server,
     hosted: &Hosted,
     submissions: &mut [Submission],
 ) -> Result<Option<Vec<bool>>, Declined> {
-    let room = room_of(server, hosted);
-    if room == Room::Enough || !hosted.group.is_leader() {
+    let level = level_of_range(server, hosted);
+    if level == SpaceLevel::Enough || !hosted.group.is_leader() {
         return Ok(None);
     }
     let reader = hosted.replica.reader().ok_or(Declined::NoReplica)?;
@@ -95,7 +96,7 @@ pub async fn keep_what_fits(
     let judged = reader.scan(move |rows| {
         let fits = |command: &Command| match growth(rows, &bounds, command) {
             Growth::None => true,
-            Growth::DeleteMarker => room < Room::Critical,
+            Growth::DeleteMarker => level < SpaceLevel::Critical,
             Growth::Data => !bounds.contains(&command.position()),
         };
         commands.iter().map(|command| command.as_ref().is_none_or(fits)).collect::<Vec<_>>()
@@ -107,19 +108,19 @@ pub async fn keep_what_fits(
 }
 
 /// Notes that `node` is short of space, and returns the ranges led here that can do without it.
-pub fn spare(server: &Server, node: NodeId, room: Room) -> Vec<RangeId> {
-    server.spaces.note(node, room);
+pub fn ranges_that_do_without(server: &Server, node: NodeId, level: SpaceLevel) -> Vec<RangeId> {
+    server.spaces.note(node, level);
     let led = server.all_hosted().into_iter().filter(|hosted| hosted.group.is_leader());
-    let can_spare = |hosted: &Arc<Hosted>| {
+    let can_do_without = |hosted: &Arc<Hosted>| {
         let voters = hosted.group.status().voters;
-        let roomy = voters.iter().filter(|voter| keeps_up(server, hosted, **voter));
-        room == Room::Critical && roomy.count() > voters.len() / 2
+        let keeping_up = voters.iter().filter(|voter| keeps_up(server, hosted, **voter));
+        level == SpaceLevel::Critical && keeping_up.count() > voters.len() / 2
     };
-    led.filter(can_spare).map(|hosted| hosted.replica.id()).collect()
+    led.filter(can_do_without).map(|hosted| hosted.replica.id()).collect()
 }
 
 pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
-    server.spaces.of(node) < Room::Critical
+    server.spaces.of(node) < SpaceLevel::Critical
         && server.member.view().is_up(node)
         && !server.net.is_silent(node)
 }
@@ -136,15 +137,18 @@ pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
         let replicas = replicas.clone();
         let measure = move || {
             let space = replicas.space().ok();
-            let room = space.map_or(Room::Enough, room_in);
+            let level = space.map_or(SpaceLevel::Enough, level_of_disk);
             // A purge of the log comes after a sync of the rows.
-            let can_purge = room == Room::Critical && replicas.room_left() > 0;
-            (room, space.filter(|_| can_purge).map(least_log_bytes))
+            let can_purge = level == SpaceLevel::Critical && replicas.bytes_left() > 0;
+            (level, space.filter(|_| can_purge).map(least_log_bytes))
         };
-        let (room, log_bytes) = server.data_dir.run(Queue::Reads, measure).await;
-        let led_here = spare(&server, server.net.me(), room);
-        let paused =
-            if room == Room::Enough { BTreeSet::new() } else { tell_leaders(&server, room).await };
+        let (level, log_bytes) = server.data_dir.run(Queue::Reads, measure).await;
+        let led_here = ranges_that_do_without(&server, server.net.me(), level);
+        let paused = if level == SpaceLevel::Enough {
+            BTreeSet::new()
+        } else {
+            tell_leaders(&server, level).await
+        };
         // Its log may be all that makes it fuller than the others. Once it is behind, it gets no deletes.
         server.host.shrink_log_to(log_bytes.filter(|_| !paused.is_empty()));
         *server.spaces.paused.lock() = paused;
@@ -157,19 +161,19 @@ pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
 pub async fn ration_backlogs(server: &Server, replicas: &Arc<LocalReplicas>) {
     loop {
         let (replicas, unapplied) = (replicas.clone(), server.host.unapplied_bytes());
-        let room = server.data_dir.run(Queue::Reads, move || replicas.room_left()).await;
-        server.host.allow_backlog(room.saturating_sub(unapplied) / DISK_BYTES_PER_LOG_BYTE);
+        let bytes_left = server.data_dir.run(Queue::Reads, move || replicas.bytes_left()).await;
+        server.host.allow_backlog(bytes_left.saturating_sub(unapplied) / DISK_BYTES_PER_LOG_BYTE);
         sleep(MEASURE_EVERY).await;
     }
 }
 
-async fn tell_leaders(server: &Server, room: Room) -> BTreeSet<RangeId> {
+async fn tell_leaders(server: &Server, level: SpaceLevel) -> BTreeSet<RangeId> {
     let hosted = server.all_hosted().into_iter();
     let mut leaders: BTreeSet<_> =
         hosted.filter_map(|one| Some(one.group.status().leader?.node)).collect();
     leaders.remove(&server.net.me());
     let told =
-        leaders.into_iter().map(|node| server.net.call(node, ShortOfSpace(room), TELL_TIMEOUT));
+        leaders.into_iter().map(|node| server.net.call(node, ShortOfSpace(level), TELL_TIMEOUT));
     join_all(told).await.into_iter().flatten().flatten().collect()
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
-use keyfall_objects::{BucketName, unsettled_buckets};
+use keyfall_objects::{BucketName, unfinished_buckets};
 use keyfall_raft::Machine;
 use tokio::time::{Instant, sleep};
 
@@ -18,25 +18,26 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 
 impl Ranges {
     /// Names each such bucket every few seconds, until its change is finished.
-    pub fn unsettled_buckets(&self) -> impl Stream<Item = BucketName> + use<> {
+    pub fn unfinished_buckets(&self) -> impl Stream<Item = BucketName> + use<> {
         let rounds = stream::unfold(
             (self.server.clone(), BTreeMap::new(), PERIOD),
-            |(server, settled_before, rest)| async move {
+            |(server, finished_before, rest)| async move {
                 sleep(jittered(rest)).await;
-                let (began, mut found, mut settled) = (Instant::now(), Vec::new(), BTreeMap::new());
+                let (began, mut found, mut finished) =
+                    (Instant::now(), Vec::new(), BTreeMap::new());
                 for hosted in server.all_hosted().iter().filter(|it| it.group.is_leader()) {
                     let (range, applied) = (hosted.replica.id(), hosted.replica.applied().index());
-                    if settled_before.get(&range) != Some(&applied) {
+                    if finished_before.get(&range) != Some(&applied) {
                         let Some(buckets) = look_in(hosted).await else { continue };
                         if !buckets.is_empty() {
                             found.extend(buckets);
                             continue;
                         }
                     }
-                    settled.insert(range, applied);
+                    finished.insert(range, applied);
                 }
                 let rest = (began.elapsed() * REST_PER_WORK).clamp(PERIOD, LONGEST_REST);
-                Some((stream::iter(found), (server, settled, rest)))
+                Some((stream::iter(found), (server, finished, rest)))
             },
         );
         rounds.flatten()
@@ -46,5 +47,5 @@ impl Ranges {
 async fn look_in(hosted: &Hosted) -> Option<Vec<BucketName>> {
     let reader = hosted.replica.reader()?;
     let bounds = reader.span().clone();
-    reader.scan_in_background(move |rows| unsettled_buckets(rows, &bounds)).await.ok()
+    reader.scan_in_background(move |rows| unfinished_buckets(rows, &bounds)).await.ok()
 }

@@ -1,7 +1,7 @@
 //! Sorted rows in one buffer: `rows | where each row starts (4 each) | their number (4)`.
 //!
 //! A row is `key length (4) | key | value`. The length's top bit means that the row is deleted.
-//! Only blocks that have passed their cipher's check are read, so no length is doubted.
+//! Only blocks that have passed their cipher's check are read, so every length is trusted.
 
 use bytes::{BufMut, Bytes};
 

@@ -38,7 +38,7 @@ const MANIFEST: &str = "manifest";
 const FLUSH_BYTES: usize = 8 << 20;
 /// Past this, a commit does the flush that it has outrun.
 const STALL_BYTES: usize = 4 * FLUSH_BYTES;
-/// Of rows that found no room. It is more than a file of a snapshot's spool, whose space they may need.
+/// Of rows that found no space. It is more than a file of a snapshot's spool, whose space they may need.
 const MOST_WAITING_BYTES: usize = 3 * STALL_BYTES;
 /// What a row takes in memory beside its bytes.
 const ROW_OVERHEAD_BYTES: usize = 128;
@@ -192,7 +192,7 @@ impl Sealed {
         drop((files, layers));
         match flushed {
             Ok(()) => self.merge_some(),
-            // A purge may free the room that it lacks.
+            // A purge may free the space that it lacks.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 if self.merge_some()? {
                     Ok(true)
@@ -307,7 +307,7 @@ impl Sealed {
                 None => has_ended = true,
             }
         }
-        if !self.has_room_for(&merge)? {
+        if !self.has_space_for(&merge)? {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
         } else if has_ended {
             return self.finish(merge).map(|()| true);

@@ -1,6 +1,6 @@
 //! Freeing the space of dead rows when the runs are too large to be merged.
 //!
-//! A *purge* writes one run again without them, so it needs room only for what is left of that run.
+//! A *purge* writes one run again without them, so it needs space only for what is left of that run.
 //! The oldest goes first, since the deletes in newer ones are then dead too. If that much does not
 //! fit, it writes a *piece*: what is left of the run's first blocks, which are then cut off and freed.
 
@@ -82,13 +82,13 @@ impl Sealed {
         *deletes = deletes.saturating_add(count as u64);
     }
 
-    /// Whether merges lack the room to take in all the runs.
+    /// Whether merges lack the space to take in all the runs.
     pub fn is_cramped(&self) -> io::Result<bool> {
         let bytes: u64 = self.view().runs.iter().map(|run| run.name.kept_bytes()).sum();
         Ok(bytes > spare_bytes(self.folder.disk.space()?))
     }
 
-    /// Whether a round of purges may free something, and there is room for the sync that comes first.
+    /// Whether a round of purges may free something, and there is space for the sync that comes first.
     pub fn is_worth_reclaiming(&self) -> io::Result<bool> {
         let (space, layers) = (self.folder.disk.space()?, self.view());
         let rows: u64 = layers.runs.iter().map(|run| run.name.rows).sum();
@@ -160,7 +160,7 @@ impl Sealed {
 
     /// The largest that fits even if none of its rows is dead.
     fn piece_of(&self, run: &Run) -> io::Result<Option<Purge>> {
-        // While a reader holds on to the last piece's blocks, another would only take more room.
+        // While a reader holds on to the last piece's blocks, another would only take more space.
         if self.has_holes_to_punch()
             || self.view().runs.len() >= MOST_RUNS
             || run.is_flawed()
@@ -180,7 +180,7 @@ impl Sealed {
         }
     }
 
-    pub(super) fn has_room_for(&self, Merge { draft, purge, .. }: &Merge) -> io::Result<bool> {
+    pub(super) fn has_space_for(&self, Merge { draft, purge, .. }: &Merge) -> io::Result<bool> {
         let written = draft.name.bytes - draft.unwritten_bytes() as u64;
         purge.map_or(Ok(true), |purge| self.fits(draft.name.bytes, purge.rows, written))
     }

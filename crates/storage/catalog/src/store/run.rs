@@ -434,7 +434,7 @@ impl Draft {
     }
 
     fn write_and_sync(&mut self) -> io::Result<()> {
-        // A write that fails half way would leave the Raft log no room meanwhile.
+        // A write that fails half way would leave the Raft log no space meanwhile.
         if self.unwritten.len() as u64 > self.folder.disk.space()?.free_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -275,7 +275,7 @@ fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces() {
 }
 
 #[test]
-fn a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_room_for_them() {
+fn a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_space_for_them() {
     let (disk, store, mut model) = with_a_third_deleted();
     let value: Bytes = (0..free_bytes(&disk)).map(|_| rand::random::<u8>()).collect();
     model.insert("late".into(), value.clone());

@@ -205,7 +205,7 @@ async fn a_write_whose_answer_was_lost_is_not_refused_once_its_access_key_is_rev
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_held_up_delete_of_an_abandoned_deletion_does_not_apply_during_the_next() {
+async fn a_held_up_delete_of_a_cancelled_deletion_does_not_apply_during_the_next() {
     let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
     let (catalog, id) = (cluster.catalog.clone(), bucket().tenant);
     let begin = |order| {

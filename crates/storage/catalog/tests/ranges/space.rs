@@ -227,7 +227,7 @@ async fn a_full_voter_takes_deletes_while_another_awaits_a_snapshot_that_does_no
     let doomed = put(&cluster.catalog, "doomed").await;
     cluster.kill(behind).await;
     put_large(&cluster, 10, 2 << 20).await;
-    // Room for entries, but not for one such row of a snapshot.
+    // Space for entries, but not for one such row of a snapshot.
     leave_free(&cluster, behind, HEADROOM_BYTES / 16 * 13).await;
     cluster.open_node(behind, true).await.unwrap();
     sleep(Duration::from_secs(10)).await;

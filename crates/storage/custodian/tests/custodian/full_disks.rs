@@ -1,4 +1,4 @@
-//! Whatever frees or mends space goes on when the disk is full, and leaves room for the catalog.
+//! Whatever frees or mends space goes on when the disk is full, and leaves space for the catalog.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -194,7 +194,7 @@ async fn rule_3_segments_that_lost_chunks_keep_hold_up_no_other_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn scattered_deletes_make_room_on_a_full_disk() {
+async fn scattered_deletes_make_space_on_a_full_disk() {
     for one_in in [4, 20] {
         let (node, chunks) = filled_by_clients(&[TENANT]).await;
         let (deleted, kept): (Vec<_>, Vec<_>) =

@@ -193,7 +193,7 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_7_a_forged_copys_condemnation_spares_the_good_one_that_came_meanwhile() {
+async fn rule_7_a_forged_copys_condemnation_keeps_the_good_one_that_came_meanwhile() {
     let (node, good) = (Node::new().await, Chunk::new(0, 900));
     let forged = Chunk { plaintext: vec![7; 900], ..good.clone() };
     node.put(forged.sealed(1)).await.unwrap();

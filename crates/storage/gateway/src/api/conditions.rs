@@ -33,7 +33,7 @@ impl Caller {
 
 /// This node may lead the range too, so control's clock gives the second opinion. It counts only
 /// within bounds or as far as the steady clock agrees, since nobody can shorten a retention that is
-/// too long. With no steady clock to settle it, the later time is the one that loses no data.
+/// too long. With no steady clock to decide it, the later time is the one that loses no data.
 fn retention_start(
     own: Timestamp,
     control: Option<Timestamp>,

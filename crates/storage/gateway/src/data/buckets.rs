@@ -29,7 +29,7 @@ impl Backend {
     /// The home of a bucket that exists, with no change half made.
     pub async fn home(&self, bucket: &BucketName) -> Result<Home, Failure> {
         let home = self.read_range(Query::Home(bucket.clone())).await?;
-        self.settle(bucket, home).await?.ok_or(Failure::Refused(Refusal::NoSuchBucket))
+        self.finish_change(bucket, home).await?.ok_or(Failure::Refused(Refusal::NoSuchBucket))
     }
 
     /// Returns once every range has the change, which is not a deletion.
@@ -88,16 +88,20 @@ impl Backend {
         for Entry { name, item } in self.gather(from, limit, query).await? {
             if let Item::Bucket(home) = item {
                 let bucket = BucketName { tenant, name };
-                let home = self.settle(&bucket, home).await?;
+                let home = self.finish_change(&bucket, home).await?;
                 homes.push((bucket.name, home));
             }
         }
         Ok(homes)
     }
 
-    async fn settle(&self, bucket: &BucketName, mut home: Home) -> Result<Option<Home>, Failure> {
+    async fn finish_change(
+        &self,
+        bucket: &BucketName,
+        mut home: Home,
+    ) -> Result<Option<Home>, Failure> {
         for _ in 0..BUCKET_RETRIES {
-            if home.settled {
+            if home.installed {
                 return Ok((home.state.phase != Phase::Gone).then_some(home));
             }
             let Some(next) = self.finish(bucket, home).await? else { return Ok(None) };
@@ -106,11 +110,11 @@ impl Backend {
         Err(Failure::Unknown(refused(Refusal::BucketChanging)))
     }
 
-    /// Installs the home's state, and returns the home once that is settled or has a later one.
+    /// Installs the home's state, and returns the home once every range has that, or it has a later one.
     async fn finish(&self, bucket: &BucketName, mut home: Home) -> Result<Option<Home>, Failure> {
         let state = home.state;
         for _ in 0..BUCKET_RETRIES {
-            if home.settled || home.state != state {
+            if home.installed || home.state != state {
                 return Ok(Some(home));
             }
             let next = match self.install(bucket, state).await? {

@@ -14,7 +14,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use keyfall_net::Room;
+use keyfall_net::Turnover;
 use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -41,7 +41,7 @@ struct Server {
     front: Arc<Front>,
     tls: Option<TlsSource>,
     stopping: CancellationToken,
-    room: Room,
+    turnover: Turnover,
 }
 
 /// Returns once `stopping` is cancelled and the last connection has closed.
@@ -52,7 +52,7 @@ pub(crate) async fn serve(
     front: Arc<Front>,
     stopping: CancellationToken,
 ) {
-    let server = Arc::new(Server { front, tls, stopping, room: Room::default() });
+    let server = Arc::new(Server { front, tls, stopping, turnover: Turnover::default() });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -61,13 +61,13 @@ pub(crate) async fn serve(
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an S3 connection; check `ulimit -n`");
                     if let Some(Errno::MFILE | Errno::NFILE) = Errno::from_io_error(&error) {
-                        server.room.ask_oldest();
+                        server.turnover.ask_oldest();
                     }
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                     continue;
                 }
             };
-            server.room.make(&mut connections, most_connections).await;
+            server.turnover.free_a_slot(&mut connections, most_connections).await;
             let server = server.clone();
             // hyper and the body of a response run outside any one request.
             connections.spawn(async move { contain(pin!(server.connect(stream))).await });
@@ -134,6 +134,6 @@ impl Server {
     }
 
     async fn asked_to_close(&self) {
-        self.stopping.run_until_cancelled(self.room.is_wanted()).await;
+        self.stopping.run_until_cancelled(self.turnover.is_wanted()).await;
     }
 }

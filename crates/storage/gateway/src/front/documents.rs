@@ -106,17 +106,17 @@ fn children_of(element: &[u8]) -> &'static str {
 /// An element whose end has yet to come.
 struct Open {
     children: &'static str,
-    room: usize,
+    entries_left: usize,
 }
 
 impl Open {
     fn new(element: &[u8]) -> Self {
-        let room = match element {
+        let entries_left = match element {
             b"CompleteMultipartUpload" => MAX_LISTED_PARTS,
             // A delete's keys, and its `Quiet`.
             _ => MAX_PAGE as usize + 1,
         };
-        Self { children: children_of(element), room }
+        Self { children: children_of(element), entries_left }
     }
 }
 
@@ -142,8 +142,9 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
             Event::Start(element) => {
                 let name = element.name().into_inner();
                 if let Some(parent) = path.last_mut() {
-                    let room = parent.room.checked_sub(1);
-                    parent.room = room.ok_or_else(|| malformed("has too many entries"))?;
+                    let entries_left = parent.entries_left.checked_sub(1);
+                    parent.entries_left =
+                        entries_left.ok_or_else(|| malformed("has too many entries"))?;
                     // minio-py's spelling, which s3s skips. With this value it asks for nothing.
                     let rest = xml.get(skipped + reader.buffer_position() as usize..);
                     let is_idle = name == b"MFADelete"

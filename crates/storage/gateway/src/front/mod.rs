@@ -182,7 +182,7 @@ impl Front {
         })
     }
 
-    /// Keeps a long XML answer in the tenant's buffers until it is sent. It cannot wait for room, since
+    /// Keeps a long XML answer in the tenant's buffers until it is sent. It cannot wait for space, since
     /// it takes its memory meanwhile, so operations set aside what they expect to need.
     fn count_answer(
         &self,

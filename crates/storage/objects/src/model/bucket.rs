@@ -76,7 +76,7 @@ pub struct Home {
     pub state: BucketState,
     /// Whether every range has `state`. Until then no other change starts, and whoever meets the
     /// row finishes the installation first.
-    pub settled: bool,
+    pub installed: bool,
     pub created: Timestamp,
     pub tags: Pairs,
 }

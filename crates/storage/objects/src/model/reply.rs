@@ -130,7 +130,7 @@ pub struct Selected {
 pub struct ChunkPage {
     /// Each chunk, with the bytes of it that are wanted.
     pub slices: Vec<(ChunkRef, Range<u32>)>,
-    /// What this page had no room for.
+    /// What this page had no space for.
     pub rest: Option<Piece>,
 }
 

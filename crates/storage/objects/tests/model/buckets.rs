@@ -23,7 +23,7 @@ fn rule_8_a_range_that_was_found_empty_takes_no_write_while_the_delete_goes_on()
     for key in ["a", "g"] {
         assert_eq!(ranges.put(key, Lock::default()), Err(Refusal::BucketChanging));
     }
-    assert_eq!(ranges.settle().state.phase, Phase::Gone);
+    assert_eq!(ranges.finish_change().state.phase, Phase::Gone);
     for key in ["a", "g", "z"] {
         assert_eq!(ranges.put(key, Lock::default()), Err(Refusal::NoSuchBucket));
     }
@@ -35,23 +35,23 @@ fn rule_8_a_write_that_beats_the_delete_to_its_range_keeps_the_bucket() {
     let closing = ranges.tell_home(HomeChange::Delete).unwrap().state;
     ranges.install(name("").position(), closing);
     ranges.put("z", Lock::default()).unwrap();
-    assert_eq!(ranges.settle().state.phase, Phase::Open);
+    assert_eq!(ranges.finish_change().state.phase, Phase::Open);
     ranges.put("a", Lock::default()).unwrap();
 
     // A second gateway was working on the same delete, and wakes up only now.
     ranges.delete("a", None, false).unwrap();
     assert_eq!(ranges.install(name("").position(), closing), Installed::Superseded);
     let home = ranges.tell_home(HomeChange::Installed { epoch: closing.epoch }).unwrap();
-    assert_eq!((home.state.phase, home.settled), (Phase::Open, true));
+    assert_eq!((home.state.phase, home.installed), (Phase::Open, true));
 }
 
 #[test]
-fn an_abandoned_change_is_finished_before_the_next_starts() {
+fn an_interrupted_change_is_finished_before_the_next_starts() {
     let mut ranges = in_two_ranges();
     let enabling = ranges.tell_home(HomeChange::SetVersioning { enabled: true }).unwrap().state;
     ranges.install(name("").position(), enabling);
     assert_eq!(ranges.tell_home(HomeChange::Delete), Err(Refusal::BucketChanging));
-    ranges.settle();
+    ranges.finish_change();
     assert!(
         ranges.put("z", Lock::default()).unwrap().version.is_some_and(|id| id != VersionId::NULL)
     );
@@ -60,7 +60,7 @@ fn an_abandoned_change_is_finished_before_the_next_starts() {
 #[test]
 fn a_late_installation_neither_revives_a_bucket_nor_harms_its_successor() {
     let mut ranges = in_two_ranges();
-    let first = ranges.settle().state;
+    let first = ranges.finish_change().state;
     let gone = ranges.change_bucket(HomeChange::Delete).unwrap().state;
     assert_eq!(ranges.install(name("m").position(), first), Installed::Superseded);
     assert_eq!(ranges.read(Query::Home(bucket())), Err(Refusal::NoSuchBucket));

@@ -132,14 +132,14 @@ fn rule_6_a_download_outlasts_its_versions_deletion_until_the_grace_is_over() {
 fn rule_7_a_write_that_committed_is_not_discarded() {
     let mut ranges = Ranges::with_bucket(false);
     let committed = upload_parts(&mut ranges, &[vec![5]]).remove(0);
-    let abandoned = ranges.body(&[5]).written;
-    for written in [committed, abandoned.clone()] {
+    let unfinished = ranges.body(&[5]).written;
+    for written in [committed, unfinished.clone()] {
         ranges.write(Command::Discard(name("a"), written)).unwrap();
     }
     let (span, rows) = &ranges.all[0];
-    let owner = Owner { object: name("a"), write: abandoned.write };
+    let owner = Owner { object: name("a"), write: unfinished.write };
     let garbage = extents::expired(rows, span, Timestamp(1), 9).extents;
-    assert_eq!(garbage, [extents::Extent { owner, chunks: abandoned.chunks }]);
+    assert_eq!(garbage, [extents::Extent { owner, chunks: unfinished.chunks }]);
 }
 
 #[test]

@@ -86,11 +86,11 @@ fn each_version_is_listed_once_though_versions_go_between_the_pages() {
 }
 
 #[test]
-fn a_version_that_is_exposed_only_through_a_doubtful_key_is_not_certain() {
+fn a_version_that_is_exposed_only_through_an_uncertain_key_is_not_certain() {
     let mut ranges = Ranges::with_bucket(true);
     put(&mut ranges, "a", 1);
     put(&mut ranges, "b", 2);
-    let exposure = Exposure { through: KeyVersion(2), doubtful: [KeyVersion(1)].into(), ..job(1) };
+    let exposure = Exposure { through: KeyVersion(2), uncertain: [KeyVersion(1)].into(), ..job(1) };
     let ((span, rows), tenant) = (&ranges.all[0], bucket().tenant);
     let list = Query::Exposed((tenant, exposure, Span::of_tenant(tenant).start, Clock::default()));
     let page: ExposedPage = answer(query(rows, span, list)).unwrap();

@@ -79,10 +79,10 @@ impl Ranges {
     }
 
     /// Finishes whatever change the home has under way.
-    pub fn settle(&mut self) -> Home {
+    pub fn finish_change(&mut self) -> Home {
         let mut home: Home = answer(self.read(Query::Home(bucket()))).unwrap();
         let mut at = name("").position();
-        while !home.settled {
+        while !home.installed {
             let epoch = home.state.epoch;
             let report = match self.install(at, home.state) {
                 Installed::ContinueAt(next) => {
@@ -100,7 +100,7 @@ impl Ranges {
 
     pub fn change_bucket(&mut self, change: HomeChange) -> Result<Home, Refusal> {
         self.tell_home(change)?;
-        Ok(self.settle())
+        Ok(self.finish_change())
     }
 
     pub fn change(&mut self, key: &str, change: ObjectChange) -> Result<Changed, Refusal> {

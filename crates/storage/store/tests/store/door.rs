@@ -39,7 +39,7 @@ async fn rule_1_a_fence_outlasts_a_power_cut_and_an_older_view() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fence_spares_a_retired_version_until_that_is_revoked_too() {
+async fn a_fence_exempts_a_retired_version_until_that_is_revoked_too() {
     let node = Node::new().await;
     let mut partly = view(3);
     let tenant = std::sync::Arc::make_mut(&mut partly.tenants[&TENANT]);
@@ -73,23 +73,23 @@ async fn rule_1_a_fence_is_stored_only_when_earlier_writes_have_finished() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_10_a_closed_group_takes_only_repairs_and_settles_after_its_last_write() {
+async fn rule_10_a_closed_group_takes_only_repairs_and_drains_after_its_last_write() {
     let node = Node::new().await;
     node.disk.hold_jobs();
     let store = node.store.clone();
     tokio::spawn(async move { store.admit(record(0, 1, 9), WRITE).await });
     let store = node.store.clone();
-    let settled = tokio::spawn(async move { store.settle(GROUP, GroupEpoch(2)).await });
+    let drained = tokio::spawn(async move { store.drain_writes(GROUP, GroupEpoch(2)).await });
     let_others_run().await;
-    assert!(!settled.is_finished(), "its view is behind");
+    assert!(!drained.is_finished(), "its view is behind");
     let mut closed = view(1);
     closed.groups[&GROUP].epoch = GroupEpoch(2);
     closed.groups[&GROUP].moving = Some(Move { from: NodeId(3), to: NodeId(4) });
     node.control.publish(closed);
     let_others_run().await;
-    assert!(!settled.is_finished(), "a write is still under way");
+    assert!(!drained.is_finished(), "a write is still under way");
     node.disk.release_jobs();
-    settled.await.unwrap().unwrap();
+    drained.await.unwrap().unwrap();
     assert!(node.store.has(GROUP, id(0)));
     for epoch in [1, 2].map(GroupEpoch) {
         let refusal = node.store.admit(record(1, 1, 9), Admission::Write { epoch }).await;

@@ -18,7 +18,7 @@ use keyfall_types::{Fingerprint, KeyVersion, NodeId, Start};
 use crate::fixture::*;
 
 #[tokio::test(start_paused = true)]
-async fn acknowledged_records_outlast_power_cuts_and_only_a_torn_write_is_doubted() {
+async fn acknowledged_records_outlast_power_cuts_and_only_a_torn_write_is_suspect() {
     for seed in 0..150 {
         let (mut node, mut acknowledged) = (Node::new().await, Vec::new());
         let mut interrupted = Vec::new();
@@ -148,7 +148,7 @@ async fn a_failed_sync_is_an_error_and_loses_nothing_else() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_refuses_records_but_keeps_room_for_the_node_and_its_fences() {
+async fn a_full_disk_refuses_records_but_keeps_space_for_the_node_and_its_fences() {
     let (node, mut records) = (Node::new().await, Vec::new());
     let refusal = loop {
         let record = record(records.len() as u32, 1, 100_000);
@@ -179,7 +179,7 @@ async fn rule_2_the_reserves_grow_with_the_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_opens_with_no_room_for_its_fences_but_does_not_call_them_stored() {
+async fn a_store_opens_with_no_space_for_its_fences_but_does_not_call_them_stored() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;
     node.disk.remove("fences.reserve").unwrap();
@@ -204,7 +204,7 @@ async fn rule_2_a_start_writes_no_footer_into_the_reserves() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn empty_segments_make_room_for_the_fences_that_their_sweep_waits_for() {
+async fn empty_segments_make_space_for_the_fences_that_their_sweep_waits_for() {
     let node = Node::new().await;
     node.fill(30, 500).await;
     node.store.drop_group(GROUP).await;
@@ -488,7 +488,7 @@ async fn a_bad_block_in_the_log_of_drops_stops_no_start_and_the_log_cannot_come_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bad_block_in_the_fences_stops_no_start_and_spares_the_other_slot() {
+async fn a_bad_block_in_the_fences_stops_no_start_and_keeps_the_other_slot() {
     for offset in [0, keyfall_disk::BLOCK_BYTES] {
         let node = Node::new().await;
         for active in [2, 3] {

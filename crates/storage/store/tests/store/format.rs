@@ -48,7 +48,7 @@ fn file_of(parts: &[(Vec<u8>, String, usize)], hiding: Hiding) -> (Vec<u8>, Vec<
     (bytes, listed)
 }
 
-/// Those that end by `from` or start at `to` or later, and as damaged one whose head is spared.
+/// Those that end by `from` or start at `to` or later, and as damaged one whose head is intact.
 fn after_harm(
     listed: Vec<Listed>,
     parts: &[(Vec<u8>, String, usize)],

@@ -44,19 +44,19 @@ impl Identities {
                 self.pair(id, seen.etag)?;
             }
             if let Some(name) = seen.etag.or(seen.version) {
-                settle(&mut self.date_of, name, seen.modified_s, "date")?;
+                bind(&mut self.date_of, name, seen.modified_s, "date")?;
             }
         }
         Ok(())
     }
 
     fn pair(&mut self, id: Tag, etag: Option<Tag>) -> Result<(), String> {
-        settle(&mut self.etag_of_id, id, etag, "ETag")?;
-        etag.map_or(Ok(()), |etag| settle(&mut self.id_of_etag, etag, id, "version id"))
+        bind(&mut self.etag_of_id, id, etag, "ETag")?;
+        etag.map_or(Ok(()), |etag| bind(&mut self.id_of_etag, etag, id, "version id"))
     }
 }
 
-fn settle<V: Copy + PartialEq + Debug>(
+fn bind<V: Copy + PartialEq + Debug>(
     known: &mut HashMap<Tag, V>,
     name: Tag,
     value: V,

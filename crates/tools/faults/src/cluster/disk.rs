@@ -109,15 +109,15 @@ pub async fn move_to_memory(dir: &Path) -> Result<()> {
     copy(saved.path(), dir).await
 }
 
-/// Shrinks a tmpfs until it has about `room_bytes` left.
-pub async fn fill(dir: &Path, room_bytes: u64) -> Result<()> {
+/// Shrinks a tmpfs until it has about `free_bytes` left.
+pub async fn fill(dir: &Path, free_bytes: u64) -> Result<()> {
     let mut outcome = Ok(());
     // The node may outgrow the new size before it is set.
     for slack_bytes in (0..16).map(|attempt| 4096 << attempt) {
         let space = rustix::fs::statvfs(dir)?;
         outcome = resize(
             dir,
-            (space.f_blocks - space.f_bfree) * space.f_frsize + room_bytes + slack_bytes,
+            (space.f_blocks - space.f_bfree) * space.f_frsize + free_bytes + slack_bytes,
         )
         .await;
         if outcome.is_ok() {
@@ -127,7 +127,7 @@ pub async fn fill(dir: &Path, room_bytes: u64) -> Result<()> {
     outcome
 }
 
-pub async fn make_room(dir: &Path) -> Result<()> {
+pub async fn free_space(dir: &Path) -> Result<()> {
     resize(dir, MEMORY_DISK_BYTES).await
 }
 

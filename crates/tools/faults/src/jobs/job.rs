@@ -14,7 +14,7 @@ use super::evidence::Destroyed;
 use super::key_files;
 use super::search::{self, Sample};
 use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
-use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SPARE_TENANT};
+use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SIDE_TENANT};
 use crate::history::now_us;
 use crate::report::Problem;
 
@@ -35,16 +35,16 @@ pub struct Job<'a> {
     chunks_read: u64,
 }
 
-/// A job of the spare tenant, whose steps a fault takes when it sees fit.
-pub struct SpareJob<'a>(Job<'a>);
+/// A job of the side tenant, whose steps a fault takes when it sees fit.
+pub struct SideJob<'a>(Job<'a>);
 
-impl<'a> SpareJob<'a> {
+impl<'a> SideJob<'a> {
     pub async fn prepare(context: &'a Context<'a>, rng: &mut SmallRng) -> Result<Self> {
-        Job::prepare(context, SPARE_TENANT, rng).await.map(Self)
+        Job::prepare(context, SIDE_TENANT, rng).await.map(Self)
     }
 
     pub async fn revoke_while_paused(&self) -> Result<()> {
-        self.0.context.order(&format!("sweep pause {SPARE_TENANT}")).await?;
+        self.0.context.order(&format!("sweep pause {SIDE_TENANT}")).await?;
         self.0.revoke().await
     }
 
@@ -57,7 +57,7 @@ impl<'a> SpareJob<'a> {
 
     pub async fn finish(mut self) -> Result<Destroyed> {
         let context = self.0.context;
-        context.order(&format!("sweep resume {SPARE_TENANT}")).await?;
+        context.order(&format!("sweep resume {SIDE_TENANT}")).await?;
         self.0.destroy().await?;
         if let Some(canaries) = self.0.canaries.take() {
             canaries.read(context).await?;
@@ -112,7 +112,7 @@ impl<'a> Job<'a> {
     ) -> Result<Self> {
         let (since_us, nodes) = (now_us(), context.cluster.nodes());
         let canaries = match tenant {
-            QUIET_TENANT | SPARE_TENANT => Some(Canaries::write(context, tenant).await?),
+            QUIET_TENANT | SIDE_TENANT => Some(Canaries::write(context, tenant).await?),
             _ => None,
         };
         let mut job = Self {

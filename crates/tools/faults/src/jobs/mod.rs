@@ -19,7 +19,7 @@ use crate::context::{Context, SWEPT_TENANTS};
 pub use canaries::{BUCKET as CANARY_BUCKET, Canaries};
 pub use evidence::Destroyed;
 use job::Job;
-pub use job::SpareJob;
+pub use job::SideJob;
 
 /// Runs jobs until the round winds down. Returns what they destroyed.
 pub async fn run(context: &Context<'_>) -> Destroyed {

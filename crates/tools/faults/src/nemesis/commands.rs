@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use crate::cluster::{KeyState, KeyVersion};
-use crate::context::{Context, LOADED_TENANTS, SPARE_TENANT as TENANT};
+use crate::context::{Context, LOADED_TENANTS, SIDE_TENANT as TENANT};
 use crate::jobs::Canaries;
 use crate::report::Problem;
 
@@ -46,7 +46,7 @@ const COMMANDS: [(&str, Claim); 14] = [
 pub async fn fumble(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
     let (cli, canaries) = (&context.cluster.cli, Canaries::write(context, TENANT).await?);
     // An order that got no answer may still make a version, at any time.
-    let mut is_in_doubt = false;
+    let mut may_have_applied = false;
     for &(line, claim) in COMMANDS.choose_multiple(rng, COMMANDS_IN_A_ROW).collect::<Vec<_>>() {
         let (line, before) = (line.replace('T', TENANT), context.keys(TENANT).await?);
         let wait = match rng.random_bool(0.2) {
@@ -58,13 +58,13 @@ pub async fn fumble(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
             join_all(copies).await.iter().map(|outcome| matches!(outcome, Ok(Ok(_)))).collect();
         context.note(format!("`{line}` succeeded: {succeeded:?}"));
         let after = context.keys(TENANT).await?;
-        if succeeded.contains(&true) && !(is_in_doubt && claim == Claim::ActiveStays) {
+        if succeeded.contains(&true) && !(may_have_applied && claim == Claim::ActiveStays) {
             context.tally("commands held to their word", 1);
             if let Some(key) = claim.counterexample(&before, &after) {
                 context.find(Problem::FalseSuccess, format!("`{line}` exited 0, and left {key:?}"));
             }
         }
-        is_in_doubt |= succeeded.contains(&false) && matches!(claim, Claim::AllReached(_));
+        may_have_applied |= succeeded.contains(&false) && matches!(claim, Claim::AllReached(_));
     }
     let wrong_tenant = format!("tenant delete {} --yes", LOADED_TENANTS[0]);
     if cli.run(&wrong_tenant).await.is_ok() {

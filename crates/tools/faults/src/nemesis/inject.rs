@@ -65,7 +65,7 @@ pub async fn inject(
         Kind::FullDisk => {
             disk::fill(&node.data_dir, rng.random_range(0..200_000)).await?;
             sleep(outage + Duration::from_secs(2)).await;
-            disk::make_room(&node.data_dir).await?;
+            disk::free_space(&node.data_dir).await?;
         }
         Kind::ClockJump | Kind::AllClocks => jump_clocks(context, victims, rng).await?,
         Kind::Drain => {

@@ -32,7 +32,7 @@ pub enum Kind {
     OldDisk,
     /// Bits flip in its files while it runs, and then it restarts
     FlipBits,
-    /// Its file system has no room for a while
+    /// Its file system has no space for a while
     FullDisk,
     /// Its wall clock jumps back and forth, by minutes to years
     ClockJump,

@@ -111,12 +111,12 @@ impl Lane<'_> {
             Role::Learner => options.key_learners,
         };
         let so_far = self.context.cluster.nodes_ever().iter().filter(|it| it.role == role).count();
-        let has_room = so_far < usize::from(founders) + MAX_ADDED_NODES;
+        let may_grow = so_far < usize::from(founders) + MAX_ADDED_NODES;
         let weight = |kind: &Kind| {
             kind.weight()
                 * u32::from(
                     kind.applies_to(role)
-                        && (has_room || !matches!(kind, Kind::Grow | Kind::Replace)),
+                        && (may_grow || !matches!(kind, Kind::Grow | Kind::Replace)),
                 )
         };
         self.kinds.choose_weighted(&mut self.rng, weight).ok().copied()

@@ -59,7 +59,7 @@ pub async fn inject(
         Kind::StaysFull => {
             disk::fill(&node.data_dir, 0).await?;
             endure(context, node, keep_running(context, node)).await?;
-            disk::make_room(&node.data_dir).await
+            disk::free_space(&node.data_dir).await
         }
         Kind::StrayFile => add_stray_file(context, node, rng).await,
         _ => sicken_disk(context, kind, node, rng).await,

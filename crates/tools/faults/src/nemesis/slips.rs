@@ -13,8 +13,8 @@ use super::Kind;
 use super::inject::draw_outage;
 use crate::backups::Backup;
 use crate::cluster::{Node, Role, disk};
-use crate::context::{Context, SPARE_TENANT};
-use crate::jobs::{CANARY_BUCKET, SpareJob, await_sweep_of_every_tenant};
+use crate::context::{Context, SIDE_TENANT};
+use crate::jobs::{CANARY_BUCKET, SideJob, await_sweep_of_every_tenant};
 use crate::record::fresh_body;
 use crate::report::Problem;
 
@@ -128,8 +128,8 @@ pub async fn restore_old_backup(
 /// With all these disks full, no node may end, and reads, deletes and a whole job must go on.
 pub async fn fill_disks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
     let cluster = context.cluster;
-    let mut job = SpareJob::prepare(context, rng).await?;
-    let client = || context.client(SPARE_TENANT);
+    let mut job = SideJob::prepare(context, rng).await?;
+    let client = || context.client(SIDE_TENANT);
     let put = async || Ok(client().put(CANARY_BUCKET, "doomed", fresh_body(2000)).await?);
     context.eventually("a write", put).await?;
     try_join_all(nodes.iter().map(|node| disk::fill(&node.data_dir, 0))).await?;
@@ -146,7 +146,7 @@ pub async fn fill_disks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRn
         if cluster.pid(node).await?.is_none() {
             context.find(Problem::Disruption, format!("{} ended on a full disk", node.name));
         }
-        disk::make_room(&node.data_dir).await?;
+        disk::free_space(&node.data_dir).await?;
     }
     context.destroyed.lock().extend(outcome.context("with the disks full")?);
     Ok(())

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::{Kind, during, recover, refusal};
 use crate::cluster::{Node, Role};
 use crate::context::Context;
-use crate::jobs::{Destroyed, SpareJob, await_sweep_of_every_tenant};
+use crate::jobs::{Destroyed, SideJob, await_sweep_of_every_tenant};
 use crate::report::Problem;
 
 /// Longer than a lease, so that control sees the node as down.
@@ -35,7 +35,7 @@ pub async fn run(context: &Context<'_>, released: &Path) -> Result<Destroyed> {
     let mut upgrade = Upgrade { context, released, released_format, rng };
     let incarnations_before = incarnations(context).await?;
     await_sweep_of_every_tenant(context).await;
-    let mut job = SpareJob::prepare(context, &mut upgrade.rng).await?;
+    let mut job = SideJob::prepare(context, &mut upgrade.rng).await?;
     job.revoke_while_paused().await?;
 
     upgrade.nearly_and_back().await?;

@@ -94,7 +94,7 @@ impl Clients {
                 sleep(random_ms(0..=300)).await;
                 match rand::random_bool(0.7) {
                     true => ("slow-put", put.finish().await.map(drop)),
-                    false => ("abandoned-put", Ok(())),
+                    false => ("unfinished-put", Ok(())),
                 }
             }
             (11, _) => ("delete", self.delete(node, &busy).await),

@@ -123,7 +123,7 @@ fn a_change_that_took_effect_is_not_refused_because_others_follow() {
             let found = send(&scene, 0, lock(Method::GET)).await.unwrap();
             has_applied |= elements(&found.body, "Days") == ["9999"];
             if has_applied {
-                // Only begun, so that the slow node never finds the bucket settled.
+                // Only begun, so that the slow node never finds the bucket's change installed.
                 let period = Period::Days(days);
                 let default = DefaultRetention { mode: RetentionMode::Governance, period };
                 begin_change(&scene, LOCKED_BUCKET, HomeChange::SetObjectLock(Some(default))).await;

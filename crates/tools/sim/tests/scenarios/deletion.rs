@@ -30,7 +30,7 @@ fn a_node_that_missed_the_end_of_a_deletion_deletes_nothing_for_a_late_call() {
         let member = stale.storage().unwrap().member;
         eventually("the news", || member.view().tenants[&tenant()].deletion.is_some()).await;
         voters.iter().for_each(|voter| cluster.network.cut(voter.id, stale.id));
-        cluster.commit(Command::DeleteTenant(DeletionStep::Abandon(tenant()))).await.unwrap();
+        cluster.commit(Command::DeleteTenant(DeletionStep::Cancel(tenant()))).await.unwrap();
         eventually("its lease's end", || !stale.has_lease()).await;
 
         // A call reaches it, and still no view.

@@ -339,7 +339,7 @@ fn a_node_that_sleeps_through_the_end_of_a_tenants_deletion_deletes_nothing_more
         crate::scene::eventually("its lease", || sleeper.has_lease()).await;
         sleep(Duration::from_secs(1)).await;
         sleeper.freeze(State::Paused);
-        take(DeletionStep::Abandon(tenant())).await.unwrap();
+        take(DeletionStep::Cancel(tenant())).await.unwrap();
         others.iter().for_each(|node| node.thaw());
         sleep(LONG).await;
         sleeper.thaw();

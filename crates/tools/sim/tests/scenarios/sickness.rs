@@ -249,7 +249,7 @@ fn a_node_gets_no_key_once_the_order_to_evict_it_has_returned() {
     });
 }
 
-/// With no room on the `others`, the groups that have all of `evicted` stay where they are.
+/// With no space on the `others`, the groups that have all of `evicted` stay where they are.
 async fn begin_evictions(scene: &Scene, evicted: &[Arc<Node>], others: &[Arc<Node>]) {
     for other in others {
         other.drive.lock().files.set_capacity(0);

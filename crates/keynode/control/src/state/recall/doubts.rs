@@ -1,4 +1,4 @@
-//! The keys that are in doubt once control has gathered: those of an offline backup's last moments,
+//! The keys that are unverified once control has gathered: those of an offline backup's last moments,
 //! and those that only a key file has named.
 //!
 //! Such a key takes no new data. So all data of its version is under the one key that was committed,
@@ -13,25 +13,25 @@ use super::Recall;
 use crate::state::State;
 
 impl State {
-    /// Keeps the doubts about versions that have data, of which the disk cannot name the key.
+    /// Versions stay unverified if the disk has data under them, and cannot name the key.
     pub(super) fn keep_doubts_of(&mut self, Memory { view, traces, .. }: &Memory) {
         let unnamed = traces.iter().flat_map(|(id, traces)| {
             traces.used.iter().filter(|(_, key)| key.is_none()).map(|(version, _)| (*id, *version))
         });
         let inherited = view.iter().flat_map(|it| it.restoration.doubtful_keys.iter().copied());
         let kept = Vec::from_iter(unnamed.chain(inherited).filter(|name| self.doubts_key(*name)));
-        self.keep_doubts(kept);
+        self.keep_unverified(kept);
     }
 
     /// No data is under the other versions, unless a disk that was given up has it.
     pub(super) fn end_doubts(&mut self, recall: &mut Recall) {
         let open = std::mem::take(&mut recall.doubtful_keys);
         if !recall.given_up.is_empty() {
-            self.keep_doubts(open);
+            self.keep_unverified(open);
         }
     }
 
-    pub(in crate::state) fn keep_doubts(
+    pub(in crate::state) fn keep_unverified(
         &mut self,
         names: impl IntoIterator<Item = (TenantId, KeyVersion)>,
     ) {
@@ -40,14 +40,14 @@ impl State {
         self.view.restoration.doubtful_keys.extend(later);
     }
 
-    /// If so, a sound copy may pass for damaged.
-    pub fn doubts_a_live_key_of(&self, tenant: TenantId) -> bool {
+    /// True if a restore left one of this tenant's keys unverified. A sound copy may then pass for damaged.
+    pub fn has_unverified_live_key(&self, tenant: TenantId) -> bool {
         let live = self.view.tenants.get(&tenant).into_iter().flat_map(|it| it.live_keys.keys());
         live.copied().any(|version| self.doubts_key((tenant, version)))
     }
 
     /// The tenants that take no writes for this reason.
-    pub fn doubtful_active_keys(&self) -> impl Iterator<Item = Blocker> {
+    pub fn unverified_active_keys(&self) -> impl Iterator<Item = Blocker> {
         self.view.restoration.doubtful_keys.iter().filter_map(|(id, version)| {
             let is_active = self.view.key_state(*id, *version) == Some(KeyState::Active);
             let name = quoted(&self.view.tenants.get(id).filter(|_| is_active)?.name);

@@ -117,9 +117,9 @@ impl Run {
         let (world, random) = (&mut self.world, &mut self.random);
         let view = world.state.view.clone();
         let node = *self.views.keys().choose(random).unwrap();
-        let has_spare = world.state.staying_storage().filter(|(_, node)| node.up).count() > 1;
+        let has_another = world.state.staying_storage().filter(|(_, node)| node.up).count() > 1;
         match kind {
-            11 if has_spare => world.kill(node),
+            11 if has_another => world.kill(node),
             12 => {
                 _ = world.start(if random.random_bool(0.3) {
                     11 + self.views.len() as u32
@@ -127,7 +127,7 @@ impl Run {
                     node
                 })
             }
-            13 if has_spare => {
+            13 if has_another => {
                 let changes = [NodeChange::Evict, NodeChange::Drain, NodeChange::Resume];
                 _ = world.change_node(node, changes.into_iter().choose(random).unwrap());
             }
@@ -158,7 +158,7 @@ impl Run {
                 world.wipe(node);
                 world.refill(node);
             }
-            19 if has_spare => _ = world.change_node(node, NodeChange::Evict),
+            19 if has_another => _ = world.change_node(node, NodeChange::Evict),
             _ => {}
         }
     }

@@ -269,7 +269,7 @@ fn a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_
     let real = Fingerprint([2; 16]);
     report(&mut world, 1, vec![(TENANT, KeyVersion(2), real)]);
     assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, real);
-    // Neither the same report again, nor another such file, ends the doubt.
+    // Neither the same report again, nor another such file, verifies the key.
     report(&mut world, 2, Vec::new());
     report(&mut world, 1, vec![(TENANT, KeyVersion(2), Fingerprint([3; 16]))]);
     assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, real);
@@ -280,8 +280,8 @@ fn a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_
 fn a_revocation_that_only_the_fences_show_comes_back() {
     let mut world = World::new(3);
     world.lose_control(&world.state.clone());
-    let (fenced_below, spared) = (KeyVersion(3), [KeyVersion(2)].into());
-    let traces = [(TENANT, KeyTraces { fenced_below, spared, ..KeyTraces::default() })].into();
+    let (fenced_below, exempt) = (KeyVersion(3), [KeyVersion(2)].into());
+    let traces = [(TENANT, KeyTraces { fenced_below, exempt, ..KeyTraces::default() })].into();
     world.answer(11, Memory { traces, ..Memory::default() });
     assert_eq!(world.key_states(), [Revoked, Retired, Active]);
 }
@@ -523,7 +523,7 @@ fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints()
 }
 
 #[test]
-fn a_key_stays_in_doubt_through_a_rotation_and_a_second_restore() {
+fn a_key_stays_unverified_through_a_rotation_and_a_second_restore() {
     let (mut world, before, _) = restored_with_another_key();
     let backup = world.state.clone();
     world.answer(11, before);

@@ -95,7 +95,7 @@ fn a_later_node_is_a_member_only_if_it_was_listed_at_the_confirmation() {
 fn two_or_three_retired_members_of_a_group_are_evicted_again_before_or_after_the_confirmation() {
     for (count, confirms_first) in [(2, false), (2, true), (3, false), (3, true)] {
         let mut world = World::new(3);
-        world.settle_groups();
+        world.finish_group_moves();
         let (backup, all) = (backup_of(&world), [11, 12, 13, 14, 15, 16]);
         let (retired, staying) = all.split_at(count);
         all[3..].iter().for_each(|id| _ = world.start(*id));

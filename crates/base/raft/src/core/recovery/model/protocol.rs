@@ -213,7 +213,7 @@ impl World {
     /// A write, a split, or the next step of replacing a voter, who may be the leader.
     pub(super) fn propose(&mut self, node: Node, group: usize, kind: Proposal) {
         let Role::Leader { committed, .. } = self.memory(node, group).role else { return };
-        let (leaver, spares) =
+        let (leaver, newcomers) =
             (self.random.random_range(0..self.voters), self.voters..self.voters + 2);
         let leaver = id(if self.random.random() { node } else { leaver });
         let may_leave = self.leaders_leave;
@@ -221,18 +221,20 @@ impl World {
         let (stored, memory) = self.replica(node, group);
         let mut entry = Entry { term: stored.term, members: stored.members(), splits: false };
         let may_change = group == PARENT && committed == stored.log.len();
-        let has_voted =
-            |spare: &Node| stored.log.iter().any(|e| e.members.voters().contains(&id(*spare)));
+        let has_voted = |newcomer: &Node| {
+            stored.log.iter().any(|e| e.members.voters().contains(&id(*newcomer)))
+        };
         let configs = match &entry.members.configs[..] {
             [_, new] if may_change && !may_leave && !new.contains(&id(node)) => {
                 return memory.role = Role::Follower;
             }
             [_, new] if may_change => vec![new.clone()],
             [old] if may_change && kind == Proposal::Change && old.contains(&leaver) => {
-                let Some(spare) = spares.into_iter().find(|spare| !has_voted(spare)) else {
+                let Some(newcomer) = newcomers.into_iter().find(|newcomer| !has_voted(newcomer))
+                else {
                     return;
                 };
-                vec![old.clone(), &(old - &[leaver].into()) | &[id(spare)].into()]
+                vec![old.clone(), &(old - &[leaver].into()) | &[id(newcomer)].into()]
             }
             same => {
                 let is_first = stored.log.iter().all(|entry| !entry.splits);

@@ -1,4 +1,4 @@
-//! A listener at its limit asks its oldest connection to close, to make room for a new one.
+//! A listener at its limit asks its oldest connection to close, so that a new one gets in.
 
 use std::time::Duration;
 
@@ -13,11 +13,11 @@ const PATIENCE: Duration = Duration::from_millis(5);
 const GRACE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Room(Notify);
+pub struct Turnover(Notify);
 
-impl Room {
+impl Turnover {
     /// Returns once there are fewer than `most`.
-    pub async fn make<T: 'static>(&self, connections: &mut JoinSet<T>, most: usize) {
+    pub async fn free_a_slot<T: 'static>(&self, connections: &mut JoinSet<T>, most: usize) {
         while connections.try_join_next().is_some() {}
         while connections.len() >= most {
             self.ask_oldest();
@@ -45,15 +45,15 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_connection_that_waited_for_room_is_not_itself_asked_for_it() {
-        let (room, mut connections) = (Arc::new(Room::default()), JoinSet::new());
+    async fn a_connection_that_waited_for_a_slot_is_not_itself_asked_to_close() {
+        let (turnover, mut connections) = (Arc::new(Turnover::default()), JoinSet::new());
         connections.spawn(sleep(Duration::from_secs(1)));
-        room.make(&mut connections, 1).await;
-        assert!(timeout(Duration::from_secs(9), room.is_wanted()).await.is_err());
+        turnover.free_a_slot(&mut connections, 1).await;
+        assert!(timeout(Duration::from_secs(9), turnover.is_wanted()).await.is_err());
 
-        let newcomer = room.clone();
+        let newcomer = turnover.clone();
         connections.spawn(async move { newcomer.is_wanted().await });
-        assert!(timeout(GRACE / 2, room.make(&mut connections, 1)).await.is_err());
-        timeout(GRACE, room.make(&mut connections, 1)).await.unwrap();
+        assert!(timeout(GRACE / 2, turnover.free_a_slot(&mut connections, 1)).await.is_err());
+        timeout(GRACE, turnover.free_a_slot(&mut connections, 1)).await.unwrap();
     }
 }

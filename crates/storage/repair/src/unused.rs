@@ -20,7 +20,7 @@ const ROUNDS_TO_SECOND_DROP: usize = 12;
 const MAX_UNJUDGED: usize = 16_384;
 
 impl Repair {
-    pub(crate) async fn drop_abandoned(&self, take: impl Fn() -> Vec<(ChunkRef, Owner)>) {
+    pub(crate) async fn drop_unused(&self, take: impl Fn() -> Vec<(ChunkRef, Owner)>) {
         let mut unjudged: Vec<(ChunkRef, Owner)> = Vec::new();
         let mut dropped_once = VecDeque::from(vec![Vec::new(); ROUNDS_TO_SECOND_DROP]);
         loop {
