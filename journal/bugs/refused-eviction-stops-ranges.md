@@ -10,4 +10,4 @@
 
 **Cost.** The time starts again when the waiting node restarts. A `node evict` that is refused changes nothing, so it does not shorten the wait. A lower `evict_after` does.
 
-**Test.** `the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evicted`. It fails with the fix switched off, and passes with it.
+**Test.** `the_ranges_serve_unaided_after_a_power_cut_before_any_eviction`. It fails with the fix switched off, and passes with it.

@@ -21,5 +21,5 @@ bytes in both runs. The second is a power cut that one node does not survive.
 `ranges_wait_for_a_dead_voter_through_any_timer_or_eviction_until_it_is_abandoned` was seen to fail with every silent voter excused.
 
 Two scenarios demanded that such a cut ends unaided, and now run under `trust_syncs`: `the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive` and
-`..._though_the_dead_node_cannot_be_evicted`. Two dead nodes no longer hold back each other's eviction, so the second puts evictions off instead, and waits for less time than before.
+`..._before_any_eviction`. Two dead nodes no longer hold back each other's eviction, so the second puts evictions off instead, and waits for less time than before.
 The scripts `large-power_cut_loses_a_node` and `large-power_cut_loses_a_voter` only kill processes, so it is the restart proof that ends their wait.

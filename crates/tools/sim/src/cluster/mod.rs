@@ -81,6 +81,7 @@ pub struct Cluster {
     pub failed_readers: Mutex<BTreeSet<NodeId>>,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
     /// Groups that were moving while fewer than two members were up, and so may have left a chunk.
+    /// Each is listed until it neither moves nor is in doubt.
     pub moved_from_few: Mutex<BTreeSet<GroupId>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,

@@ -296,7 +296,15 @@ impl Node {
     }
 
     /// Crashes the node, and gives it another drive. Returns the one that it had.
+    /// Its restart proof goes too, since that would show up an old log at once.
     pub fn swap_drive(&self, cluster: &Cluster, drive: Drive) -> Drive {
+        let taken = self.swap_drive_and_keep_proof(cluster, drive);
+        *self.memory.lock() = MemoryDisk::new(1 << 20);
+        taken
+    }
+
+    /// As [`Self::swap_drive`], on a machine that stays up.
+    pub fn swap_drive_and_keep_proof(&self, cluster: &Cluster, drive: Drive) -> Drive {
         self.crash(cluster, Crash::Kill);
         let known = cluster.control.view().nodes.get(&self.id).map(|node| node.incarnation);
         let mut life = self.life.lock();

@@ -161,7 +161,7 @@ impl<'a> Losses<'a> {
             _ => ("empty-disk", Drive::default()),
         };
         cluster.trace.note(event, node.id);
-        let real = node.swap_drive(cluster, drive.repaired());
+        let real = swap_drive(cluster, node, drive.repaired());
         if kind == Loss::EmptyMount {
             node.start(cluster);
             a_while().await;
@@ -171,7 +171,7 @@ impl<'a> Losses<'a> {
             voters_allow(cluster, node).await?;
             has_no_last_copy(cluster, node).then_some(())?;
             cluster.trace.note("mounted", node.id);
-            node.swap_drive(cluster, real.repaired());
+            swap_drive(cluster, node, real.repaired());
         }
         if rand::random() {
             a_while().await;
@@ -184,6 +184,13 @@ impl<'a> Losses<'a> {
             (self.troubles)(&any_node(cluster, f64::from(node.is_key_node())));
         }
         Some(())
+    }
+}
+
+fn swap_drive(cluster: &Cluster, node: &Node, drive: Drive) -> Drive {
+    match rand::random() {
+        true => node.swap_drive(cluster, drive),
+        false => node.swap_drive_and_keep_proof(cluster, drive),
     }
 }
 
@@ -305,7 +312,7 @@ async fn take_disks_that_have_left(cluster: &Arc<Cluster>) -> Option<()> {
     let node = cluster.node(gone.id);
     (!cluster.losses.lock().contains(&node.id)).then_some(())?;
     cluster.trace.note("taken-disk", node.id);
-    node.swap_drive(cluster, Drive::default());
+    swap_drive(cluster, &node, Drive::default());
     node.start(cluster);
     Some(())
 }
@@ -450,7 +457,7 @@ async fn flip_last_frames(cluster: &Arc<Cluster>) -> Option<()> {
             let last = bytes.iter().rposition(|byte| *byte != 0).filter(|last| *last > 100);
             last.inspect(|last| drive.whole().flip_bit(&path, *last, 0));
         }
-        node.swap_drive(cluster, drive);
+        swap_drive(cluster, node, drive);
         node.start(cluster);
     }
     a_while().await;

@@ -10,7 +10,7 @@ mod rest;
 
 use std::collections::BTreeSet;
 
-use keyfall_control::state::SurveyPurpose;
+use keyfall_control::state::{State, SurveyPurpose};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
@@ -55,6 +55,15 @@ fn may_lack_copies(cluster: &Cluster, id: NodeId) -> bool {
     cluster.node(id).hides_a_loss() || *cluster.rolled_back.lock() == Some(id)
 }
 
+fn is_in_doubt(state: &State, group: GroupId) -> bool {
+    let mut doubts =
+        state.surveys.iter().filter(|(_, it)| matches!(it.purpose, SurveyPurpose::Doubt(())));
+    doubts.any(|(id, _)| {
+        let survey = state.view.surveys.get(id);
+        survey.is_some_and(|survey| survey.groups.iter().any(|ids| ids.contains(&group)))
+    })
+}
+
 /// P1 and rule 10: a live chunk is on a majority of its group's present members.
 fn check_majority(
     cluster: &Cluster,
@@ -71,21 +80,11 @@ fn check_majority(
     };
     // A fill goes on without a copy that no node that is up can read. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
-        let is_in_doubt = || {
-            let surveys = cluster.state().surveys.into_iter();
-            let mut doubts =
-                surveys.filter(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
-            doubts.any(|(id, _)| {
-                view.surveys.get(&id).is_some_and(|survey| {
-                    survey.groups.iter().any(|ids| ids.contains(&chunk.group))
-                })
-            })
-        };
         let mut left_behind = cluster.left_behind.lock();
         let had_cause = !cluster.failed_readers.lock().is_empty()
             || cluster.moved_from_few.lock().contains(&chunk.group);
         let is_so = had_cause
-            && (left_behind.contains(&chunk.id) || is_in_doubt())
+            && (left_behind.contains(&chunk.id) || is_in_doubt(&cluster.state(), chunk.group))
             && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
         if is_so {
             left_behind.insert(chunk.id);
@@ -160,6 +159,9 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
             check_majority(cluster, &copies, piece, has_other_members);
         }
     }
+    let state = cluster.state();
+    let is_moving = |id| [new, &state.view].iter().any(|view| view.groups[&id].moving.is_some());
+    cluster.moved_from_few.lock().retain(|id| is_moving(*id) || is_in_doubt(&state, *id));
 }
 
 /// P4.

@@ -7,7 +7,7 @@ use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::catalog::{NO_REPLICA, Position, Span};
 use keyfall_proto::operator::{Destruction, GetClusterStatus, NodeChange};
-use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_proto::view::NodeKind;
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET, Shape};
 use keyfall_sim::{operator, simulate};
 use keyfall_types::{Incarnation, KeyVersion, Revision, Start};
@@ -226,7 +226,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
 }
 
 #[test]
-fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evicted() {
+fn the_ranges_serve_unaided_after_a_power_cut_before_any_eviction() {
     simulate(async {
         let scene = trusting_syncs(6).await;
         scene.put_off_evictions().await;
@@ -246,8 +246,6 @@ fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evi
         let survivors = scene.nodes.iter().filter(|node| !dead.contains(&node.id));
         survivors.for_each(|node| node.start(cluster));
         sleep(LONG).await;
-        let membership = cluster.control.view().nodes[&dead[1]].membership;
-        assert_eq!(membership, Membership::Member, "its eviction was not held back");
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
