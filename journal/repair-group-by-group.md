@@ -42,5 +42,5 @@ without a majority, and the job ended within a second of one `node abandon`. All
 | `a_silent_node_is_evicted_unless_it_returns_or_many_are_silent` | Two of five were "many" | Three of five |
 | The simulation's check that two members have each chunk | It excused a doubtful fill only after failed reads | Also after a move with under two members up. Control must still have the group in doubt, and some disk must keep the chunk |
 
-**Open.** One of 200 further seeds did not come to rest. It had no zones, and the failure came before its lasting outage. A range had given a vote to only some of its new members, split 24 ms later, and changed its voters no more in five minutes,
-though its child did. A learner that never catches up would look so, but the cause was not found.
+One of 200 further seeds did not come to rest. It had no zones, and the failure came before its lasting outage. A range had given a vote to only some of its new members, split 24 ms later, and changed its voters no more in five minutes,
+though its child did. A learner that never catches up would look so, and it was one: see `bugs/erased-learner-stalls-its-range.md`.
