@@ -10,6 +10,7 @@ use keyfall_proto::keys::NodeSealingKey;
 use keyfall_proto::lease::WatchView;
 use keyfall_proto::view::ViewUpdate;
 use keyfall_types::Revision;
+use rustix::process::Signal;
 
 use crate::common::{Cluster, Node, eventually};
 use crate::{BUCKET, assert_filled, assert_says, audited, body, fill};
@@ -104,4 +105,25 @@ async fn an_eviction_says_which_ranges_wait_and_its_advice_ends_the_wait() {
     assert!(!cluster.run("status").contains("names-withheld"));
     client.put(BUCKET, "0", body(0)).await.unwrap();
     assert_filled(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_eviction_that_would_stop_ranges_whose_voters_all_run_is_refused() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme").remove(0)).await;
+    cluster.dev("add --count 3");
+    // The ranges keep their three voters for as long as the new nodes cannot catch up.
+    let added = ["storage-4", "storage-5", "storage-6"];
+    added.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let evict = |name| cluster.try_run(&format!("node evict {name} --yes"));
+    assert_eq!(evict("storage-1").0, 0);
+    let (second, third) = (evict("storage-2"), evict("storage-3"));
+    assert_says(if second.0 == 0 { third } else { second }, 3, &["--share-names", "storage-1"]);
+
+    added.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    assert_filled(&cluster.tenant("acme").remove(4)).await;
+    for name in ["storage-1", "storage-2", "storage-3"] {
+        cluster.run(&format!("node evict {name} --wait --yes"));
+    }
+    assert_filled(&cluster.tenant("acme").remove(4)).await;
 }

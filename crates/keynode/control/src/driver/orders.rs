@@ -392,14 +392,17 @@ impl Service {
         if leaves && !before.awaits_confirmation() {
             before.check_current()?;
         }
-        let audit = if leaves { self.audit_blockers(node).await? } else { Vec::new() };
+        let mut blockers = if leaves { self.audit_blockers(node).await? } else { Vec::new() };
         let turn = self.changing_voters.lock().await;
         let state = self.read().await?;
         if state.view.key_holders() != before.view.key_holders() {
             // The check may have counted a disk that has gone since. The caller starts again.
             return Err(ControlError::NotLeader(None));
         }
-        let outcome = if !leaves || audit.is_empty() && self.take_vote(node).await? {
+        if change == NodeChange::Evict {
+            blockers.extend(self.reporter().would_stop_ranges(node));
+        }
+        let outcome = if !leaves || blockers.is_empty() && self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node, change }).await
         } else {
             // By the time of its commit the state might allow the order, and evict a node that votes.
@@ -414,7 +417,9 @@ impl Service {
         let reporter = self.reporter();
         self.await_audit().await;
         if let Err(ControlError::Blocked(_)) = outcome {
-            return Err(ControlError::Blocked([reporter.departure_blockers(node), audit].concat()));
+            return Err(ControlError::Blocked(
+                [reporter.departure_blockers(node), blockers].concat(),
+            ));
         }
         outcome?;
         if reporter.state.view.is_former_key_node(node) {

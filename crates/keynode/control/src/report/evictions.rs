@@ -76,6 +76,31 @@ impl Reporter {
         Some(self.on_node(node, "names-withheld", advice))
     }
 
+    /// Evicting this running node as well would leave a range no majority that gets names. Such a range
+    /// cannot even replace its voters, so it would stay down with every node up.
+    pub fn would_stop_ranges(&self, node: NodeId) -> Option<Blocker> {
+        let view = &self.state.view;
+        if view.condition(node).barred || self.seems_down(node) {
+            return None;
+        }
+        let mut earlier = BTreeSet::new();
+        let ranges = self.state.directory.onward_from(&Position::default());
+        for range in ranges.filter(|range| range.voters.contains(&node)) {
+            let mut denied = self.present_voters(range);
+            denied.retain(|id| view.is_denied_names(*id));
+            if range.voters.len() - denied.len() - 1 <= range.voters.len() / 2 {
+                earlier.extend(denied);
+            }
+        }
+        let names = some_of(earlier.iter().map(|id| self.name(*id).into()).collect());
+        let advice = format!(
+            "Some catalog ranges would stop, with no majority beside this node and {names}. Let the \
+             earlier eviction end first, or add `--share-names`: this node then loses its keys at once, \
+             but sees new object names until its ranges have moved."
+        );
+        (!earlier.is_empty()).then(|| self.on_node(node, "ranges-need-it", advice))
+    }
+
     /// Those that are up, on the disk that the range knows.
     fn present_voters(&self, range: &RangeDescriptor) -> Vec<NodeId> {
         let is_present = |(index, id): &(usize, NodeId)| {

@@ -259,7 +259,8 @@ fn unsynced(disk: &MemoryDisk) -> MemoryDisk {
 #[tokio::test(start_paused = true)]
 async fn an_unlink_whose_sync_failed_is_not_reported_until_it_is_synced() {
     // One of these failures meets the sync of the folder, after the file has gone.
-    for jobs in 0..16 {
+    // The later ones meet the stamps, which sync the folder too.
+    for (jobs, failures) in (0..16).flat_map(|jobs| (1..=4).map(move |failures| (jobs, failures))) {
         let mut rig = Rig::new().await;
         rig.add_version(true).await;
         let (disk, name) = (rig.key_disks[0].clone(), first_key_file(&rig.key_disks[0]));
@@ -269,7 +270,7 @@ async fn an_unlink_whose_sync_failed_is_not_reported_until_it_is_synced() {
             sleep(Duration::from_millis(1)).await;
             disk.run_held_jobs();
         }
-        disk.fail_syncs(1);
+        disk.fail_syncs(failures);
         disk.release_jobs();
         sleep(SETTLE).await;
         assert_eq!(rig.nodes[&0].1.key_report().unwrap().erased, rig.view.revision);
