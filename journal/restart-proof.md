@@ -57,7 +57,7 @@ of that term would break log matching. So the recovery skips 2^20 terms.
 
 ## The model
 
-It now runs the real `Starts` and `Lineage` too. A copy is a second machine that changes places with the first, so the two interleave. After an abandonment it writes off only what no other voter of that round has, and
+It now runs the real `Starts` and `Lineage` too. A copy is a second machine that changes places with the first, so the two interleave. After an abandonment it writes off only what no other voter has, and
 any other loss fails the seed. Half the seeds end by killing all voters beside a dead minority, rebooting one, and demanding a commit each time.
 
 With the whole rule 30,000 seeds pass, in 94 s; CI runs 3,000. The first seed that fails with each new part taken out:
@@ -85,7 +85,7 @@ A log that has shown damage now ignores its record. An image with no trace is ou
 also demands that its seed passes without the flaw.
 
 Seed 9643 showed that abandoning loses more than I had written. A change of voters was committed by the abandoned leader, a new voter, and one that then forgot it. The two old voters knew nothing of the new one, so they
-went on without what it had. Nobody can ask a voter that it has never heard of, so the model now writes that off too, and the manual says so. Seed 4596 was the model's own fault: it killed voters that had not caught up.
+went on without what it had. I had the model write that off too, which [hid a second leader](bugs/abandoning-forgets-later-voters.md). Seed 4596 was the model's own fault: it killed voters that had not caught up.
 
 ## Where it lives
 

@@ -21,6 +21,14 @@ pub trait LogKey: Send + Sync {
     fn open(&self, salt: u64, offset: u64, bytes: &mut Vec<u8>) -> bool;
 }
 
+#[derive(Clone, Debug, Default)]
+pub struct PossibleHolders {
+    /// A recovery waits for each of these, unless it is abandoned.
+    pub awaited: Vec<NodeId>,
+    /// These may have left long ago, so it goes on if they are silent.
+    pub others: Vec<NodeId>,
+}
+
 #[derive(Clone)]
 pub struct HostConfig {
     /// A folder that is this host's alone, and this incarnation's.
@@ -35,6 +43,9 @@ pub struct HostConfig {
     pub clean_stop: bool,
     /// Whether recoveries wait for a node that does not answer. Every call asks, so it must be cheap.
     pub absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
+    /// The nodes that could have a replica of any group. A recovery asks them all before it does
+    /// without an abandoned voter.
+    pub possible_holders: Arc<dyn Fn() -> PossibleHolders + Send + Sync>,
     /// Whether a node must get no entries and no snapshot. It keeps its vote, so a group that cannot
     /// commit without it waits. This must not block.
     pub is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
@@ -80,6 +91,7 @@ impl HostConfig {
             role,
             clean_stop: false,
             absence: Arc::new(|_| Absence::Awaited),
+            possible_holders: Arc::new(PossibleHolders::default),
             is_barred: Arc::new(|_| false),
             memory: None,
             log_must_exist: false,

@@ -8,3 +8,4 @@ mod quorum;
 pub mod recovery;
 pub mod spacing;
 pub mod starts;
+pub mod terms;

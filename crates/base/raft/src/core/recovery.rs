@@ -22,6 +22,7 @@ use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
+use super::terms::TERMS_LEFT_TO_THE_ABSENT;
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
 
@@ -55,10 +56,6 @@ pub enum Absence {
     Abandoned,
 }
 
-/// A voter that is given up may have won terms, with forgotten votes, that nobody else knows of. Each
-/// took an election and its syncs, so there are far fewer than this.
-const TERMS_LEFT_TO_THE_ABSENT: u64 = 1 << 20;
-
 /// What a replica tells one that is recovering.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PeerState {
@@ -85,6 +82,14 @@ pub struct Round {
     absences: BTreeMap<ReplicaId, Absence>,
     /// See [`Lineage::witnesses`].
     witnesses: BTreeSet<NodeId>,
+    search: Option<Search>,
+}
+
+/// What the nodes that could have a replica have said of that.
+#[derive(Debug, Default)]
+pub struct Search {
+    pub found: BTreeSet<ReplicaId>,
+    pub silent: BTreeSet<NodeId>,
 }
 
 impl Round {
@@ -95,6 +100,7 @@ impl Round {
             answers: [(me, own)].into(),
             absences: BTreeMap::new(),
             witnesses: BTreeSet::new(),
+            search: None,
         }
     }
 
@@ -111,6 +117,26 @@ impl Round {
     /// It counts only if the peer does not answer.
     pub fn note_absence(&mut self, peer: ReplicaId, absence: Absence) {
         self.absences.insert(peer, absence);
+    }
+
+    /// Whether it is about to do without an abandoned voter's word. Only that voter may have known of a
+    /// change of members, and the voters that the change added may have gone on with it, or may yet.
+    pub fn needs_search(&self) -> bool {
+        self.search.is_none()
+            && !self.knows_all_that_was_decided()
+            && self.outnumbered_absence() == Some(Absence::Abandoned)
+    }
+
+    /// The replicas that were found must be asked like voters.
+    pub fn handle_search(&mut self, search: Search) {
+        self.search = Some(search);
+    }
+
+    /// The nodes that keep the search from its end.
+    pub fn unsearched_nodes(&self) -> BTreeSet<NodeId> {
+        let Some(Search { found, silent }) = &self.search else { return BTreeSet::new() };
+        let unheard = found.iter().filter(|replica| !self.answers.contains_key(replica));
+        unheard.map(|replica| replica.node).chain(silent.iter().copied()).collect()
     }
 
     /// Whether the group was split off so lately that this node has not crashed since. The replica
@@ -182,14 +208,23 @@ impl Round {
     /// Two disks may both have lost synced writes with no trace, so this takes an operator's word.
     /// It still takes a majority, whose withdrawals leave the silent voters no quorum.
     fn may_do_without_the_silent(&self) -> bool {
+        match self.outnumbered_absence() {
+            Some(Absence::Abandoned) => self.search.is_some() && self.unsearched_nodes().is_empty(),
+            absence => absence.is_some(),
+        }
+    }
+
+    /// What the silent voters are, if none is awaited and a majority can stand in for them.
+    fn outnumbered_absence(&self) -> Option<Absence> {
         use LogCondition::{Doubtful, Lost};
         let absence_of = |voter| self.absences.get(&voter).copied().unwrap_or_default();
-        let counted = match self.silent_voters().into_iter().map(absence_of).min() {
-            None | Some(Absence::Awaited) => return false,
-            Some(Absence::Excused) => self.peers(|_, it| !matches!(it.condition, Lost | Doubtful)),
-            Some(Absence::Abandoned) => self.peers(|_, it| it.condition != Lost),
+        let absence = self.silent_voters().into_iter().map(absence_of).min()?;
+        let counted = match absence {
+            Absence::Awaited => return None,
+            Absence::Excused => self.peers(|_, it| !matches!(it.condition, Lost | Doubtful)),
+            Absence::Abandoned => self.peers(|_, it| it.condition != Lost),
         };
-        self.members().is_quorum(&counted)
+        self.members().is_quorum(&counted).then_some(absence)
     }
 
     /// Those whose logs set the floor. Any other's log may be one that no candidate will ever have.

@@ -40,7 +40,7 @@ impl Host {
         let find = || self.replica(group).filter(|replica| replica.id == to);
         // Raft follows whoever claims a higher term. A probe only tells the sender that it has left.
         if self.0.context.net.is_evicted(from.node)
-            && !matches!(envelope.message, Message::Probe { .. })
+            && !matches!(envelope.message, Message::Probe { .. } | Message::Find)
             && !find().is_some_and(|replica| replica.has_voter(from))
         {
             return Err(RpcError::Evicted.into());
@@ -125,13 +125,16 @@ async fn route(inner: Weak<Inner>, peer: Peer, ends: Ends, envelope: Envelope) -
         queues.starts.learn_own(ends);
     }
     let (queues, is_recovery) =
-        (queues.clone(), matches!(envelope.message, Message::Recover { .. }));
+        (queues.clone(), matches!(envelope.message, Message::Recover { .. } | Message::Find));
     let check_ends = || match queues.starts.admit(peer.node, ends, is_recovery) {
         true => Ok(()),
         false => Err(Refusal::failed("one of the two nodes has started again elsewhere")),
     };
     check_ends()?;
     let replica = match (host.find(peer, &envelope).await, &envelope.message) {
+        (Err(Refusal::UnknownReplica), Message::Find) => {
+            return Ok(Reply::Found(host.replica(envelope.group).map(|replica| replica.id)));
+        }
         (Err(Refusal::UnknownReplica), Message::Recover { .. })
             if host.has_lost(envelope.group, envelope.to) =>
         {

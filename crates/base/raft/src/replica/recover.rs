@@ -5,19 +5,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use keyfall_types::{NodeId, Start};
+use keyfall_types::{Incarnation, NodeId, Start};
 use tokio::time::timeout;
 
 use super::Replica;
 use crate::core::liveness::{Follower, PROBE_TIMEOUT_TICKS};
-use crate::core::recovery::{PeerState, Round, Standing};
+use crate::core::recovery::{PeerState, Round, Search, Standing};
 use crate::machine::Position;
 use crate::wire::{Answer, Keep, Message, Refusal, Reply};
-use crate::{ReplicaId, engine};
+use crate::{Absence, PossibleHolders, ReplicaId, engine};
 
 /// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
 const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = PROBE_TIMEOUT_TICKS - 2;
+
+/// Stands for whichever replica the node may have.
+fn any_replica_on(node: NodeId) -> ReplicaId {
+    ReplicaId::founder(node, Incarnation::FIRST)
+}
 
 impl Replica {
     pub fn standing(&self) -> Standing {
@@ -142,7 +148,8 @@ impl Replica {
             let may_finish = round.has_enough_answers() && keep.is_none();
             keep = may_finish.then(|| round.heard_voters());
             if !may_finish {
-                let waiting_for = round.silent_voters();
+                let mut waiting_for = round.silent_voters();
+                waiting_for.extend(round.unsearched_nodes().into_iter().map(any_replica_on));
                 failed_rounds += 1;
                 if failed_rounds == 30 {
                     tracing::warn!(group = %self.key, ?waiting_for, "cannot vote until more voters answer");
@@ -178,10 +185,32 @@ impl Replica {
                     round.handle_answer(peer, state);
                 }
                 Some(_) => {}
+                None if round.needs_search() => {
+                    let search = self.search_for_replicas().await;
+                    contacts.extend(&search.found);
+                    round.handle_search(search);
+                }
                 None => break,
             }
         }
         Ok(round)
+    }
+
+    async fn search_for_replicas(&self) -> Search {
+        let config = &self.context.config;
+        let PossibleHolders { awaited, others } = (config.possible_holders)();
+        let mut nodes = BTreeSet::from_iter(awaited.iter().copied().chain(others));
+        nodes.retain(|node| *node != self.id.node && (config.absence)(*node) != Absence::Abandoned);
+        let ask = |node| self.send(any_replica_on(node), Message::Find, PROBE_TIMEOUT_TICKS);
+        let answers = join_all(nodes.iter().copied().map(ask)).await;
+        let mut search = Search::default();
+        for (node, answer) in nodes.into_iter().zip(answers) {
+            match answer {
+                Ok(Reply::Found(replica)) => search.found.extend(replica),
+                _ => search.silent.extend(awaited.contains(&node).then_some(node)),
+            }
+        }
+        search
     }
 
     fn publish_waiting_for(&self, voters: BTreeSet<ReplicaId>) {

@@ -37,6 +37,7 @@ impl Replica {
                 self.spawn(|replica| async move { replica.clear(from).await });
                 answer
             }
+            Message::Find => Ok(Reply::Found(Some(self.id))),
             Message::Clear(starts) => self.answer_clearance(starts).await,
             _ if self.standing() == Standing::Recovering => Err(Refusal::Recovering),
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,

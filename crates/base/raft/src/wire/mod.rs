@@ -105,6 +105,8 @@ pub enum Message {
         vote: Vote,
         applied: Applied,
     },
+    /// Which replica of this group does your node have? Only an order of format 5 leads to this.
+    Find,
 }
 
 /// Whose clearance a replica may keep as it answers a recovery.
@@ -159,6 +161,7 @@ pub enum Reply {
     UnconfirmedIndex(Commit, Option<Position>),
     State(PeerState),
     Installed(Vote),
+    Found(Option<ReplicaId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

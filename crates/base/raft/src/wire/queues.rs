@@ -167,7 +167,7 @@ impl Link {
             {
                 Kind::Synced
             }
-            Message::Append { .. } | Message::Probe { .. } => Kind::Quick,
+            Message::Append { .. } | Message::Probe { .. } | Message::Find => Kind::Quick,
             Message::Confirm { .. } | Message::UnconfirmedIndex => Kind::Read,
             Message::SnapshotPieces { .. } | Message::SnapshotEnd { .. } => {
                 let ends = queues.starts.ends_of_call_to(to.node);

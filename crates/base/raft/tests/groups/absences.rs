@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use keyfall_raft::Absence;
-use keyfall_types::NodeId;
+use keyfall_types::{Incarnation, NodeId};
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, GROUP, eventually, seconds};
+use crate::cluster::{Cluster, GROUP, eventually, founder, seconds};
 
 /// Cuts every voter's power, and starts all but `dead`.
 async fn after_a_power_cut(cluster: Cluster, voters: u32, dead: &[u32]) -> Cluster {
@@ -76,4 +76,39 @@ async fn an_abandoned_leader_that_lives_shares_no_term_and_commits_nothing() {
     leader().unwrap().propose("d".into()).await.unwrap();
     seconds(5).await;
     assert_eq!(cluster.commands(2, GROUP), ["first", "a", "b"], "it is told nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_forgot_two_changes_of_members_elect_no_second_leader() {
+    let mut cluster = Cluster::of(3).await;
+    let (leader, old) = (cluster.group(1), cluster.copy_disk(2).await);
+    cluster.crash(3).await;
+    let mut voters = std::collections::BTreeSet::from([1, 2, 3].map(founder));
+    for (joining, leaving) in [(4, 3), (5, 2)] {
+        cluster.start(joining).await;
+        let added = leader.add_learner(NodeId(joining), Incarnation::FIRST).await.unwrap();
+        seconds(2).await;
+        voters.insert(added);
+        voters.remove(&founder(leaving));
+        leader.change_voters(voters.clone()).await.unwrap();
+    }
+    cluster.commit("b").await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.replace_disk(2, &old);
+    cluster.give_up([1], Absence::Abandoned);
+    [2, 3].into_iter().for_each(|node| cluster.cut(node, &[4, 5]));
+    cluster.start(2).await;
+    cluster.start(3).await;
+    seconds(30).await;
+    let leaders = |cluster: &Cluster| {
+        let groups = cluster.nodes().into_iter().filter_map(|it| cluster.host(it).group(GROUP));
+        Vec::from_iter(groups.filter(|it| it.is_leader()).map(|it| it.id().node.0))
+    };
+    assert!(matches!(leaders(&cluster)[..], [4 | 5]), "{:?}", leaders(&cluster));
+    assert!(cluster.group(2).status().waiting_for.iter().any(|it| it.node == NodeId(4)));
+    cluster.network.heal();
+    seconds(30).await;
+    assert!(matches!(leaders(&cluster)[..], [4 | 5]), "{:?}", leaders(&cluster));
+    assert_eq!(cluster.commands(4, GROUP), ["first", "a", "b"]);
 }

@@ -115,10 +115,15 @@ impl Cluster {
         let memory = self.memories.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let absences = self.absences.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
+        let known = Vec::from_iter(self.starts.keys().copied());
         let config = HostConfig {
             starts: self.starts.clone(),
             absence: Arc::new(move |node| {
                 absences.lock().get(&node.0).copied().unwrap_or_default()
+            }),
+            possible_holders: Arc::new(move || keyfall_raft::PossibleHolders {
+                awaited: known.clone(),
+                others: Vec::new(),
             }),
             memory: Some(Arc::new(memory.clone())),
             clean_stop: clean_stop && self.starts_are_known,

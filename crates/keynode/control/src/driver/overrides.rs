@@ -16,7 +16,7 @@ use keyfall_proto::operator::{
     Administration, NoVote, Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
 };
 use keyfall_proto::view::ClusterView;
-use keyfall_raft::Absence;
+use keyfall_raft::{Absence, PossibleHolders};
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,13 @@ impl Overrides {
     pub fn new(configured: Vec<NodeId>, views: watch::Receiver<Arc<ClusterView>>) -> Self {
         let (held, excuses_absences, logged, turn) = Default::default();
         Self { configured, views, held, excuses_absences, logged, turn }
+    }
+
+    /// The config and the checkpoint may both name voters that left long ago, so none is awaited.
+    pub fn possible_holders(&self) -> PossibleHolders {
+        let mut others = self.configured.clone();
+        others.extend(self.views.borrow().key_voters());
+        PossibleHolders { awaited: Vec::new(), others }
     }
 
     pub fn absence(&self, node: NodeId) -> Absence {

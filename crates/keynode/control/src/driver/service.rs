@@ -152,6 +152,8 @@ impl Service {
         let overrides = Arc::new(Overrides::new(configured, views.subscribe()));
         let absences = overrides.clone();
         host_config.absence = Arc::new(move |id| absences.absence(id));
+        let holders = overrides.clone();
+        host_config.possible_holders = Arc::new(move || holders.possible_holders());
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host =
             Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())

@@ -117,6 +117,8 @@ impl Ranges {
         let viewer = member.clone();
         config.absence = Arc::new(move |id| absences::absence(&viewer.view(), id));
         let viewer = member.clone();
+        config.possible_holders = Arc::new(move || absences::possible_holders(&viewer.view()));
+        let viewer = member.clone();
         config.memory = memory;
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
         config.clean_stop = member.stopped_cleanly();

@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 
 use self::machines::{Ending, Process, Twin, key};
 use super::tests::id;
-use super::{Absence, Cleared, LogCondition, PeerState, Round, Standing, Ticket};
+use super::{Absence, Cleared, LogCondition, PeerState, Round, Search, Standing, Ticket};
 use crate::core::lineage::Lineage;
 use crate::core::starts::Starts;
 use crate::machine::{Members, Position};
@@ -57,6 +57,8 @@ enum Flaw {
     WitnessesAreNotTold,
     AbandoningLeavesNoGap,
     AbandoningNeedsNoMajority,
+    AbandoningAsksOnlyKnownVoters,
+    SilentNodesHaveNoReplica,
 }
 
 /// What a seed does about silent voters.
@@ -343,7 +345,24 @@ impl World {
                 return Err("a committed entry can be lost");
             }
         }
-        Ok(())
+        self.check_leaders(group)
+    }
+
+    /// Fails if two leaders each have a quorum that is in no later term.
+    fn check_leaders(&self, group: usize) -> Verdict {
+        let has_followers = |node: &Node| {
+            let own = self.stored(*node, group).expect("a leader exists");
+            let followers = self.nodes().filter(|peer| {
+                self.stored(*peer, group).is_some_and(|stored| stored.term <= own.term)
+                    && self.memory(*peer, group).standing != Standing::Recovering
+            });
+            self.has_quorum_among(&own.members(), *node, &Vec::from_iter(followers))
+        };
+        let leads = |node: &Node| matches!(self.memory(*node, group).role, Role::Leader { .. });
+        match self.nodes().filter(leads).filter(has_followers).count() {
+            0 | 1 => Ok(()),
+            _ => Err("two leaders have a quorum each"),
+        }
     }
 
     fn has_quorum_among(&self, members: &Members, candidate: Node, votes: &[Node]) -> bool {
@@ -487,7 +506,7 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
 
 #[test]
 fn rule_11_the_model_loses_nothing_and_always_commits_again() {
-    let failed = seeds(3_000).filter_map(|seed| Some((seed, run(seed, None).err()?)));
+    let failed = seeds(6_000).filter_map(|seed| Some((seed, run(seed, None).err()?)));
     assert_eq!(Vec::from_iter(failed.take(20)), []);
 }
 
@@ -533,4 +552,6 @@ the_model_finds! {
     a_witness_must_hear_of_the_start_after_a_stop: WitnessesAreNotTold,
     abandoning_must_leave_a_gap_in_the_terms: AbandoningLeavesNoGap,
     abandoning_must_take_a_majority: AbandoningNeedsNoMajority,
+    abandoning_must_search_for_later_voters: AbandoningAsksOnlyKnownVoters,
+    the_search_must_wait_for_every_node: SilentNodesHaveNoReplica,
 }

@@ -62,6 +62,26 @@ impl World {
         Ok(())
     }
 
+    /// The voters change while a minority hears nothing. One forgets that, and the order is given.
+    fn forget_changes(&mut self, forgetful: (Node, bool)) -> Verdict {
+        self.images = self.disks.clone();
+        self.cut_off_a_minority(forgetful.0);
+        for _ in 0..self.random.random_range(1..=6) {
+            for node in self.nodes() {
+                self.propose(node, PARENT, Proposal::Change);
+                self.nodes().for_each(|node| self.recover_fully(node, PARENT));
+                let mut peers = self.nodes().cycle().take(3 * self.nodes().len());
+                peers.try_for_each(|peer| self.call(node, peer, PARENT))?;
+            }
+        }
+        self.forget(forgetful, false);
+        self.dead.clear();
+        self.abandoned.1 = self.nodes().filter(|it| !self.abandoned.0.contains(it)).collect();
+        self.slow = [self.random.random_range(0..self.voters + 2)].into();
+        self.recover_fully(forgetful.0, PARENT);
+        Ok(())
+    }
+
     /// One machine is left of each node, and an order that was begun reaches everybody.
     pub(super) fn end_faults(&mut self) {
         std::mem::take(&mut self.twins).into_keys().for_each(|it| self.restart(it, Ending::Kill));
@@ -114,6 +134,11 @@ impl World {
             (Event::ChangeTwins, _) => self.change_twins(forgetful.0),
             (Event::RunCopyMeanwhile, _) if may_copy => {
                 self.run_copy_meanwhile(forgetful.0, any)?
+            }
+            (Event::Abandon, Some(_))
+                if self.policy == Policy::Abandon && peer > 1 && self.abandoned.1.is_empty() =>
+            {
+                self.forget_changes(forgetful)?
             }
             (Event::Abandon, _) if self.policy == Policy::Abandon => {
                 let others = self.nodes().filter(|it| !self.abandoned.0.contains(it));

@@ -54,6 +54,13 @@ impl World {
         });
         let peers = round.silent_voters().into_iter().map(|voter| voter.node.0).chain(contacts);
         let next = peers.filter(|peer| !asked.contains(peer)).choose(&mut self.random);
+        if next.is_none() && round.needs_search() {
+            let search = self.search(node, group);
+            let memory = self.replica(node, group).1;
+            memory.contacts.extend(search.found.iter().map(|replica| replica.node.0));
+            round.handle_search(search);
+            return memory.round = Some((round, asked, changes));
+        }
         let Some(peer) = next.filter(|_| !round.is_complete()) else {
             return self.end_round(node, group, &round, changes);
         };
@@ -75,6 +82,20 @@ impl World {
             }
         }
         self.replica(node, group).1.round = Some((round, asked, changes));
+    }
+
+    fn search(&mut self, node: Node, group: usize) -> Search {
+        let mut search = Search::default();
+        for peer in self.nodes().filter(|peer| *peer != node) {
+            if self.has_abandoned(node, peer) || self.has(Flaw::AbandoningAsksOnlyKnownVoters) {
+                continue;
+            } else if self.asks(node, peer) {
+                search.found.extend(self.stored(peer, group).map(|_| id(peer)));
+            } else if !self.has(Flaw::SilentNodesHaveNoReplica) {
+                search.silent.insert(NodeId(peer));
+            }
+        }
+        search
     }
 
     fn end_round(&mut self, node: Node, group: usize, round: &Round, changes: u64) {
@@ -100,7 +121,7 @@ impl World {
             return;
         }
         if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
-            self.write_off_what_the_other_voters_lack(round);
+            self.write_off_what_the_other_voters_lack();
         }
         let standing = match self.has(Flaw::AbandoningLeavesNoGap) {
             true => Standing::Recovered { floor: None },
@@ -117,12 +138,17 @@ impl World {
         self.replica(node, group).1.standing = Standing::Recovered { floor };
     }
 
-    /// That is the loss which the order accepts. Any other still fails the seed.
-    fn write_off_what_the_other_voters_lack(&mut self, round: &Round) {
-        let voters = round.members().voters().into_iter().map(|voter| voter.node.0);
-        let others = voters.filter(|node| !self.abandoned.0.contains(node));
-        let held = others.filter_map(|node| self.stored(node, PARENT)).map(|stored| {
-            stored.log.iter().zip(&self.committed[PARENT]).take_while(|(a, b)| a == b).count()
+    /// The order accepts the loss of what only abandoned voters still hold. Any other still fails the seed.
+    fn write_off_what_the_other_voters_lack(&mut self) {
+        let others = self.nodes().filter(|node| !self.abandoned.0.contains(node));
+        let held = others.filter_map(|node| {
+            let log = &self.stored(node, PARENT)?.log;
+            let count = log.iter().zip(&self.committed[PARENT]).take_while(|(a, b)| a == b).count();
+            // A learner's copy of an entry is in no quorum.
+            log[..count]
+                .iter()
+                .rposition(|it| it.members.voters().contains(&id(node)))
+                .map(|at| at + 1)
         });
         let longest = held.max().unwrap_or(0);
         self.committed[PARENT].truncate(longest);
