@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use common::{Cluster, eventually};
-use keyfall_s3_client::Client;
+use keyfall_s3_client::{Client, Credentials, Endpoint};
 use serde_json::{Value, json};
 
 const BUCKET: &str = "files";
@@ -125,4 +127,79 @@ async fn with_trusted_syncs_such_a_power_cut_ends_unaided() {
     cluster.run("settings set trust_syncs=true");
     cut_power_for_all_and_start_all_but(&cluster, &["key-1", "storage-1"]);
     assert_serves(&client).await;
+}
+
+/// Control takes `orders` on two of its three voters. One of those is then abandoned, and the other
+/// goes back to before them. The nodes of `also_cut` lose power too.
+fn lose_the_end_of_controls_log(cluster: &Cluster, also_cut: &[&str], orders: impl FnOnce()) {
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    let (data, image) = (cluster.key_nodes().remove(1).data_dir, cluster.dir().join("image"));
+    cluster.dev("stop key-3 --kill");
+    cluster.dev("stop key-2 --kill");
+    copy(&data, &image);
+    cluster.dev("start key-2");
+    orders();
+    ["key-1", "key-2"].iter().chain(also_cut).for_each(|name| cluster.cut_power(name));
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&image, &data);
+    for name in ["key-2", "key-3"].iter().chain(also_cut) {
+        cluster.dev(&format!("start {name} --no-wait"));
+    }
+    await_advice(cluster, "node abandon key-1");
+    cluster.run("node abandon key-1 --yes");
+}
+
+fn await_key_states(cluster: &Cluster, states: &[&str]) {
+    eventually("control to recall the keys", || {
+        let takes_orders = cluster.try_run("settings set scrub_every=7d").0 == 0;
+        (takes_orders && cluster.key_states("acme") == states).then_some(())
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocations_hold_on_running_nodes_although_control_lost_the_end_of_its_log() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await;
+    let [earlier, later] = [(); 2].map(|()| cluster.json("access-key add acme"));
+    let revoke = |key: &Value| {
+        cluster
+            .run(&format!("access-key revoke acme {} --yes", key["access_key"].as_str().unwrap()))
+    };
+    lose_the_end_of_controls_log(&cluster, &[], || {
+        (0..30).for_each(|number| _ = cluster.run(&format!("tenant create lost-{number}")));
+        revoke(&earlier);
+    });
+    eventually("control to recall", || cluster.try_run("key list lost-29").0.eq(&0).then_some(()));
+    await_key_states(&cluster, &["active"]);
+    assert_serves(&client).await;
+    revoke(&later);
+    for (node, key) in cluster.storage_nodes().iter().flat_map(|it| [(it, &earlier), (it, &later)])
+    {
+        let [access, secret] = ["access_key", "secret_key"].map(|it| key[it].as_str().unwrap());
+        let endpoint = Endpoint::new(node.s3_url.as_ref().unwrap()).unwrap();
+        let revoked = Client::new(endpoint, Credentials::new(access, secret));
+        let error = revoked.get(BUCKET, "0", None).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("InvalidAccessKeyId"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_control_forgot_keeps_its_number_and_the_one_before_stays_revoked() {
+    let cluster = Cluster::up(3);
+    fill(&cluster).await;
+    let storage = ["storage-1", "storage-2", "storage-3"];
+    lose_the_end_of_controls_log(&cluster, &storage, || _ = cluster.run("key revoke acme --yes"));
+    await_key_states(&cluster, &["revoked", "active"]);
+}
+
+#[test]
+fn status_says_to_resume_abandoned_nodes_that_return_when_too_few_are_left() {
+    let cluster = Cluster::up(3);
+    cluster.wait_until_settled();
+    cluster.cut_power("storage-1");
+    cluster.run("node abandon storage-1 --yes");
+    cluster.dev("start storage-1 --no-wait");
+    await_advice(&cluster, "node resume storage-1");
 }

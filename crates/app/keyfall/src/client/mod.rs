@@ -131,6 +131,26 @@ impl Api {
         }
     }
 
+    /// For a request that a key node refuses when it is cut off from the others, who may take it.
+    pub async fn post_to_any<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        is_cut_off: impl Fn(&Result<T>) -> bool,
+    ) -> Result<T> {
+        let mut answer = self.post(path, body).await;
+        let addresses = self.addresses.lock().clone();
+        for address in addresses.iter().skip(1) {
+            if !is_cut_off(&answer) {
+                break;
+            }
+            self.addresses.lock().sort_by_key(|known| known != address);
+            *self.idle.lock() = None;
+            answer = self.post(path, body).await;
+        }
+        answer
+    }
+
     /// What each key node says of itself, by address. This needs no leader.
     pub async fn survey(&self) -> Vec<(String, Option<Health>)> {
         let addresses = self.addresses.lock().clone();

@@ -9,6 +9,7 @@ use keyfall_proto::view::NodeKind;
 use tokio::time::{Instant, sleep};
 
 use super::Session;
+use super::blockers::not_safe_yet;
 use crate::client::Api;
 use crate::output;
 use crate::setup::attestation::attest_departure;
@@ -75,7 +76,11 @@ async fn attest_former_voters(api: &Api, done: &Abandonment, session: &Session) 
 impl Args {
     async fn send(&self, api: &Api, dry_run: bool) -> Result<Abandonment> {
         let (nodes, zones) = (self.names.clone(), self.zones.clone());
-        api.post("/nodes/abandon", &AbandonNodes { nodes, zones, dry_run }).await
+        let is_cut_off = |answer: &Result<Abandonment>| {
+            not_safe_yet(answer)
+                .is_some_and(|it| it.blockers.iter().any(|it| it.kind == "no-quorum"))
+        };
+        api.post_to_any("/nodes/abandon", &AbandonNodes { nodes, zones, dry_run }, is_cut_off).await
     }
 
     /// Without a leader only key voters can be given up, so the rest take a second order.
@@ -84,7 +89,10 @@ impl Args {
         self.confirm(&plan)?;
         if !plan.has_leader {
             self.send(api, false).await?;
-            eprintln!("The other voting key nodes wait no longer, and are electing a leader.");
+            eprintln!(
+                "Abandoned for good, whatever follows: {}. The other voting key nodes are electing a leader.",
+                output::plain(&plan.nodes.join(", "))
+            );
             let told = std::mem::replace(&mut plan, self.plan_under_leader(api).await?);
             if plan.nodes != told.nodes {
                 self.confirm(&plan)?;

@@ -29,6 +29,7 @@ impl Service {
         if request.kind == NodeKind::KeyVoter {
             return Ok(());
         }
+        self.look_for_forgotten_view(node, request).await?;
         let may_go_on = self.replica.wait_until(|state| {
             !state.is_gathering() || state.wants_memory(node, request).is_some()
         });
@@ -49,6 +50,23 @@ impl Service {
         heard
     }
 
+    /// Control may have lost the end of its log, and the node would store a new view over its own.
+    async fn look_for_forgotten_view(&self, node: NodeId, request: &Register) -> ControlResult<()> {
+        let term = self.group()?.status().term;
+        if self.replica.with(|state| state.may_lose_end_before(term)) {
+            self.commit(Command::Nothing).await?;
+        }
+        let known = self.replica.with(|state| state.may_have_forgotten_view_of(node));
+        let has_disk = request.kind == NodeKind::Storage && request.disk.is_some();
+        let Some(known) = known.filter(|_| has_disk) else { return Ok(()) };
+        self.check_leader().await?;
+        let shown = self.fetch_memory(node, request, known).await?.view.map(|view| view.revision);
+        match shown.filter(|shown| self.replica.with(|state| state.has_forgotten(*shown))) {
+            Some(shown) => self.commit(Command::ShowRevision(shown)).await,
+            None => Ok(()),
+        }
+    }
+
     /// A chore.
     pub async fn remake_groups(&self) -> ControlResult<()> {
         self.replica.wait_until(State::was_restored).await;
@@ -65,14 +83,7 @@ impl Service {
         let _turn = self.recalling.lock().await;
         let state = self.read().await?;
         let Some(known) = state.wants_memory(node, request) else { return Ok(()) };
-        // It may have joined, or moved, since the backup.
-        self.net.set_address(node, &request.address);
-        let memory = self.read_memory(node, known).await.map_err(|why| {
-            let address = &request.address;
-            ControlError::Unavailable(format!(
-                "it cannot read this node's disk at {address}: {why}"
-            ))
-        })?;
+        let memory = self.fetch_memory(node, request, known).await?;
         let bytes = self.replica.compute(move || state.news_in(memory).encode()).await;
         if let Some((disk, reading)) = request.disk.zip(request.steady) {
             self.commit(Command::ResumeClock((disk.era, reading))).await?;
@@ -83,6 +94,22 @@ impl Service {
             self.commit(Command::Recall(MemoryPiece { node, nonce, disk, piece })).await?;
         }
         Ok(())
+    }
+
+    async fn fetch_memory(
+        &self,
+        node: NodeId,
+        request: &Register,
+        known: Revision,
+    ) -> ControlResult<Memory> {
+        // It may have joined, or moved, since the backup.
+        self.net.set_address(node, &request.address);
+        self.read_memory(node, known).await.map_err(|why| {
+            let address = &request.address;
+            ControlError::Unavailable(format!(
+                "it cannot read this node's disk at {address}: {why}"
+            ))
+        })
     }
 
     async fn read_memory(&self, node: NodeId, known: Revision) -> Result<Memory, String> {

@@ -145,6 +145,7 @@ impl Inner {
         self.note_senders(&command, starts);
         let state = &mut self.checkpoint.state;
         let before = state.view.revision;
+        state.enter_term(term, time);
         let outcome = state.apply(time, command);
         if state.format() >= FormatVersion::V4 {
             state.term = term;
@@ -280,10 +281,11 @@ impl Replica {
         }
     }
 
-    /// Waits until there is a view newer than `have`.
+    /// Waits until there is a view newer than `have`. A node keeps one that control has forgotten,
+    /// until control has noticed that.
     pub async fn update_from(&self, have: Revision) -> Arc<ViewUpdate> {
         let mut views = self.views.subscribe();
-        while self.with(|state| state.view.revision <= have) {
+        while self.with(|state| state.view.revision <= have || state.has_forgotten(have)) {
             _ = views.changed().await;
         }
         let mut inner = self.inner.lock();

@@ -25,6 +25,7 @@ impl Reporter {
         self.ranges_without_quorum()
             .into_iter()
             .chain(self.too_few_key_voters())
+            .chain(self.needed_returners())
             .chain(self.waiting_voters())
             .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
             .chain(self.eviction_problems())
@@ -64,6 +65,24 @@ impl Reporter {
             advice += &format!(" If that cannot be done, run `{}`.", abandon_command(names));
         }
         Some(Blocker::new("no-quorum", advice))
+    }
+
+    /// Nodes that were given up and run again, while too few others are left to take writes.
+    fn needed_returners(&self) -> Vec<Blocker> {
+        let state = &self.state;
+        let is_short = state.staying_storage().count() < keyfall_proto::view::COPIES;
+        let is_back =
+            |id: &NodeId| is_short && state.is_up(*id) && state.nodes[id].departure.is_some();
+        let blocker = |id| {
+            let name = self.name(id);
+            let advice = format!(
+                "This node was given up, and runs again. Too few others are left. If you trust it, \
+                 run `keyfall node resume {}`. Otherwise add nodes.",
+                keyfall_proto::operator::quoted(name)
+            );
+            Blocker::new("too-few-nodes", advice).on(name)
+        };
+        state.storage_members().map(|(id, _)| id).filter(is_back).map(blocker).collect()
     }
 
     /// Control has a leader without most of them if one voter has founded it alone after a restore.

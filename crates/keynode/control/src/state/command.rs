@@ -120,6 +120,9 @@ pub enum Command {
     CatalogsErased((NodeId, Start)),
     #[serde(with = "keyfall_types::only_v5")]
     PinHost((NodeId, Start, TokenUse)),
+    /// A node that asks to start has stored the view of this revision.
+    #[serde(with = "keyfall_types::only_v5")]
+    ShowRevision(Revision),
 }
 
 /// For a shared or a mutable reference alike.

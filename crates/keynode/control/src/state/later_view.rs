@@ -155,6 +155,10 @@ impl State {
         }
         self.view.groups = later.groups.clone();
         for (&id, node) in &later.nodes {
+            // The voters have abandoned one since, and the others have told control better.
+            if self.recalls_lost_end() && self.view.key_voters().any(|voter| voter == id) {
+                continue;
+            }
             // A departure goes by some marks, and clears others, so they are taken on both sides of it.
             self.take_condition(id, later);
             match node.kind {

@@ -145,6 +145,8 @@ pub struct State {
     /// Reads as format 1 if the cluster was founded before format 5.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub founded_in: FormatVersion,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    lost_ends: Vec<recall::LostEnd>,
 }
 
 impl State {
@@ -153,6 +155,7 @@ impl State {
         self.now = time;
         let before = self.view.clone();
         let outcome = self.dispatch_once(command);
+        self.note_changes_since(&before);
         let view = &mut self.view;
         // Founding sets the settings, which is no order.
         let fences_changed = before.revision != Revision::default()
@@ -244,6 +247,7 @@ impl State {
             Command::Recorded(count) => self.forget_recorded(count),
             Command::Keys(command) => return self.key_command(command),
             Command::Recall(piece) => self.recall_from(piece)?,
+            Command::ShowRevision(revision) => self.recall_if_forgotten(revision),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

@@ -241,6 +241,9 @@ impl State {
     }
 
     pub(super) fn renew(&mut self, renewals: Vec<(NodeId, Renewal)>) -> Outcome {
+        for (_, renewal) in &renewals {
+            self.recall_if_forgotten(renewal.fenced);
+        }
         let (mut reported, conditions) = (BTreeSet::new(), self.view.conditions.clone());
         let keys_reported = renewals.iter().any(|(_, renewal)| renewal.keys.is_some());
         let granted =

@@ -14,6 +14,7 @@
 
 mod clock;
 mod doubts;
+mod lost_ends;
 mod unconfirmed;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::lost_ends::LostEnd;
 use super::{About, BackupPiece, CLUSTER_ACTOR, Command, Reason, State};
 
 /// That of an empty directory.
@@ -75,6 +77,9 @@ pub struct Recall {
     /// The uptime until which a node may have a lease from before the clock was set back.
     #[serde(default, with = "keyfall_types::since_v5")]
     old_clock_until: Duration,
+    /// The revisions that control made after it had lost the end of its log, and before it noticed.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    own_revisions: Option<(Revision, Revision)>,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -146,6 +151,8 @@ impl State {
     /// `backup` is the revision that was restored, and `era` is of the control that made it.
     pub(super) fn begin_recall(&mut self, backup: Revision, era: Start) {
         let earlier = self.recall.take().unwrap_or_default();
+        // Every disk is read now.
+        self.lost_ends.clear();
         let is_first = !self.awaits_disks() && earlier.answers.is_empty();
         self.recall = Some(Recall {
             id: self.least_start.0,
@@ -196,7 +203,8 @@ impl State {
     }
 
     pub(super) fn has_a_started_voter(&self) -> bool {
-        self.view.key_voters().any(|id| self.has_started_since_restore(id))
+        self.recalls_lost_end()
+            || self.view.key_voters().any(|id| self.has_started_since_restore(id))
     }
 
     /// The voters that were evicted after the backup, and had started before control learned of that.
@@ -262,7 +270,11 @@ impl State {
 
     fn take_memory(&mut self, node: NodeId, Memory { view, keys, traces }: Memory) {
         let (newest, is_gathering) = (self.recall_mut().newest, self.is_gathering());
-        let is_our_own = |revision: Revision| !is_gathering && revision.0 > self.least_start.0;
+        let unaware = self.recall_mut().own_revisions;
+        let is_our_own = |revision: Revision| {
+            !is_gathering && revision.0 > self.least_start.0
+                || unaware.is_some_and(|(first, end)| (first..end).contains(&revision))
+        };
         let view = view.filter(|view| view.revision > newest && !is_our_own(view.revision));
         let nodes = view.iter().map(|view| &view.nodes).chain([&self.view.nodes]);
         let name = nodes.filter_map(|nodes| nodes.get(&node)).map(|node| node.name.clone()).next();
@@ -380,8 +392,14 @@ impl State {
         let Some(recall) = self.recall.as_ref().filter(|_| self.awaits_disks()) else {
             return Vec::new();
         };
-        let why = "Control was restored from a backup. It serves no client and takes no order until it \
-                   has read what each storage node remembers of later orders.";
+        let cause = match self.recalls_lost_end() {
+            true => "has lost its latest orders with a voter",
+            false => "was restored from a backup",
+        };
+        let why = format!(
+            "Control {cause}. It serves no client and takes no order until it has read what each \
+             storage node remembers of later orders."
+        );
         let blocker = |id: &NodeId| {
             let name = &self.view.nodes[id].name;
             let (kind, step) = match recall.answers.contains_key(id) {

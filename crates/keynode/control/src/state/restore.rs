@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{About, CLUSTER_ACTOR, NodeRecord, State, invalid};
 
 /// Far more than go by, as nodes stop and start, without one that a disk stores.
-const UNSTORED_REVISIONS: u64 = 1 << 20;
+pub(super) const UNSTORED_REVISIONS: u64 = 1 << 20;
 
 /// Control's whole state. It has fingerprints, but no keys and no secrets.
 #[derive(Serialize, Deserialize)]

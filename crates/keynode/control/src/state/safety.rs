@@ -226,7 +226,9 @@ impl State {
         let newest_key = self.newest_key_revision();
         let (holding, lacking): (Vec<_>, Vec<_>) =
             self.view.key_voters().partition(|id| self.nodes[id].keys.holds_all(newest_key));
-        holding.len() > lacking.len() && self.is_safe(Without::Member(id))
+        holding.len() > lacking.len()
+            && self.is_safe(Without::Member(id))
+            && !self.may_have_forgotten_keys()
     }
 
     /// Most of the remaining voters must be up and lack nothing (rule 5).
