@@ -81,12 +81,28 @@ async fn a_voter_that_is_behind_does_not_replace_a_newer_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_offline_backup_refuses_a_strangers_volume() {
+    let (cluster, _, nodes) = backed_up().await;
+    cluster.dev("down");
+    let (before, audit) =
+        (snapshot(&cluster.dir().join("backup")), nodes[0].data_dir.join("audit"));
+    fs::remove_dir_all(&audit).unwrap();
+    fs::rename(nodes[1].data_dir.join("audit"), &audit).unwrap();
+    for owner in [&nodes[1].name, "an unknown node"] {
+        let (code, said) = cluster.try_run(&backup("create --offline", &nodes[0]));
+        assert!(code != 0 && said.contains(&format!("holds the audit of {owner}")), "{said}");
+        assert!(snapshot(&cluster.dir().join("backup")) == before);
+        _ = fs::remove_file(audit.join("superblock"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_torn_append_to_the_audit_stops_neither_a_backup_nor_a_restore() {
     let (cluster, _, nodes) = backed_up().await;
     cluster.dev("down");
     let mut sound = snapshot(&nodes[0].data_dir.join("audit"));
-    // The node writes that at its next start, and no backup has it.
-    sound.remove(&nodes[0].data_dir.join("audit/superblock")).unwrap();
+    // The node fills that at its next start, and no backup has it.
+    sound.get_mut(&nodes[0].data_dir.join("audit/superblock")).unwrap().clear();
     let tear = |dir: &Path| {
         chains(dir).iter().for_each(|chain| change(chain, |bytes| bytes.extend([0; 90])));
     };

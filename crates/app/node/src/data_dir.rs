@@ -49,10 +49,10 @@ fn lock(dir: &Path) -> Result<File> {
 pub struct Pins(Vec<Arc<Pin>>);
 
 impl Pins {
-    /// `folder` is pinned even if it is no mount, since it may get one later.
-    pub fn open(&mut self, dir: &Path, folder: Option<&str>) -> Result<Arc<dyn Disk>> {
+    /// Each of `folders` is pinned even if it is no mount, since it may get one later.
+    pub fn open(&mut self, dir: &Path, folders: &[&str]) -> Result<Arc<dyn Disk>> {
         let (mut disk, mut pins) = (RealDisk::new(dir)?, vec![Pin::new(dir)?]);
-        if let Some(folder) = folder {
+        for folder in folders {
             pins.push(Pin::new(disk.folder(folder)?.path())?);
         }
         for pin in pins.into_iter().chain(Pin::of_mounts_in(dir)?).map(Arc::new) {

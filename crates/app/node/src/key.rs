@@ -74,6 +74,10 @@ impl KeyParts {
         };
         let ring = match opened {
             Ok(ring) => ring,
+            // Not even a node that has left may erase those files.
+            Err(error) if error.downcast_ref().is_some_and(keyfall_member::is_about_a_stranger) => {
+                return Err(error);
+            }
             Err(error) => {
                 let _applicant = Applicant::new(net.clone(), config).await;
                 let erased = erase_unopened_if_it_has_left(&net, volumes, root_key, &voters).await;

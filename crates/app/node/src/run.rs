@@ -89,10 +89,15 @@ fn host(
     proof: Option<&ProofFolder>,
 ) -> Result<Host> {
     let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
-    let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), None));
+    let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), &[]));
+    let folders: &[_] = match config.kind {
+        NodeKind::Storage => &["catalog"],
+        NodeKind::KeyVoter => &["control", "keys", "audit"],
+        NodeKind::KeyLearner => &["keys", "audit"],
+    };
     Ok(Host {
         on_control: Box::new(|_| ()),
-        data: pins.open(&config.data_dir, config.s3.is_some().then_some("catalog"))?,
+        data: pins.open(&config.data_dir, folders)?,
         memory: proof.map(|proof| proof.disk.clone()),
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,

@@ -127,7 +127,8 @@ impl Applicant {
     /// Refuses volumes of another cluster than the voters'. Call it before anything opens them.
     /// If any has run, this waits for a voter, and on a voter for another.
     pub async fn check_cluster(&self) -> Result<(), JoinError> {
-        Ok(check_cluster(self.finder.net(), self.volumes(), &self.voters()).await?)
+        check_cluster(self.finder.net(), self.volumes(), &self.voters()).await?;
+        Ok(self.volumes().run(Volumes::claim_unlabelled).await?)
     }
 
     /// Makes this start, or the next if this one fails, a new incarnation.

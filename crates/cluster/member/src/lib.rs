@@ -34,6 +34,6 @@ pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
 pub use steady::SteadyClock;
 pub use volumes::{
-    KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, claim_file,
-    read_disk_mark,
+    KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
+    claim_file, is_about_a_stranger, read_disk_mark,
 };

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keyfall_crypto::{TenantKey, fingerprint};
-use keyfall_member::Volumes;
+use keyfall_member::{VolumeKind, Volumes};
 use keyfall_net::Net;
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::KeyMaterial;
@@ -115,11 +115,28 @@ impl State {
     }
 }
 
+/// A volume with no superblock shows its owner by the root key that sealed its files.
+async fn refuse_strangers_files(
+    volumes: &Volumes,
+    files: &KeyFiles,
+    roots: &RootKeys,
+) -> io::Result<()> {
+    if !volumes.run(|it| it.is_unlabelled(VolumeKind::Keys)).await {
+        return Ok(());
+    }
+    let (own, listed) = (Vec::from_iter(roots.all().iter().map(RootId::of)), files.list().await?);
+    if listed.is_empty() || listed.iter().any(|file| own.contains(&file.root)) {
+        return Ok(());
+    }
+    Err(volumes.refuse_unlabelled(VolumeKind::Keys, "keys that another node's root key has sealed"))
+}
+
 impl KeyRing {
     /// The ring keeps its files in the data directory's folder `keys`.
     pub async fn open(net: Net, volumes: Volumes, root_key: RootKeyFile) -> io::Result<Self> {
-        let files = KeyFiles::of_node(volumes).await?;
+        let files = KeyFiles::of_node(volumes.clone()).await?;
         let roots = Arc::new(root_key.clone().run(move || root_key.load()).await?);
+        refuse_strangers_files(&volumes, &files, &roots).await?;
         let roster = Arc::new(files.load_roster().await?);
         let mut state = State { roster: roster.clone(), ..State::default() };
         if let Ok(found) =

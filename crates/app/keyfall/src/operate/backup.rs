@@ -17,7 +17,7 @@ use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
-use keyfall_member::{claim_file, read_disk_mark};
+use keyfall_member::{check_volumes, claim_file, read_disk_mark};
 use keyfall_node::{NodeConfig, claim_data_dir};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::lease::ClusterId;
@@ -199,6 +199,7 @@ fn claim_for_restore(
     );
     let (lock, volumes) = claim_data_dir(node)?;
     cluster.map_or(Ok(()), |cluster| volumes.check_cluster(cluster))?;
+    volumes.claim_unlabelled()?;
     volumes.note_mounts()?;
     volumes.note_stand_in_for_keys()?;
     Ok((port, lock))
@@ -250,6 +251,9 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     }
     // The node must not start before its keys and audit are copied too.
     let _stopped = offline.then(|| lock_stopped(&config)).transpose()?;
+    if offline {
+        check_volumes(&RealDisk::read_only(&data_dir)?, &config.name, config.kind)?;
+    }
     let _only_run = lock_folder(&dir)?;
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);

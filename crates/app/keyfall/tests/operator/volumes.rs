@@ -86,6 +86,43 @@ async fn a_node_refuses_every_strangers_volume_and_changes_none() {
 }
 
 #[tokio::test]
+async fn a_key_node_ends_and_writes_nothing_if_a_volume_is_replaced_while_it_runs() {
+    let cluster = Cluster::up(3);
+    let (node, peer) = (cluster.key_nodes().remove(0), cluster.key_nodes().remove(1));
+    for folder in ["keys", "audit", "control"] {
+        cluster.dev(&format!("stop {}", peer.name));
+        let (place, theirs) = (node.data_dir.join(folder), peer.data_dir.join(folder));
+        let before = contents(&theirs);
+        // In one step, as a mount does it.
+        let flags = rustix::fs::RenameFlags::EXCHANGE;
+        rustix::fs::renameat_with(rustix::fs::CWD, &place, rustix::fs::CWD, &theirs, flags)
+            .unwrap();
+        let has_ended = || cluster.key_nodes()[0].pid.is_none();
+        eventually("the node to end", || has_ended().then_some(()));
+        exchange(&place, &theirs);
+        assert!(contents(&theirs) == before, "{folder} was changed");
+        let log = fs::read_to_string(node.dir().join("keyfall.log")).unwrap();
+        assert!(log.contains(&format!("{folder} was unmounted, moved or replaced")), "{log}");
+        cluster.dev("up");
+    }
+}
+
+#[tokio::test]
+async fn a_key_node_refuses_another_nodes_keys_that_have_no_superblock() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme").remove(0)).await;
+    cluster.wait_until_settled();
+    let (node, peer) = (cluster.key_nodes().remove(0), cluster.key_nodes().remove(1));
+    for stopped in [&node, &peer] {
+        cluster.dev(&format!("stop {}", stopped.name));
+        fs::remove_file(stopped.data_dir.join("keys/superblock")).unwrap();
+    }
+    assert_refused(&cluster, &node, "keys", &peer.data_dir.join("keys"), "another node's root key");
+    cluster.dev("up");
+    cluster.wait_until_settled();
+}
+
+#[tokio::test]
 async fn a_key_node_insists_on_its_mount_until_an_operator_waives_it() {
     let cluster = Cluster::up(3);
     let (node, volume) = (cluster.key_nodes().remove(0), tempfile::tempdir_in("/dev/shm").unwrap());

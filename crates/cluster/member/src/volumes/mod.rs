@@ -5,6 +5,7 @@
 
 mod cluster_check;
 mod format_4;
+mod labels;
 mod ownership;
 mod root;
 mod stamping;
@@ -24,6 +25,7 @@ use keyfall_proto::view::NodeKind;
 use parking_lot::Mutex;
 
 pub(crate) use self::cluster_check::check_cluster;
+pub use self::ownership::is_about_a_stranger;
 use self::root::RootFile;
 pub(crate) use self::stamping::StampedVolume;
 pub(crate) use self::stamps::Age;
@@ -90,6 +92,16 @@ impl Volumes {
         let volumes = self.clone();
         self.0.data_dir.run(Queue::Writes, move || job(&volumes))
     }
+}
+
+/// Refuses a stranger's volume, for a program that only reads the data directory.
+pub fn check_volumes(data_dir: &dyn Disk, name: &str, node_kind: NodeKind) -> io::Result<()> {
+    let (root, file) = root::read(data_dir)?.unzip();
+    let me = Owner { name: name.into(), cluster: None, node: None };
+    format_4::check_name(data_dir, &me, root.as_ref())?;
+    ownership::check_all(data_dir, node_kind, root.as_ref(), me)?;
+    let is_format_4 = file.is_some_and(|file| file.is_format_4());
+    labels::check_unlabelled(data_dir, name, node_kind, is_format_4).map(drop)
 }
 
 /// See [`Volumes::mark`].

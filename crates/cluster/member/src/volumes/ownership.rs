@@ -24,9 +24,10 @@ fn volumes_of(node_kind: NodeKind) -> &'static [VolumeKind] {
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct Stranger(String);
+pub(super) struct Stranger(pub String);
 
-pub(super) fn is_about_a_stranger(error: &io::Error) -> bool {
+/// Whether a volume was refused, so that nothing may write to it.
+pub fn is_about_a_stranger(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<Stranger>())
 }
 
@@ -40,11 +41,12 @@ pub(super) fn check(
     (owner, kind): (&Owner, VolumeKind),
     (me, wanted): (&Owner, VolumeKind),
 ) -> io::Result<()> {
+    let is_other_name = !owner.name.is_empty() && owner.name != me.name;
     let which = if differ(owner.cluster, me.cluster) {
         " of another cluster"
     } else if owner.name == me.name && differ(owner.node, me.node) {
         ", another node of that name"
-    } else if (&owner.name, kind) != (&me.name, wanted) {
+    } else if is_other_name || kind != wanted {
         ""
     } else {
         return Ok(());
@@ -52,13 +54,13 @@ pub(super) fn check(
     Err(io::Error::other(Stranger(format!(
         "{} holds {kind} of {}{which}; mount {wanted} of this node, {}, there, or an empty volume",
         path.components().as_path().display(),
-        owner.name,
+        if owner.name.is_empty() { "a node" } else { &owner.name },
         me.name
     ))))
 }
 
 /// `None` if the volume at `path` has no superblock, or a damaged one. Any sound slot names the owner.
-fn read(data_dir: &dyn Disk, path: &str) -> io::Result<Option<Superblock>> {
+pub(super) fn read(data_dir: &dyn Disk, path: &str) -> io::Result<Option<Superblock>> {
     let Some(file) = SlotFile::open(data_dir, &format!("{path}/{SUPERBLOCK_FILE}"))? else {
         return Ok(None);
     };
@@ -156,30 +158,6 @@ impl Volumes {
             }
         }
         Ok(())
-    }
-
-    /// Names this node in the volumes that get no stamps. One that is full waits for the next start.
-    pub(crate) fn label_volumes(&self) {
-        let kinds: &[_] = match self.0.node_kind {
-            NodeKind::Storage => &[VolumeKind::Catalog],
-            NodeKind::KeyVoter => &[VolumeKind::Control, VolumeKind::Audit],
-            NodeKind::KeyLearner => &[VolumeKind::Audit],
-        };
-        for kind in kinds {
-            if let Err(error) = self.label(*kind) {
-                tracing::warn!(%error, "cannot name this node in the volume of {kind}");
-            }
-        }
-    }
-
-    fn label(&self, kind: VolumeKind) -> io::Result<()> {
-        let Superblock { owner, stamp, .. } = self.0.root.lock().clone();
-        let path = kind.path(stamp.incarnation);
-        if read(&*self.0.data_dir, &path)?.is_some() {
-            return Ok(());
-        }
-        let first = Superblock::first(owner, kind, stamp);
-        SlotFile::create(&*self.0.data_dir.folder(&path)?, SUPERBLOCK_FILE, &first, 0).map(drop)
     }
 }
 

@@ -174,9 +174,13 @@ impl Volumes {
         }
         let mut file = self.0.root_file.lock();
         let root = self.0.root.lock().clone();
+        let was_format_4 = file.is_format_4();
         let followed = format_4::follow(&*self.0.data_dir, &root, &mut file);
         self.0.is_format_4.store(file.is_format_4(), Ordering::SeqCst);
         drop(file);
+        if was_format_4 && !self.is_format_4() {
+            self.label_audit_after_format_4();
+        }
         let is_done = followed?;
         if is_done && root.disk.format > FormatVersion::V4 {
             format_4::remove_leftovers(&*self.0.data_dir, root.stamp.incarnation)?;

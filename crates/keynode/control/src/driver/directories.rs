@@ -50,19 +50,13 @@ impl Directories {
         .await
     }
 
-    /// Keeps a damaged replica for inspection.
+    /// Keeps a damaged replica for inspection. The volume itself stays, since it may be a mount.
     pub async fn set_aside(&self) -> io::Result<()> {
-        let disk = self.0.clone();
-        match self.0.run(Queue::Writes, move || disk.set_aside(ROOT)).await {
-            // A mount cannot be moved. The newest goes last, so that a crash brings no older one back.
-            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
-                self.in_root(|root| {
-                    let all = BTreeSet::from_iter(existing(root)?);
-                    all.iter().try_for_each(|replica| root.set_aside(&replica.to_string()))
-                })
-                .await
-            }
-            moved => moved,
-        }
+        self.in_root(|root| {
+            // The newest goes last, so that a crash brings no older one back.
+            let all = BTreeSet::from_iter(existing(root)?);
+            all.iter().try_for_each(|replica| root.set_aside(&replica.to_string()))
+        })
+        .await
     }
 }

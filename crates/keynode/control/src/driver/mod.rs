@@ -30,6 +30,7 @@ mod relay;
 mod replica;
 mod restore;
 mod service;
+mod unlabelled;
 mod voter_list;
 mod voters;
 
@@ -114,7 +115,9 @@ impl Control {
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
         let directories = Directories(config.member.disk.clone());
         let found = directories.find().await?;
-        if found.is_none() {
+        if let Some(found) = found {
+            unlabelled::refuse_other_cluster(applicant.volumes(), &directories, found).await?;
+        } else {
             // If the node has run before, its replica is lost, and must not come back under its old id.
             applicant.distrust_disk().await?;
         }
