@@ -46,7 +46,7 @@ The cost in syncs is unchanged: one for a renewal, and two for a stamp. During f
 
 ## Left
 
-- A volume that no node of this release has run on has no superblock. See `docs/formats.md`.
+- A volume that no node of this release has run on has no superblock. [Its contents decide](bugs/unlabelled-volume-passes-for-own.md), where they can.
 - During format 4 nothing stores a volume's id or time of birth, so the old checks are all that there is of its age.
 - The checks need the voters. If none of them has run, as at a founding, a voter's own volumes decide.
 

@@ -13,7 +13,7 @@ Scripts: `volumes-other_clusters_control_overwrites_control`, `volumes-swapped_c
 **Fix.** [Superblocks](../superblocks.md). For a volume that has none yet, there are three more guards: another node's Raft log stops the start,
 so does a checkpoint of another cluster, and control ignores a key report from a revision above its own.
 
-**Left.** A `control/` with no superblock and no checkpoint, from another cluster's voter with the same id, is not told from the node's own. That is a volume on which only the earlier release has run, for under 20,000 entries.
+**Left.** Volumes that only the earlier release has used: see [that bug](unlabelled-volume-passes-for-own.md).
 
 **Tests.** Each was run with its check switched off.
 
