@@ -11,3 +11,5 @@ Within six seconds the scrub had replaced the stranger's Raft log, under the str
 Control used to set a damaged replica aside by moving `control/` itself, which a pin forbids. It now always uses `control/set-aside/`, as it did on a mount. So the volume also keeps its superblock.
 
 **Test.** `a_key_node_ends_and_writes_nothing_if_a_volume_is_replaced_while_it_runs`. Without the pins the node did not end.
+
+**A test that changed.** `a_certificate_lists_a_folder_of_keys_that_was_swapped` had a node run on after its `keys/` was swapped. It now waits for the node to end, starts it, and asks the same of the certificate.
