@@ -47,6 +47,14 @@ The first version wrote `owner` in the lowest version that holds it, which is 2.
 - Old backups are restored as they are. Converting them would add a step to the worst day, and gain nothing.
 - The certificates of a cluster that was founded before format 5 keep their reservations about old formats. It cannot tell which it has run.
 
+## A second search for dead code
+
+Every public function, constant, field and variant was marked `#[deprecated]` in a copy of the tree, so that the compiler listed their users. Each call was also compared with its callers in 8b37ca8.
+That found 64 more lines, far fewer than hoped: four functions, the one-piece backup call of format 1, a second way to give the Raft log its key, and the version marks of fields that only travel in calls.
+
+What looks dead and is not: `Keep::AllButSilent`, `LogCondition::Unknown` and four unused fields hold places in format 4's wire layout. An `Option` that is always `Some` has its byte on the wire too.
+Reports keep their marks, since those also give the command line its defaults for JSON. Deltas of the view and the catalog's replies keep theirs, since they name the lowest version that holds them.
+
 ## Checks
 
 With the real old binaries, each cluster had six storage nodes, 300 versions with holds, two open uploads, a finished job, an evicted node and a job in mid-sweep. Afterwards every version, hold, key state and incarnation was compared, the uploads were completed and the job finished.
