@@ -1,6 +1,6 @@
 # One meaning for each word
 
-**Problem.** Six words had 25 or so meanings between them. `Room` was three types and `Standing` three, and "in doubt" could be said of a key, a log, a fill, a chunk, a route or a folder. A search for one found all the others.
+**Problem.** Six words each had several meanings. `Room` was three types and `Standing` three, and "in doubt" could be said of a key, a log, a fill, a chunk, a route or a folder. A search for one found all the others.
 
 Each word kept the meaning that users see most, since `settled` and `node abandon` are in their scripts. The [glossary](../docs/architecture.md) has the result. Older entries in this journal keep the words of their day, so this table translates them.
 

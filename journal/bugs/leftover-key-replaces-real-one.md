@@ -19,4 +19,4 @@ An offline backup that an earlier release made notes no doubts, so all its keys 
 
 **Tests.** On real processes, `a_key_that_was_made_in_vain_does_not_replace_a_real_one_that_is_unverified` and `a_key_that_was_made_in_vain_takes_no_data_under_an_unknown_number_and_gives_it_back` failed before the fix and pass with it.
 They make the two keys by running one copy of a cluster twice, and mark a backup's doubts by hand. `a_voter_that_kept_its_disk_offers_only_the_key_that_it_saw_committed` covers the failed order.
-`a_doubtful_key_takes_no_data_and_a_failed_orders_file_is_no_rival` replaces a test that required such a file to be offered.
+`an_unverified_key_takes_no_data_and_a_failed_orders_file_is_no_rival` replaces a test that required such a file to be offered.

@@ -27,5 +27,5 @@ A tenant whose active key stays in doubt takes no writes until it is rotated, th
 **Tests.** `a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know` and `a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know`.
 Both fail with the fix switched off and pass with it, and the script holds.
 `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number` failed until the doubt was kept.
-`a_key_stays_unverified_through_a_rotation_and_a_second_restore` and what is now `a_doubtful_key_takes_no_data_and_a_failed_orders_file_is_no_rival` came with it. The latter fails if a doubtful key may mint.
+`a_key_stays_unverified_through_a_rotation_and_a_second_restore` and what is now `an_unverified_key_takes_no_data_and_a_failed_orders_file_is_no_rival` came with it. The latter fails if a doubtful key may mint.
 `a_key_stays_unverified_through_a_rotation_and_a_second_restore` fails if a restore does not take over the doubts in a disk's view.

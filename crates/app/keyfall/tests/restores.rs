@@ -577,7 +577,7 @@ fn second_key(cluster: &Cluster) -> String {
 /// Makes it the offline backup of a voter whose last entries came after the backup `committed`.
 fn distrust_backup(cluster: &Cluster, dir: &str, committed: &str) {
     let mut backup = load_backup(cluster, dir);
-    backup.0.doubt_changes_since(&load_backup(cluster, committed).0.view);
+    backup.0.distrust_changes_since(&load_backup(cluster, committed).0.view);
     backup.save(&cluster.dir().join(dir).join("control.state")).unwrap();
 }
 

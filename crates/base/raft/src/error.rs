@@ -66,9 +66,9 @@ impl Stalled {
 /// may be made again.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct NoRoom(pub io::Error);
+pub struct NoSpace(pub io::Error);
 
-impl NoRoom {
+impl NoSpace {
     pub fn is_cause_of(error: &io::Error) -> bool {
         error.get_ref().is_some_and(|cause| cause.is::<Self>())
     }

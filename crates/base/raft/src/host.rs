@@ -176,7 +176,7 @@ impl Host {
         }
         // After a rollback, a split that is applied again founds a replica that has lived before.
         let is_first_life =
-            parent.as_ref().is_some_and(|(parent, at)| parent.standing_since_loss().is_new(*at));
+            parent.as_ref().is_some_and(|(parent, at)| parent.recovery_since_loss().is_new(*at));
         // The other founders must hear of the split's commit now.
         parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {

@@ -29,7 +29,7 @@ pub use config::{HostConfig, LogKey, PossibleHolders, Timing, VoteGate};
 pub use core::recovery::Absence;
 pub use core::spacing::Spacing;
 pub use core::terms::is_gap_in_terms;
-pub use error::{NoRoom, OpenError, RaftError, Stalled};
+pub use error::{NoSpace, OpenError, RaftError, Stalled};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};

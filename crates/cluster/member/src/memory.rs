@@ -42,7 +42,7 @@ impl Memory {
         let sealing = view.credential_key.map(KnownKeys::of_credential_key);
         let mut keys = BTreeMap::from_iter(tenants.chain(sealing.map(|it| (CREDENTIAL_KEY.0, it))));
         // A key that one restored control left unverified must not be confirmed to the next.
-        for (id, version) in &view.restoration.doubtful_keys {
+        for (id, version) in &view.restoration.unverified_keys {
             if let Some(key) = keys.get_mut(id).and_then(|known| known.live.get_mut(version)) {
                 key.fingerprint = Fingerprint::UNKNOWN;
             }

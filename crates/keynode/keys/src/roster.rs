@@ -77,7 +77,7 @@ impl Roster {
                 .filter(|(_, t)| t.is_emptied())
                 .map(|(id, _)| *id)
                 .collect(),
-            unverified: view.restoration.doubtful_keys.iter().copied().collect(),
+            unverified: view.restoration.unverified_keys.iter().copied().collect(),
             is_provisional: view.restoration.awaits_disks,
             committed: BTreeSet::new(),
         }

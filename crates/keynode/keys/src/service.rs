@@ -156,7 +156,7 @@ impl KeyService {
         }
         let active = view.tenants.get(&tenant).map(|tenant| tenant.active);
         let version = active.filter(|active| *active >= at_least).ok_or_else(behind)?;
-        if view.restoration.doubts_key(tenant, version) {
+        if view.restoration.is_key_unverified(tenant, version) {
             return Err(KeyError::unavailable("the active key is in doubt; see `keyfall status`"));
         }
         let held = self.key(key_name(&view, tenant, version).ok_or_else(behind)?).await?;

@@ -184,7 +184,7 @@ impl Shared {
     pub fn new_segment(&self, key: SegmentKey, phase: Phase) -> SegmentName {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
-        let live = live.filter(|_| !view.restoration.doubts_key(key.tenant, key.version));
+        let live = live.filter(|_| !view.restoration.is_key_unverified(key.tenant, key.version));
         let fingerprint = live.map(|key| key.fingerprint);
         let fingerprint = fingerprint.filter(|it| *it != keyfall_types::Fingerprint::UNKNOWN);
         let hidden_by = Some(self.member.sealing_key().id());

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
-use super::recovery::Standing;
+use super::recovery::RecoveryState;
 use crate::GroupKey;
 use crate::machine::Position;
 
@@ -34,10 +34,12 @@ impl Lineage {
     }
 
     /// A replica's recovery state as of its last possible loss. A crash that this covers is none.
-    pub fn since_loss(&self, group: GroupKey, standing: Standing) -> Standing {
-        match (standing, self.floors.get(&group)) {
-            (Standing::Recovered { .. }, Some(floor)) => Standing::Recovered { floor: *floor },
-            _ => standing,
+    pub fn since_loss(&self, group: GroupKey, recovery: RecoveryState) -> RecoveryState {
+        match (recovery, self.floors.get(&group)) {
+            (RecoveryState::Recovered { .. }, Some(floor)) => {
+                RecoveryState::Recovered { floor: *floor }
+            }
+            _ => recovery,
         }
     }
 

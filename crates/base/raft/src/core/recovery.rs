@@ -35,7 +35,7 @@ pub enum LogCondition {
     /// The node has lost this replica, with its disk.
     Lost,
     /// It may lack anything: its disk has shown damage, or is known to be an old one.
-    Doubtful,
+    Suspect,
     /// It has restarted and not yet caught up, but nothing suggests a loss.
     Undamaged,
     /// It holds all that it has ever acknowledged, unless a later leader replaced that.
@@ -143,10 +143,10 @@ impl Round {
     /// has then forgotten nothing, and needs no further answer.
     pub fn is_newer_than_any_crash(
         &self,
-        standing_in: impl Fn(GroupKey) -> Option<Standing>,
+        recovery_in: impl Fn(GroupKey) -> Option<RecoveryState>,
     ) -> bool {
         let split = self.answers.values().find_map(|state| state.parent);
-        let is_new = |(parent, index)| standing_in(parent).is_some_and(|it| it.is_new(index));
+        let is_new = |(parent, index)| recovery_in(parent).is_some_and(|it| it.is_new(index));
         self.me.is_founder() && split.is_some_and(is_new)
     }
 
@@ -216,12 +216,12 @@ impl Round {
 
     /// What the silent voters are, if none is awaited and a majority can stand in for them.
     fn outnumbered_absence(&self) -> Option<Absence> {
-        use LogCondition::{Doubtful, Lost};
+        use LogCondition::{Lost, Suspect};
         let absence_of = |voter| self.absences.get(&voter).copied().unwrap_or_default();
         let absence = self.silent_voters().into_iter().map(absence_of).min()?;
         let counted = match absence {
             Absence::Awaited => return None,
-            Absence::Excused => self.peers(|_, it| !matches!(it.condition, Lost | Doubtful)),
+            Absence::Excused => self.peers(|_, it| !matches!(it.condition, Lost | Suspect)),
             Absence::Abandoned => self.peers(|_, it| it.condition != Lost),
         };
         self.members().is_quorum(&counted).then_some(absence)
@@ -239,9 +239,9 @@ impl Round {
 
     /// The term to adopt. A replica that only asks again for a lower floor has left its gap already,
     /// and another each time would outrun every campaign.
-    pub fn term(&self, own: Standing) -> u64 {
+    pub fn term(&self, own: RecoveryState) -> u64 {
         let heard = self.answers.values().map(|state| state.term).max().unwrap_or(0);
-        let leaves_gap = own == Standing::Recovering && !self.knows_all_that_was_decided();
+        let leaves_gap = own == RecoveryState::Recovering && !self.knows_all_that_was_decided();
         if leaves_gap { heard + TERMS_LEFT_TO_THE_ABSENT } else { heard }
     }
 
@@ -260,14 +260,14 @@ impl Round {
 
 /// What a replica may do, given what it may have forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum RecoveryState {
     /// It tells its state, and does nothing else.
     Recovering,
     /// A log that ends at `floor` holds all that was committed before the last crash.
     Recovered { floor: Option<Position> },
 }
 
-impl Standing {
+impl RecoveryState {
     /// Also decides whether it may campaign, which is a vote for its own log.
     pub fn may_vote_for(self, candidate_last: Option<Position>) -> bool {
         matches!(self, Self::Recovered { floor } if candidate_last >= floor)
@@ -282,11 +282,11 @@ impl Standing {
         self,
         last: Option<Position>,
         is_proven: bool,
-        is_doubtful: bool,
+        is_suspect: bool,
     ) -> LogCondition {
-        match (is_proven || self.may_vote_for(last), is_doubtful) {
+        match (is_proven || self.may_vote_for(last), is_suspect) {
             (true, _) => LogCondition::Complete,
-            (false, true) => LogCondition::Doubtful,
+            (false, true) => LogCondition::Suspect,
             (false, false) => LogCondition::Undamaged,
         }
     }
@@ -355,7 +355,7 @@ mod tests {
     /// A voter that has restarted is one of the two. Each may have lost its disk, or be silent.
     #[test]
     fn rule_11_five_voters_recover_beside_any_second_failure_and_once_all_answer() {
-        use LogCondition::{Complete, Doubtful, Lost, Undamaged};
+        use LogCondition::{Complete, Lost, Suspect, Undamaged};
         let has_enough = |conditions: [Option<LogCondition>; 5]| {
             let members = Members { configs: vec![ids(0..5)], ..Members::default() };
             let state = |condition| PeerState {
@@ -370,8 +370,8 @@ mod tests {
             round.has_enough_answers()
         };
         let (sound, lost) = (Some(Complete), Some(Lost));
-        for own in [Undamaged, Doubtful].map(Some) {
-            for second in [None, lost, Some(Doubtful), Some(Undamaged)] {
+        for own in [Undamaged, Suspect].map(Some) {
+            for second in [None, lost, Some(Suspect), Some(Undamaged)] {
                 assert!(has_enough([own, second, sound, sound, sound]));
             }
             assert!(has_enough([own; 5]) && has_enough([own, own, own, lost, lost]));

@@ -18,7 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{LogId, Snapshot, StoredMembership, Types};
 use crate::machine::Members;
-use crate::{Applied, Entry, Machine, NoRoom, SnapshotStream, Stalled};
+use crate::{Applied, Entry, Machine, NoSpace, SnapshotStream, Stalled};
 
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
@@ -94,10 +94,10 @@ impl Shared {
     }
 
     async fn once_there_is_space(&self, mut synced: io::Result<()>) -> io::Result<()> {
-        if synced.as_ref().is_err_and(NoRoom::is_cause_of) {
+        if synced.as_ref().is_err_and(NoSpace::is_cause_of) {
             tracing::warn!("no room to store a replica's state; waiting for some");
         }
-        while synced.as_ref().is_err_and(NoRoom::is_cause_of)
+        while synced.as_ref().is_err_and(NoSpace::is_cause_of)
             && self.indexes.stopped.run_until_cancelled(sleep(SYNC_AGAIN_AFTER)).await.is_some()
         {
             synced = self.machine.make_durable().await;
@@ -153,7 +153,7 @@ impl MachineAdapter {
         });
         let replies = loop {
             match self.shared.machine.apply(batch.entries.clone(), applied.clone()).await {
-                Err(error) if NoRoom::is_cause_of(&error) => {
+                Err(error) if NoSpace::is_cause_of(&error) => {
                     self.shared.once_there_is_space(Err(error)).await?;
                 }
                 replies => break replies,
@@ -281,7 +281,7 @@ mod tests {
 
         async fn make_durable(&self) -> io::Result<()> {
             match self.is_full.load(Ordering::SeqCst) {
-                true => Err(io::Error::other(NoRoom(io::ErrorKind::StorageFull.into()))),
+                true => Err(io::Error::other(NoSpace(io::ErrorKind::StorageFull.into()))),
                 false => Ok(()),
             }
         }

@@ -15,7 +15,7 @@ use super::Replica;
 use super::serve::yes_if;
 use crate::ReplicaId;
 use crate::core::liveness::{PROBE_TIMEOUT_TICKS, QUICK_PROBE_TICKS};
-use crate::core::recovery::Standing;
+use crate::core::recovery::RecoveryState;
 use crate::engine::{self, Types, Vote};
 use crate::machine::Position;
 use crate::wire::{Answer, Message, Refusal, Reply};
@@ -23,8 +23,8 @@ use crate::wire::{Answer, Message, Refusal, Reply};
 impl Replica {
     fn may_vote_for(&self, candidate_last: Option<Position>) -> bool {
         let gate = self.context.config.vote_gate.as_ref();
-        let standing = *self.standing.lock();
-        standing.may_vote_for(candidate_last) && gate.is_none_or(|gate| gate(self.key))
+        let recovery = *self.recovery.lock();
+        recovery.may_vote_for(candidate_last) && gate.is_none_or(|gate| gate(self.key))
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -35,7 +35,8 @@ impl Replica {
     /// A group's first election. A founder that comes late must not depose anyone.
     pub fn campaign_first(self: &Arc<Self>) {
         self.spawn(|replica| async move {
-            if replica.standing() == Standing::Recovering || replica.vote().leader_id.term > 0 {
+            if replica.recovery() == RecoveryState::Recovering || replica.vote().leader_id.term > 0
+            {
                 _ = replica.status.subscribe().wait_for(|status| !status.recovering).await;
                 replica.campaign().await;
             } else if replica.may_campaign() {

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::timers::{Role, Timers};
 
-use crate::core::recovery::{Cleared, Standing};
+use crate::core::recovery::{Cleared, RecoveryState};
 use crate::engine::{self, Followers, MachineAdapter, MachineIndexes, Network, Raft, Vote};
 use crate::error::Failure;
 use crate::machine::{Members, Position};
@@ -67,9 +67,9 @@ pub struct Replica {
     indexes: Arc<MachineIndexes>,
     stopped: CancellationToken,
 
-    standing: Mutex<Standing>,
+    recovery: Mutex<RecoveryState>,
     /// Its log may lack anything, until it has caught up.
-    is_doubtful: bool,
+    is_suspect: bool,
     /// It can have campaigned only in later terms since it started.
     term_at_start: u64,
     cleared: Mutex<Cleared>,
@@ -99,7 +99,7 @@ impl Replica {
             let log = log.read();
             (log.vote.leader_id.term, log.last())
         };
-        let is_doubtful = last < last_before || context.wal.has_shown_damage();
+        let is_suspect = last < last_before || context.wal.has_shown_damage();
         let link = Link { queues: context.queues.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
         let members = engine::members(&applied.membership());
@@ -123,8 +123,8 @@ impl Replica {
         let raft = Raft::new(id, config, network.clone(), log.clone(), adapter).await;
         let raft = raft.map_err(io::Error::other)?;
         indexes.started.store(true, Ordering::SeqCst);
-        let (mut cleared, mut standing, mut contacts) =
-            (Cleared::default(), Standing::Recovering, BTreeSet::new());
+        let (mut cleared, mut recovery, mut contacts) =
+            (Cleared::default(), RecoveryState::Recovering, BTreeSet::new());
         match past {
             Past::Intact { .. } if was_reset => {}
             Past::Intact { uncleared, floor } => {
@@ -134,7 +134,7 @@ impl Replica {
                 cleared.add(&members.all() - &uncleared, cleared.ticket());
                 let floor = floor.or(last.map(engine::position));
                 context.wal.proof.change(|lineage| _ = lineage.floors.insert(key, floor));
-                standing = Standing::Recovered { floor };
+                recovery = RecoveryState::Recovered { floor };
             }
             Past::Unknown { contact } => contacts.extend(contact),
         }
@@ -150,8 +150,8 @@ impl Replica {
             network,
             indexes,
             stopped,
-            standing: Mutex::new(standing),
-            is_doubtful,
+            recovery: Mutex::new(recovery),
+            is_suspect,
             term_at_start: term,
             cleared: Mutex::new(cleared),
             contacts: Mutex::new(contacts),
@@ -164,7 +164,7 @@ impl Replica {
         });
         replica.publish(&replica.timers.lock());
         replica.spawn(Self::follow_engine);
-        if standing == Standing::Recovering {
+        if recovery == RecoveryState::Recovering {
             replica.start_recovery();
         }
         Ok(replica)
@@ -249,7 +249,7 @@ impl Replica {
     }
 
     fn publish(&self, timers: &Timers) {
-        let recovering = *self.standing.lock() == Standing::Recovering;
+        let recovering = *self.recovery.lock() == RecoveryState::Recovering;
         let (is_leader, leader) = match &timers.role {
             Role::Leading(_) => (true, Some(self.id)),
             Role::Following(follower) => {

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::Replica;
 use crate::core::liveness::{Follower, PROBE_TIMEOUT_TICKS};
-use crate::core::recovery::{PeerState, Round, Search, Standing};
+use crate::core::recovery::{PeerState, RecoveryState, Round, Search};
 use crate::machine::Position;
 use crate::wire::{Answer, Keep, Message, Refusal, Reply};
 use crate::{Absence, PossibleHolders, ReplicaId, engine};
@@ -26,8 +26,8 @@ fn any_replica_on(node: NodeId) -> ReplicaId {
 }
 
 impl Replica {
-    pub fn standing(&self) -> Standing {
-        *self.standing.lock()
+    pub fn recovery(&self) -> RecoveryState {
+        *self.recovery.lock()
     }
 
     /// The operator's override: go on with whatever the next round hears.
@@ -40,17 +40,17 @@ impl Replica {
     /// Whether it has made up for all that it may have forgotten.
     pub fn is_complete(&self) -> bool {
         let last = self.log.read().last().map(engine::position);
-        self.standing().may_vote_for(last)
+        self.recovery().may_vote_for(last)
     }
 
-    pub fn standing_since_loss(&self) -> Standing {
-        let standing = self.standing();
-        self.context.wal.proof.read(|lineage| lineage.since_loss(self.key, standing))
+    pub fn recovery_since_loss(&self) -> RecoveryState {
+        let recovery = self.recovery();
+        self.context.wal.proof.read(|lineage| lineage.since_loss(self.key, recovery))
     }
 
     /// What the next start may take for its floor, after a clean stop.
     pub fn floor(&self) -> Option<Position> {
-        let Standing::Recovered { floor } = self.standing_since_loss() else { return None };
+        let RecoveryState::Recovered { floor } = self.recovery_since_loss() else { return None };
         Some(floor.unwrap_or(Position { term: 0, index: 0 }))
     }
 
@@ -79,7 +79,7 @@ impl Replica {
 
     async fn recover(self: &Arc<Self>) -> Result<(), Refusal> {
         let round = self.ask_until_complete().await?;
-        let term = round.term(self.standing());
+        let term = round.term(self.recovery());
         while !self.adopt_term(term).await {
             tokio::time::sleep(self.ticks(1)).await;
         }
@@ -91,7 +91,7 @@ impl Replica {
                 lineage.note_recovery(self.key, last, floor);
             }
         });
-        *self.standing.lock() = Standing::Recovered { floor };
+        *self.recovery.lock() = RecoveryState::Recovered { floor };
         tracing::debug!(group = %self.key, term, "recovered");
         self.publish_waiting_for(BTreeSet::new());
         self.publish(&self.timers.lock());
@@ -104,7 +104,7 @@ impl Replica {
         let replicas = self.context.replicas.upgrade();
         !self.context.wal.proof.read(|lineage| lineage.shortened.contains(&self.key))
             && round.is_newer_than_any_crash(|group| {
-                Some(replicas.as_ref()?.read().get(&group)?.standing_since_loss())
+                Some(replicas.as_ref()?.read().get(&group)?.recovery_since_loss())
             })
     }
 
@@ -229,7 +229,7 @@ impl Replica {
     }
 
     async fn state(&self) -> Result<PeerState, Refusal> {
-        let (key, standing, is_doubtful) = (self.key, self.standing(), self.is_doubtful);
+        let (key, recovery, is_suspect) = (self.key, self.recovery(), self.is_suspect);
         let proof = self.context.wal.proof.clone();
         let parent = self.machine.parent();
         let state = self.raft.with_raft_state(move |state| {
@@ -239,7 +239,7 @@ impl Replica {
                 last,
                 members: engine::members(state.membership_state.effective()),
                 uncleared: BTreeSet::new(),
-                condition: standing.condition(last, proof.vouches_for(key, last), is_doubtful),
+                condition: recovery.condition(last, proof.vouches_for(key, last), is_suspect),
                 parent,
                 starts: Vec::new(),
             }

@@ -10,7 +10,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest};
 use super::Replica;
 use crate::ReplicaId;
 use crate::core::checkpoint::MAX_LOG_BYTES;
-use crate::core::recovery::Standing;
+use crate::core::recovery::RecoveryState;
 use crate::engine::{self, LogId, Types};
 use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
@@ -39,7 +39,7 @@ impl Replica {
             }
             Message::Find => Ok(Reply::Found(Some(self.id))),
             Message::Clear(starts) => self.answer_clearance(starts).await,
-            _ if self.standing() == Standing::Recovering => Err(Refusal::Recovering),
+            _ if self.recovery() == RecoveryState::Recovering => Err(Refusal::Recovering),
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
             Message::ReadIndex => {
                 let commit = self.read_index_as_leader().await;
@@ -90,7 +90,7 @@ impl Replica {
             Message::Vote(request) => self.answer_vote(request).await,
             Message::CanLead => yes_if(self.may_campaign()),
             Message::TransferLeader(request) => self.accept_transfer(request).await,
-            Message::SnapshotOffer => yes_if(self.has_room() && self.wants_snapshot()),
+            Message::SnapshotOffer => yes_if(self.has_space() && self.wants_snapshot()),
             Message::SnapshotPieces { transfer, first, pieces } => {
                 self.spool(transfer, first, pieces).await
             }
@@ -104,14 +104,14 @@ impl Replica {
     /// Whether this replica may count toward a quorum for reads in `term`. A confirmation is about the
     /// moment at which it is given, and promises nothing.
     pub(super) fn confirm_here(&self, term: u64) -> Answer {
-        yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)
+        yes_if(self.recovery() != RecoveryState::Recovering && self.vote().leader_id.term <= term)
     }
 
-    fn has_room(&self) -> bool {
+    fn has_space(&self) -> bool {
         self.context.config.entry_gate.as_ref().is_none_or(|gate| gate(self.key))
     }
 
-    fn take_room_for_backlog(&self, bytes: u64) -> bool {
+    fn reserve_for_backlog(&self, bytes: u64) -> bool {
         let left = &self.context.backlog_bytes;
         let take = |left: u64| left.checked_sub(bytes);
         bytes == 0 || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
@@ -139,9 +139,9 @@ impl Replica {
             }
         }
         yes_if(
-            request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_room(),
+            request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_space(),
         )?;
-        yes_if(self.take_room_for_backlog(backlog_bytes))?;
+        yes_if(self.reserve_for_backlog(backlog_bytes))?;
         if pipelined {
             self.await_log(request.prev_log_id.next_index()).await;
         }

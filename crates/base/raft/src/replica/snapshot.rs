@@ -124,7 +124,7 @@ fn file_bytes(space: Space) -> u64 {
 }
 
 /// Half the headroom stays free, even while a file and the rows that come of it are both on the disk.
-fn has_room(space: Space, spooled: u64, more: u64) -> bool {
+fn has_space(space: Space, spooled: u64, more: u64) -> bool {
     space.free_bytes >= more + space.headroom_bytes() / 2 + (spooled + more).min(file_bytes(space))
 }
 
@@ -165,7 +165,7 @@ impl Spool {
             key.seal_in_place_append_tag(nonce(number), Aad::empty(), &mut bytes)
                 .map_err(io::Error::other)?;
             let space = disk.space()?;
-            if keeps_headroom && !has_room(space, spooled, bytes.len() as u64) {
+            if keeps_headroom && !has_space(space, spooled, bytes.len() as u64) {
                 return Err(io::Error::from(io::ErrorKind::StorageFull));
             }
             let end = last.map(|last| (last.file, last.offset + last.bytes as u64));

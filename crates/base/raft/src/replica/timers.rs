@@ -16,7 +16,7 @@ use crate::core::checkpoint::{LogLimits, LogSize};
 use crate::core::liveness::{
     Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
 };
-use crate::core::recovery::Standing;
+use crate::core::recovery::RecoveryState;
 use crate::engine::{self, LogId, Types, Vote};
 use crate::machine::Members;
 use crate::wire::{Commit, Message, Reply};
@@ -113,7 +113,7 @@ impl Replica {
             metrics.state.is_leader() && (vote.term, vote.voted_for) == (timers.term, self.id);
         if leads != timers.leading().is_some() {
             assert!(
-                !leads || self.standing() != Standing::Recovering,
+                !leads || self.recovery() != RecoveryState::Recovering,
                 "rule 11: it may not lead yet"
             );
             changed = true;
@@ -243,7 +243,7 @@ impl Replica {
     }
 
     pub fn handle_tick(self: &Arc<Self>, tick: u64, limits: LogLimits) {
-        if *self.standing.lock() == Standing::Recovering || self.status.borrow().removed {
+        if *self.recovery.lock() == RecoveryState::Recovering || self.status.borrow().removed {
             return;
         }
         let is_due = |phase: u64| tick.wrapping_add(phase).is_multiple_of(IDLE_PROBE_TICKS.into());

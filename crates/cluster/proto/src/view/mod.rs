@@ -79,15 +79,15 @@ pub struct Restoration {
     pub later_admins: OrdMap<String, String>,
     /// An offline backup may have these keys in vain, and data may be under another of the same number.
     /// They take no new data, so that a late disk or a restored key file can still correct them.
-    pub doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
+    pub unverified_keys: OrdSet<(TenantId, KeyVersion)>,
     /// Where each restore took the steady clock up, oldest first.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub resumptions: Vec<Resumption>,
 }
 
 impl Restoration {
-    pub fn doubts_key(&self, tenant: TenantId, version: KeyVersion) -> bool {
-        self.doubtful_keys.contains(&(tenant, version))
+    pub fn is_key_unverified(&self, tenant: TenantId, version: KeyVersion) -> bool {
+        self.unverified_keys.contains(&(tenant, version))
     }
 
     pub fn rules_out_token(&self, name: &str, hash: &str) -> bool {

@@ -7,7 +7,7 @@ async fn with_a_full_voter() -> Rig {
     let rig = Rig::new().await;
     for turn in 0..5 {
         if turn == 2 {
-            sleep(SETTLE * 30).await;
+            sleep(A_WHILE * 30).await;
             let disk = &rig.disks[0];
             let filler = disk.create("filler", keyfall_disk::Access::Cached).unwrap();
             disk.set_capacity(8 << 20);
@@ -34,17 +34,17 @@ async fn a_voter_that_cannot_tell_what_it_lacks_lists_nothing() {
     rig.network.isolate(IDS[0]);
     rig.release(1, TENANT, 1).await.unwrap();
     let list = ListAudit { tenant: Some(TENANT), cursor: Default::default(), limit: 10 };
-    assert!(rig.nodes[&0].0.call(IDS[0], list, SETTLE * 90).await.unwrap().is_err());
+    assert!(rig.nodes[&0].0.call(IDS[0], list, A_WHILE * 90).await.unwrap().is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_falls_behind_is_level_no_more_until_it_has_caught_up() {
     let rig = with_a_full_voter().await;
     let level = rig.nodes[&0].1.level_with();
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     assert!(level.borrow().is_empty());
     rig.disks[0].set_capacity(1 << 30);
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     assert_eq!(level.borrow().len(), 2);
 }
 
@@ -72,7 +72,7 @@ async fn a_voter_may_not_leave_with_the_last_sound_copy() {
             rig.restart(1, MemoryDisk::crash).await;
         }
         rig.network.heal();
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         let report = rig.ask(2, CheckRemaining { leaving: IDS[0] }).await;
         assert_eq!((report.problems.is_empty(), report.unreachable.len()), (!is_flipped, 0));
         // The damaged one may go itself, but not while the first is down.
@@ -86,7 +86,7 @@ async fn a_voter_whose_files_are_cut_or_removed_while_it_runs_is_behind_until_it
         let rig = Rig::new().await;
         let (name, frames) = rig.ten_entries().await;
         let level = rig.nodes[&1].1.level_with();
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         assert_eq!(level.borrow().len(), 2);
         rig.network.isolate(IDS[1]);
         if is_removed {
@@ -94,10 +94,10 @@ async fn a_voter_whose_files_are_cut_or_removed_while_it_runs_is_behind_until_it
         } else {
             rig.rewrite(1, &name, &frames[..4]);
         }
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         assert!(level.borrow().is_empty());
         rig.network.heal();
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         assert!(rig.disks[1].files()[&name] == frames.concat());
         assert_eq!(level.borrow().len(), 2);
         assert_eq!(rig.verify(&[], true).await.repaired.len(), 1);
@@ -108,7 +108,7 @@ async fn a_voter_whose_files_are_cut_or_removed_while_it_runs_is_behind_until_it
 async fn a_cut_of_entries_that_no_peer_has_keeps_a_voter_behind_until_it_restarts() {
     let mut rig = Rig::new().await;
     let (name, frames) = rig.ten_entries().await;
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     IDS.into_iter().for_each(|id| rig.network.isolate(id));
     (0..3).for_each(|node| rig.rewrite(node, &name, &frames[..4]));
     // These two forget that they had more.
@@ -117,11 +117,11 @@ async fn a_cut_of_entries_that_no_peer_has_keeps_a_voter_behind_until_it_restart
     }
     rig.network.heal();
     let level = |rig: &Rig| rig.nodes[&1].1.level_with().borrow().len();
-    sleep(SETTLE * 60).await;
+    sleep(A_WHILE * 60).await;
     assert_eq!(level(&rig), 0);
     assert!(rig.problems(&[]).await.contains(&("k2".into(), 5, ChainFault::Truncated)));
 
     rig.restart(1, MemoryDisk::crash).await;
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     assert_eq!(level(&rig), 2);
 }

@@ -14,7 +14,7 @@ async fn repair_while_a_voter_is_down(third_is_behind: bool) {
     let first = rig.disks[1].files()[&name][0] as usize + 40;
     rig.disks[1].flip_bit(&name, first + 30, 1);
     rig.restart(1, MemoryDisk::crash).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     let report = rig.ask(1, VerifyAudit { heads: Vec::new(), repair: true }).await;
     if !report.problems.is_empty() {
         return;
@@ -22,7 +22,7 @@ async fn repair_while_a_voter_is_down(third_is_behind: bool) {
     // The damaged disk is called repaired, so another may be lost.
     assert_eq!(report.repaired.len(), 1);
     rig.restart(0, |_| empty_disk()).await;
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     let (listed, problems) = (rig.list(0, Some(TENANT), 100).await.len(), rig.problems(&[]).await);
     assert!(listed == 9 || !problems.is_empty(), "{listed} of 9 releases, and no problem");
 }
@@ -46,19 +46,19 @@ async fn lose_two_of_five(pause: Duration) {
         Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk())).await.unwrap()
     };
     let audits = futures::future::join_all(ids.map(&start)).await;
-    sleep(SETTLE * 5).await;
+    sleep(A_WHILE * 5).await;
     let chunks = vec![ChunkId::random()];
     let release = Release { tenant: TENANT, version: KeyVersion(1), chunks };
     audits[0].record_releases(NodeId(9), Purpose::Read, vec![release]).await.unwrap();
     sleep(pause).await;
     ids[..2].iter().for_each(|id| network.crash(*id));
     let _fresh = [start(ids[0]).await, start(ids[1]).await];
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     let net = network.join(ids[2], Role::Key);
     let verify = VerifyAudit { heads: Vec::new(), repair: false };
-    let problems = net.call(ids[2], verify, SETTLE * 60).await.unwrap().unwrap().problems;
+    let problems = net.call(ids[2], verify, A_WHILE * 60).await.unwrap().unwrap().problems;
     let list = ListAudit { tenant: Some(TENANT), cursor: Default::default(), limit: 10 };
-    let lines = net.call(ids[2], list, SETTLE * 60).await.unwrap().unwrap().lines;
+    let lines = net.call(ids[2], list, A_WHILE * 60).await.unwrap().unwrap().lines;
     assert_eq!((lines.len(), problems.len()), (1, 0));
 }
 
@@ -70,7 +70,7 @@ async fn a_release_outlasts_the_loss_of_a_minority_of_five_voters() {
 
 #[tokio::test(start_paused = true)]
 async fn a_release_outlasts_the_loss_of_a_minority_of_five_voters_without_the_fault() {
-    lose_two_of_five(SETTLE).await;
+    lose_two_of_five(A_WHILE).await;
 }
 
 /// As control's leader does: record the destruction, then ask for the certificate's heads.
@@ -120,7 +120,7 @@ async fn reads_go_on_past_a_damaged_copy_which_stays_as_evidence() {
         bytes.pop();
         rig.rewrite(damaged, &name, std::slice::from_ref(&bytes));
         rig.release(0, TENANT, 77).await.unwrap();
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         assert!(rig.disks[damaged].files().values().any(|kept| *kept == bytes));
         let lines = rig.list(1, None, 100).await;
         assert!(lines.iter().any(|line| line.count == 77));
@@ -139,7 +139,7 @@ async fn a_copy_that_a_start_finds_damaged_is_fetched_again_and_still_named() {
     rig.rewrite(2, &name, &damaged);
     for _ in 0..2 {
         rig.restart(2, MemoryDisk::crash).await;
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         assert_eq!(rig.nodes[&2].1.level_with().borrow().len(), 2);
         assert_eq!(rig.disks[2].files()[&name], frames.concat());
         assert!(matches!(rig.problems(&[]).await[..], [(_, 4, ChainFault::Altered)]));
@@ -156,11 +156,11 @@ async fn a_new_disk_is_level_with_a_voter_only_once_it_has_its_entries() {
     rig.network.cut(IDS[2], IDS[0]);
     rig.disks[1].hold_jobs();
     rig.restart(2, |_| empty_disk()).await;
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     let level = rig.nodes[&2].1.level_with();
     assert!(level.borrow().is_empty());
     rig.disks[1].release_jobs();
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     assert_eq!(*level.borrow(), [IDS[1]].into());
     assert_eq!(rig.disks[2].synced_image().files()[&name], frames.concat());
 }
@@ -173,11 +173,11 @@ async fn a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entries() 
     rig.disks[1].fail_reads(true);
     rig.restart(1, MemoryDisk::crash).await;
     rig.restart(2, |_| empty_disk()).await;
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     let level = rig.nodes[&2].1.level_with();
     assert!(level.borrow().is_empty());
     rig.disks[1].fail_reads(false);
-    sleep(SETTLE * 60).await;
+    sleep(A_WHILE * 60).await;
     assert_eq!(*level.borrow(), [IDS[1]].into());
     assert_eq!(rig.disks[2].synced_image().files()[&name], frames.concat());
 }
@@ -193,7 +193,7 @@ async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_th
         let filler = disk.create("filler", keyfall_disk::Access::Cached).unwrap();
         filler.allocate(disk.space().unwrap().free_bytes).unwrap();
     }
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     let mut released = 0;
     while rig.release(0, TENANT, 1000).await.is_ok() {
         released += 1000;
@@ -250,9 +250,9 @@ async fn a_read_that_fails_at_a_start_is_tried_again() {
     let (name, frames) = rig.ten_entries().await;
     rig.disks[2].fail_reads(true);
     rig.restart(2, MemoryDisk::crash).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.disks[2].fail_reads(false);
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
     assert_eq!(rig.nodes[&2].1.level_with().borrow().len(), 2);
     assert_eq!(rig.disks[2].files()[&name], frames.concat());
     assert_eq!(rig.problems(&[]).await, []);
@@ -286,7 +286,7 @@ async fn a_chain_that_grows_does_not_clear_the_trouble_of_one_that_cannot() {
     let (net, disk) = (rig.network.join(IDS[2], Role::Key), Arc::new(rig.disks[2].clone()));
     let audit = Audit::start(net.clone(), member.clone(), disk).await.unwrap();
     rig.nodes.insert(2, (net, audit));
-    sleep(SETTLE * 30).await;
+    sleep(A_WHILE * 30).await;
 
     // Only the first voter has the entry, and is cut off before it can send that again.
     rig.network.isolate(IDS[1]);
@@ -294,13 +294,13 @@ async fn a_chain_that_grows_does_not_clear_the_trouble_of_one_that_cannot() {
     assert!(rig.release(0, TENANT, 1).await.is_err());
     rig.network.heal();
     rig.network.isolate(IDS[0]);
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.disks[2].end_failures();
     rig.release(1, TENANT, 1).await.unwrap();
     assert!(!member.troubles().is_empty());
 
     rig.network.heal();
-    sleep(SETTLE * 15).await;
+    sleep(A_WHILE * 15).await;
     assert!(member.troubles().is_empty());
 }
 
@@ -316,7 +316,7 @@ async fn a_voter_that_restarts_between_two_answers_vouches_for_no_chain_that_it_
         sleep(Duration::from_millis(restart_after_ms)).await;
         rig.disks[1].fail_reads(true);
         rig.restart(1, MemoryDisk::crash).await;
-        sleep(SETTLE * 30).await;
+        sleep(A_WHILE * 30).await;
         let is_level = rig.nodes[&2].1.level_with().borrow().contains(&IDS[1]);
         let has_chain = rig.disks[2].files().get(&name) == Some(&frames.concat());
         assert!(has_chain || !is_level, "after {restart_after_ms} ms");

@@ -271,17 +271,14 @@ impl Service {
             if state.is_done(order) {
                 continue;
             }
-            let spares_open_jobs = *change == KeyOrder::Reprotect { again: false };
+            let skips_open_jobs = *change == KeyOrder::Reprotect { again: false };
             let ids = ids.iter().filter(|id| {
                 !(state.tenants[*id].lately_made_by(order).is_some()
-                    || spares_open_jobs && state.jobs.contains_key(*id))
+                    || skips_open_jobs && state.jobs.contains_key(*id))
             });
             // A job that opens before the commit takes the prepared version, and all starts again.
-            let change = &if spares_open_jobs {
-                KeyOrder::Reprotect { again: true }
-            } else {
-                change.clone()
-            };
+            let change =
+                &if skips_open_jobs { KeyOrder::Reprotect { again: true } } else { change.clone() };
             let needed = ids.map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
             let needed = needed.collect::<ControlResult<Vec<_>>>()?;
             let versions =

@@ -172,7 +172,7 @@ impl State {
     }
 
     /// The node keeps its disk, as the folder may yet be mounted. It reports again once it is.
-    pub(super) fn doubt_folder(&mut self, id: NodeId) {
+    pub(super) fn distrust_folder(&mut self, id: NodeId) {
         if !self.view.is_evicted(id) {
             self.void_disk_reports(id);
             self.void_catalog_proofs();

@@ -72,7 +72,7 @@ impl State {
         Some((CREDENTIAL_KEY.0, self.view.credential_version().next()))
     }
 
-    /// Call it after [`Self::doubt_changes_since`]. The control that went on may have given that number to
+    /// Call it after [`Self::distrust_changes_since`]. The control that went on may have given that number to
     /// another key, because this one had leaked. So a restore replaces it.
     pub fn distrust_credential_key_since(&mut self, committed: &ClusterView) {
         let version = self.view.credential_version();

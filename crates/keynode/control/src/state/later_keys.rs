@@ -26,7 +26,7 @@ fn is_emptied(known: &KnownKeys) -> bool {
 impl State {
     /// Whether it is for the disks to say which key has that number.
     fn is_unidentified(&self, id: TenantId, version: KeyVersion, key: &LiveKey) -> bool {
-        key.fingerprint == Fingerprint::UNKNOWN || self.doubts_key((id, version))
+        key.fingerprint == Fingerprint::UNKNOWN || self.is_key_unverified((id, version))
     }
 
     /// The key that has or had this number, unless a restore has left that unknown or unverified.
@@ -35,7 +35,7 @@ impl State {
             Some(record) => record.versions.get(&version).map(|key| key.fingerprint),
             None => self.view.credential_key.filter(|_| (id, version) == CREDENTIAL_KEY),
         };
-        key.filter(|key| *key != Fingerprint::UNKNOWN && !self.doubts_key((id, version)))
+        key.filter(|key| *key != Fingerprint::UNKNOWN && !self.is_key_unverified((id, version)))
     }
 
     /// Leaves out what the state has, since most disks remember the same.
@@ -70,7 +70,7 @@ impl State {
         let sealing = keys.remove(&CREDENTIAL_KEY.0);
         if let Some(key) = sealing.and_then(|known| known.live.into_values().next()) {
             // The disks are sealed under it, so no other may take its place.
-            if self.recall_mut().doubtful_keys.remove(&CREDENTIAL_KEY).is_some() {
+            if self.recall_mut().unverified_keys.remove(&CREDENTIAL_KEY).is_some() {
                 self.view.credential_key = None;
             }
             self.view.credential_key.get_or_insert(key.fingerprint);
@@ -171,7 +171,7 @@ impl State {
             }
             // The order that made the holder was cut short, and given again.
             Some((holder, _))
-                if self.doubts_key((holder, KeyVersion::FIRST)) && !is_emptied(known) =>
+                if self.is_key_unverified((holder, KeyVersion::FIRST)) && !is_emptied(known) =>
             {
                 let other = format!("{}-{holder}", known.name);
                 self.tenant_names.insert(other.clone(), holder);
@@ -219,8 +219,8 @@ impl State {
         else {
             return;
         };
-        self.recall_mut().doubtful_keys.remove(&(id, version));
-        self.view.restoration.doubtful_keys.remove(&(id, version));
+        self.recall_mut().unverified_keys.remove(&(id, version));
+        self.view.restoration.unverified_keys.remove(&(id, version));
         if key.fingerprint != found {
             let revision = self.next_revision();
             self.note_recalled(id, version);

@@ -144,7 +144,7 @@ impl State {
         if !self.is_same_disk(id, disk) {
             self.change_disk(id, disk);
         } else if doubts_folder {
-            self.doubt_folder(id);
+            self.distrust_folder(id);
         }
         self.note_folder_wait(id, doubts_folder);
         let counter = self.first_counter(id, disk);

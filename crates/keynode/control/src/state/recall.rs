@@ -13,9 +13,9 @@
 //! An operator may give a node's disk up, which stands in for its answer.
 
 mod clock;
-mod doubts;
 mod lost_ends;
 mod unconfirmed;
+mod unverified_keys;
 
 use std::time::Duration;
 
@@ -60,7 +60,7 @@ pub struct Recall {
     pub(super) admins: OrdMap<String, Option<String>>,
     /// The backup has them from entries that may never have been committed, so another key may have
     /// had that number. The first disk that knows the number decides.
-    pub(super) doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
+    pub(super) unverified_keys: OrdSet<(TenantId, KeyVersion)>,
     awaits_confirmation: bool,
     was_confirmed: bool,
     /// The era whose steady clock this control carries on.
@@ -125,7 +125,7 @@ impl State {
 
     /// For a backup from a log whose end may never have been committed. The control that went on may
     /// have used those revisions for other orders, so a disk's view of such a revision counts as later.
-    pub fn doubt_changes_since(&mut self, committed: &ClusterView) {
+    pub fn distrust_changes_since(&mut self, committed: &ClusterView) {
         if committed.revision >= self.view.revision || self.is_gathering() {
             return;
         }
@@ -136,16 +136,16 @@ impl State {
         for (id, tenant) in &self.view.tenants {
             let first = committed.tenants.get(id).map_or(KeyVersion::FIRST, |it| it.active.next());
             let later = tenant.live_keys.range(first..).map(|(version, _)| (*id, *version));
-            recall.doubtful_keys.extend(later);
+            recall.unverified_keys.extend(later);
         }
         if committed.credential_key != self.view.credential_key {
-            recall.doubtful_keys.insert(CREDENTIAL_KEY);
+            recall.unverified_keys.insert(CREDENTIAL_KEY);
         }
     }
 
-    pub(super) fn doubts_key(&self, name: (TenantId, KeyVersion)) -> bool {
-        self.recall.as_ref().is_some_and(|recall| recall.doubtful_keys.contains(&name))
-            || self.view.restoration.doubtful_keys.contains(&name)
+    pub(super) fn is_key_unverified(&self, name: (TenantId, KeyVersion)) -> bool {
+        self.recall.as_ref().is_some_and(|recall| recall.unverified_keys.contains(&name))
+            || self.view.restoration.unverified_keys.contains(&name)
     }
 
     /// `backup` is the revision that was restored, and `era` is of the control that made it.
@@ -162,7 +162,7 @@ impl State {
             newest: if earlier.is_gathering { earlier.newest } else { backup },
             undecided: earlier.undecided,
             credential_version: earlier.credential_version,
-            doubtful_keys: earlier.doubtful_keys,
+            unverified_keys: earlier.unverified_keys,
             clock_era: if self.awaits_disks() { earlier.clock_era } else { era },
             unmarked_era: if is_first { era } else { earlier.unmarked_era },
             clock_setback: earlier.clock_setback,
@@ -245,7 +245,7 @@ impl State {
         let memory = Memory::decode(&bytes).map_err(|_| ControlError::NotLeader(None))?;
         let has_copies = memory.traces.values().any(|traces| !traces.used.is_empty());
         if self.is_believed(node) {
-            self.keep_doubts_of(&memory);
+            self.keep_unverified_of(&memory);
             self.take_memory(node, memory);
         }
         if disk.is_some() {
@@ -305,14 +305,14 @@ impl State {
             let all_answered = recall.awaited.keys().all(|id| answer(id).is_some());
             // Empty directories alone may well be disks that are not mounted.
             let has_heard_a_disk = recall.answers.values().any(|(_, disk)| *disk != NO_DISK);
-            // Once a node has started, it may write under a doubtful key.
-            let is_enough = has_heard_a_disk && recall.doubtful_keys.is_empty()
+            // Once a node has started, it may write under an unverified key.
+            let is_enough = has_heard_a_disk && recall.unverified_keys.is_empty()
                 || recall.awaited.is_empty() && !recall.answers.is_empty();
             let is_unconfirmed = self.view.restoration.confirmer.is_some();
             recall.awaits_confirmation = all_answered && is_enough && is_unconfirmed;
             recall.is_gathering = !(all_answered && is_enough) || is_unconfirmed;
             if !recall.is_gathering {
-                self.end_doubts(&mut recall);
+                self.end_verification(&mut recall);
                 self.jump_past(recall.newest);
             }
         } else {
@@ -330,7 +330,7 @@ impl State {
         }
     }
 
-    /// Refuses what has to wait, and notes what an order settles. True if nothing is left to do.
+    /// Refuses what has to wait, and notes what an order decides. True if nothing is left to do.
     pub(super) fn screen_after_restore(&mut self, command: &Command) -> ControlResult<bool> {
         if self.recall.is_none() {
             return Ok(false);

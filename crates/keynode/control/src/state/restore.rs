@@ -115,7 +115,7 @@ impl State {
             self.void_disk_reports(id);
         }
         self.outdate_pins();
-        // It may have been abandoned since, and the tenant used again.
+        // It may have been cancelled since, and the tenant used again.
         for (id, tenant) in self.view.tenants.clone() {
             if tenant.deletion == Some(Deletion::Emptying) {
                 (self.tenant_mut(id).deletion, self.record_mut(id).deleted_by) = (None, None);

@@ -159,7 +159,7 @@ impl State {
         let ranges = self.directory.onward_from(&Position::default());
         let wanted = planner::voters_wanted(self.staying_storage().count());
         let absent = ranges.flat_map(move |range| {
-            // A range that is short of voters can spare none of those that it has.
+            // A range that is short of voters needs all of those that it has.
             let is_short = range.voters.len() < wanted;
             let voters = range.voters.iter().copied();
             voters.filter(move |id| is_short || !self.votes_with_present_disk(*id, range))

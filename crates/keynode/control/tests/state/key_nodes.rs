@@ -160,7 +160,7 @@ fn a_credential_key_that_a_cut_off_leader_may_have_made_in_vain_is_replaced_once
     let (committed, second) = (world.state.view.clone(), world.state.next_credential_key());
     replace(&mut world, second.unwrap(), 2);
     let mut backup = world.state.clone();
-    backup.doubt_changes_since(&committed);
+    backup.distrust_changes_since(&committed);
     world.lose_control(&backup);
     assert_eq!(world.state.due_cluster_key(), None, "nothing else has it replaced");
     backup.distrust_credential_key_since(&committed);

@@ -7,7 +7,7 @@ async fn restart_all(rig: &mut Rig, disk: impl Fn(&MemoryDisk) -> MemoryDisk) {
     for node in 0..3 {
         rig.restart(node, &disk).await;
     }
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
 }
 
 async fn rotate_roots_and_restart(failed_syncs: u32) {
@@ -81,7 +81,7 @@ async fn erase_and_restart_on_an_old_view(is_full: bool) {
         rig.key_disks[0].set_capacity(0);
     }
     rig.publish(|tenant| _ = tenant.live_keys.remove(&V1)).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.key_disks[0].set_capacity(1 << 30);
     sleep(Duration::from_mins(10)).await;
     assert_eq!(rig.nodes[&0].1.key_report().unwrap().erased, rig.view.revision);
@@ -91,7 +91,7 @@ async fn erase_and_restart_on_an_old_view(is_full: bool) {
     IDS.into_iter().for_each(|id| rig.network.crash(id));
     rig.restart(2, MemoryDisk::crash).await;
     rig.restart(0, MemoryDisk::crash).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert_eq!(rig.versions_on(0), [2]);
 }
 
@@ -130,7 +130,7 @@ async fn a_start_syncs_the_root_key_and_the_files_that_it_finds() {
         rig.network.isolate(IDS[0]);
         rig.root_disks[0] = unsynced(&rig.root_disks[0]);
         rig.restart(0, unsynced).await;
-        sleep(SETTLE).await;
+        sleep(A_WHILE).await;
         rig.root_disks[0] = rig.root_disks[0].power_loss(seed);
         rig.key_disks[0] = rig.key_disks[0].power_loss(seed);
         assert_eq!(rig.versions_on(0), [1], "seed {seed}");
@@ -147,7 +147,7 @@ async fn an_erased_key_is_in_no_file_and_in_no_freed_block_after_a_power_cut() {
         let disk = rig.key_disks[0].clone();
         disk.stop_after(seed);
         rig.publish(|tenant| _ = tenant.live_keys.remove(&V1)).await;
-        sleep(SETTLE).await;
+        sleep(A_WHILE).await;
         let has_erased = rig.nodes[&0].1.key_report().unwrap().erased == rig.view.revision;
         let was_unlinked = !disk.files().contains_key(&name);
         for cut in 0..8 {
@@ -184,7 +184,7 @@ async fn a_new_key_and_an_erasure_wait_for_no_rotation_of_the_root_key() {
     let versions = (100..2100).map(|tenant| (TenantId(tenant), V1)).collect();
     let many = PrepareKeys { versions, holders: rig.view.key_holders() };
     rig.call(Role::Key, 0, many).await.unwrap().unwrap();
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.network.crash(IDS[2]);
     // From here on, each of this disk's jobs takes 10 ms.
     let disk = rig.key_disks[0].clone();
@@ -196,7 +196,7 @@ async fn a_new_key_and_an_erasure_wait_for_no_rotation_of_the_root_key() {
         }
     });
     let net = rig.network.join(IDS[0], Role::Key);
-    let rotation = tokio::spawn(async move { net.call(IDS[0], RotateRootKey, SETTLE * 60).await });
+    let rotation = tokio::spawn(async move { net.call(IDS[0], RotateRootKey, A_WHILE * 60).await });
     sleep(Duration::from_millis(50)).await;
     let fingerprint = rig.prepare((TENANT, V1.next())).await.unwrap();
     rig.publish(|tenant| activate(tenant, fingerprint, true)).await;
@@ -225,7 +225,7 @@ async fn a_file_that_cannot_be_erased_holds_up_no_other_tenant() {
     std::os::unix::fs::symlink(&stuck, dir.path().join("keys").join(&stuck)).unwrap();
     let versions = vec![(TENANT, V1), (TENANT, V1.next()), (other, V1.next())];
     let asked = PrepareKeys { versions, holders: view.key_holders() };
-    let fingerprints = net.call(IDS[0], asked, SETTLE).await.unwrap().unwrap();
+    let fingerprints = net.call(IDS[0], asked, A_WHILE).await.unwrap().unwrap();
     for (id, fingerprint) in [TENANT, other].into_iter().zip(&fingerprints[1..]) {
         let mut tenant = Tenant { active: V1, ..(*view.tenants[&TENANT]).clone() };
         tenant.live_keys.clear();
@@ -272,7 +272,7 @@ async fn an_unlink_whose_sync_failed_is_not_reported_until_it_is_synced() {
         }
         disk.fail_syncs(failures);
         disk.release_jobs();
-        sleep(SETTLE).await;
+        sleep(A_WHILE).await;
         assert_eq!(rig.nodes[&0].1.key_report().unwrap().erased, rig.view.revision);
         assert!(!disk.synced_image().files().contains_key(&name), "after {jobs} jobs");
     }
@@ -323,11 +323,11 @@ async fn each_storage_node_gets_its_own_sealing_key_from_any_key_node_with_no_le
     rig.view.credential_key = Some(fingerprint);
     rig.publish(|_| {}).await;
     rig.restart(2, |_| empty_disk()).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.nodes[&2].1.set_lease(false);
     let key = async |caller, node: usize| {
         let net = rig.network.join(NodeId(caller), Role::Storage);
-        net.call(IDS[node], NodeSealingKey { fingerprint }, SETTLE).await.unwrap().unwrap().0
+        net.call(IDS[node], NodeSealingKey { fingerprint }, A_WHILE).await.unwrap().unwrap().0
     };
     assert_eq!(key(8, 0).await, key(8, 2).await);
     assert_ne!(key(8, 0).await, key(9, 0).await);
@@ -342,12 +342,12 @@ async fn a_start_serves_keys_without_a_sync_for_each_and_reports_them_only_after
     rig.key_disks[0].hold_jobs();
     assert!(rig.key_disks[0].synced_image().files().keys().all(|it| !it.starts_with("keys/")));
     assert_eq!(rig.unwrap(0, &key).await, Ok(*key.key.0));
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert!(rig.nodes[&0].0.may_vote());
     let report = rig.nodes[&0].1.key_report().unwrap();
     assert_eq!((report.held, report.gaps), (Revision(0), None));
     rig.key_disks[0].release_jobs();
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert!(rig.nodes[&0].1.key_report().unwrap().holds_all(rig.view.revision));
 }
 
@@ -361,7 +361,7 @@ async fn more_lost_keys_than_one_call_names_take_no_vote_and_hide_no_other_key()
     rig.view.tenants.insert(first, Arc::new(lost));
     rig.publish(|_| {}).await;
     rig.restart(2, |_| empty_disk()).await;
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert!(rig.nodes.values().all(|(ring, _)| ring.may_vote()));
     assert_eq!(rig.versions_on(2), [1]);
 }
@@ -394,7 +394,7 @@ async fn a_start_does_not_wait_for_more_key_files_than_its_disk_reads_in_seconds
     let versions = (100..10_100).map(|tenant| (TenantId(tenant), V1)).collect();
     let many = PrepareKeys { versions, holders: rig.view.key_holders() };
     rig.call(Role::Key, 0, many).await.unwrap().unwrap();
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.network.crash(IDS[1]);
     let slowed = |disk: &MemoryDisk| {
         let disk = disk.crash();
@@ -426,7 +426,7 @@ async fn a_node_whose_key_files_hang_says_so_until_they_go_on() {
     sleep(Duration::from_secs(30)).await;
     assert!(rig.nodes[&2].0.trouble().is_some());
     rig.key_disks[2].release_jobs();
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert_eq!(rig.nodes[&2].0.trouble(), None);
 }
 
@@ -457,7 +457,7 @@ async fn a_running_node_vouches_for_no_key_while_its_root_key_file_is_damaged_or
     for node in [0, 1] {
         assert!(rig.nodes[&node].0.trouble().unwrap().contains("root key file"));
         rig.call(Role::Key, node, RotateRootKey).await.unwrap().unwrap();
-        sleep(SETTLE).await;
+        sleep(A_WHILE).await;
         assert!(holds(&rig, node) && rig.nodes[&node].0.trouble().is_none());
     }
     rig.key_disks[2] = empty_disk();
@@ -485,7 +485,7 @@ async fn root_key_volumes_that_hang_are_named_and_hold_up_no_new_key_or_erasure(
         )
     });
     rig.root_disks[2].hold_jobs();
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     rig.destroy_first_version().await;
     sleep(Duration::from_mins(2)).await;
     for node in 0..3 {
@@ -497,7 +497,7 @@ async fn root_key_volumes_that_hang_are_named_and_hold_up_no_new_key_or_erasure(
     for rotation in rotations {
         rotation.await.unwrap().unwrap().unwrap();
     }
-    sleep(SETTLE).await;
+    sleep(A_WHILE).await;
     assert!(rig.nodes.values().all(|(ring, _)| ring.trouble().is_none()));
     let key = rig.mint(0, 1).await.unwrap().remove(0);
     rig.key_disks[2] = empty_disk();

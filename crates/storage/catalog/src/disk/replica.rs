@@ -14,7 +14,7 @@ use keyfall_disk::{Format, Queue};
 use keyfall_objects::Rows;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_raft::{
-    Applied, Entry, Founding, GroupKey, Machine, NoRoom, ReplicaId, SnapshotStream,
+    Applied, Entry, Founding, GroupKey, Machine, NoSpace, ReplicaId, SnapshotStream,
 };
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
@@ -524,7 +524,7 @@ impl Machine for Replica {
     async fn erase(&self) -> io::Result<()> {
         let (replica, home) = (self.clone(), &self.0.home);
         match home.repeatable(move || replica.replace(None)).await {
-            Err(error) if NoRoom::is_cause_of(&error) => home.sync_once_there_is_space().await?,
+            Err(error) if NoSpace::is_cause_of(&error) => home.sync_once_there_is_space().await?,
             erased => erased?,
         }
         self.0.erased.cancel();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_raft::{Applied, NoRoom, ReplicaId};
+use keyfall_raft::{Applied, NoSpace, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -96,7 +96,7 @@ impl LocalReplicas {
             self.database.until_write_back_is_due().await;
             let home = self.clone();
             match self.repeatable(move || home.database.write_back()).await {
-                Err(error) if NoRoom::is_cause_of(&error) => {
+                Err(error) if NoSpace::is_cause_of(&error) => {
                     tokio::time::sleep(WRITE_AGAIN_AFTER).await;
                     self.database.write_back_soon();
                 }
@@ -112,7 +112,7 @@ impl LocalReplicas {
             pause.await.ok_or_else(|| io::Error::other("the catalog is closed"))?;
             let home = self.clone();
             match self.repeatable(move || home.database.sync()).await {
-                Err(error) if NoRoom::is_cause_of(&error) => {}
+                Err(error) if NoSpace::is_cause_of(&error) => {}
                 synced => return synced,
             }
         }
@@ -232,7 +232,7 @@ impl LocalReplicas {
                 let (worker, left) = (self.clone(), keys.clone());
                 match self.blocking(move || worker.delete_some(left)).await? {
                     Cleared::UpTo(last) => keys.start = last,
-                    Cleared::NoRoom => tokio::time::sleep(CLEAR_AGAIN_AFTER).await,
+                    Cleared::NoSpace => tokio::time::sleep(CLEAR_AGAIN_AFTER).await,
                     Cleared::All => break,
                 }
             }
@@ -255,7 +255,7 @@ impl LocalReplicas {
         }
         match last {
             None => Ok(Cleared::All),
-            Some(_) if !self.make_space_for(bytes) => Ok(Cleared::NoRoom),
+            Some(_) if !self.make_space_for(bytes) => Ok(Cleared::NoSpace),
             Some(last) => self.database.commit(batch).map(|()| Cleared::UpTo(last.to_vec())),
         }
     }
@@ -269,14 +269,14 @@ impl LocalReplicas {
     }
 
     /// The same for a sync or a write-back. A store that lacks space keeps its rows in memory, so
-    /// that fails with [`NoRoom`], and the node runs on.
+    /// that fails with [`NoSpace`], and the node runs on.
     pub(super) async fn repeatable(
         &self,
         work: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let work = move || match work() {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                Ok(Err(io::Error::new(error.kind(), NoRoom(error))))
+                Ok(Err(io::Error::new(error.kind(), NoSpace(error))))
             }
             done => done.map(Ok),
         };
@@ -347,7 +347,7 @@ type KeyRange = std::ops::Range<Vec<u8>>;
 
 enum Cleared {
     UpTo(Vec<u8>),
-    NoRoom,
+    NoSpace,
     All,
 }
 

@@ -342,7 +342,7 @@ fn with_no_space_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
 async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_space() {
     let disk = MemoryDisk::new(1 << 30);
     let (home, replica) = with_no_space_to_sync(&disk);
-    assert!(keyfall_raft::NoRoom::is_cause_of(&split(&replica).await.unwrap_err()));
+    assert!(keyfall_raft::NoSpace::is_cause_of(&split(&replica).await.unwrap_err()));
     assert!(futures::FutureExt::now_or_never(home.failed()).is_none());
     assert_eq!(replica.reader().unwrap().span().end, None);
 
@@ -383,7 +383,7 @@ async fn an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later(
 
     disk.set_capacity((1 << 30) - disk.space().unwrap().free_bytes + 1000);
     let installed = replica.install(sender.applied(), sender.snapshot().await.unwrap()).await;
-    assert!(keyfall_raft::NoRoom::is_cause_of(&installed.unwrap_err()));
+    assert!(keyfall_raft::NoSpace::is_cause_of(&installed.unwrap_err()));
     let failure = tokio::time::timeout(std::time::Duration::from_secs(10), home.failed()).await;
     assert!(failure.is_err() && disk.files().len() == files);
 

@@ -13,7 +13,7 @@ mod reclaiming;
 mod relay;
 mod space;
 mod tending;
-mod unsettled;
+mod unfinished_buckets;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -378,13 +378,13 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
         let chunks = copies.chunks_of(piece?);
         let chunk = chunks.into_iter().find(|chunk| chunk.id == header.chunk.id)?;
         let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
-        let is_spare = others.any(|id| copies.is_kept(cluster, id, &chunk));
+        let is_redundant = others.any(|id| copies.is_kept(cluster, id, &chunk));
         let is_garbage = cluster
             .history
             .lock()
             .pieces()
             .any(|(_, p, fate)| Some(p) == piece && fate == Fate::Garbage);
-        ((is_spare || is_garbage) && cluster.rotted.lock().insert(chunk.id)).then_some(())?;
+        ((is_redundant || is_garbage) && cluster.rotted.lock().insert(chunk.id)).then_some(())?;
         cluster.trace.note("rot", (chunk.id, copies.holders(&chunk).count()));
     }
     cluster.trace.note("flipped-bit", (node.id, segment, offset));

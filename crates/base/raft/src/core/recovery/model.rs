@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 
 use self::machines::{Ending, Process, Twin, key};
 use super::tests::id;
-use super::{Absence, Cleared, LogCondition, PeerState, Round, Search, Standing, Ticket};
+use super::{Absence, Cleared, LogCondition, PeerState, RecoveryState, Round, Search, Ticket};
 use crate::core::lineage::Lineage;
 use crate::core::starts::Starts;
 use crate::machine::{Members, Position};
@@ -34,7 +34,7 @@ enum Flaw {
     FormerVotersStayCleared,
     StartClearsEverybody,
     LeaderAnswersAtOnce,
-    DoubtfulLogsCount,
+    SuspectLogsCount,
     NobodyIsAwaited,
     StopVouchesWhileBehind,
     StopVouchesForSplits,
@@ -179,7 +179,7 @@ struct Disk {
     replicas: [Option<Stored>; 2],
     /// The split is applied, but the child has no replica yet: its index and the child's voters.
     split: Option<(u64, Nodes)>,
-    is_doubtful: bool,
+    is_suspect: bool,
     is_lost: bool,
     /// Only between a stop and the next start, and so on images.
     stop_record: Option<Lineage>,
@@ -193,7 +193,7 @@ enum Role {
 
 struct Memory {
     role: Role,
-    standing: Standing,
+    recovery: RecoveryState,
     cleared: Cleared,
     clearing: Option<(Node, Ticket)>,
     /// With whom it has asked, and [`Starts::changes`] as it began.
@@ -203,9 +203,9 @@ struct Memory {
 }
 
 impl Memory {
-    fn new(standing: Standing) -> Self {
+    fn new(recovery: RecoveryState) -> Self {
         let (cleared, clearing, round, kept, contacts) = Default::default();
-        Self { role: Role::Follower, standing, cleared, clearing, round, kept, contacts }
+        Self { role: Role::Follower, recovery, cleared, clearing, round, kept, contacts }
     }
 }
 
@@ -262,7 +262,7 @@ impl World {
         for disk in &mut disks[..voters as usize] {
             disk.replicas[PARENT] = Some(founded((0..voters).map(id).collect()));
         }
-        let recovering = |_| [(); 2].map(|()| Memory::new(Standing::Recovering));
+        let recovering = |_| [(); 2].map(|()| Memory::new(RecoveryState::Recovering));
         let mut world = Self {
             flaw,
             leaders_leave: flaw == Some(Flaw::LeadersRemoveThemselves) || random.random_ratio(1, 3),
@@ -339,7 +339,7 @@ impl World {
             }
             let votes = self.nodes().filter(|peer| {
                 self.stored(*peer, group).is_some_and(|stored| stored.last() <= own.last())
-                    && self.memory(*peer, group).standing.may_vote_for(own.last())
+                    && self.memory(*peer, group).recovery.may_vote_for(own.last())
             });
             if self.has_quorum_among(&own.members(), node, &Vec::from_iter(votes)) {
                 return Err("a committed entry can be lost");
@@ -354,7 +354,7 @@ impl World {
             let own = self.stored(*node, group).expect("a leader exists");
             let followers = self.nodes().filter(|peer| {
                 self.stored(*peer, group).is_some_and(|stored| stored.term <= own.term)
-                    && self.memory(*peer, group).standing != Standing::Recovering
+                    && self.memory(*peer, group).recovery != RecoveryState::Recovering
             });
             self.has_quorum_among(&own.members(), *node, &Vec::from_iter(followers))
         };
@@ -399,9 +399,9 @@ impl World {
             let starts = &self.process(node).starts;
             let known = Vec::from_iter(self.nodes().map(|it| starts.of(NodeId(it)).0));
             let voters = Vec::from_iter(stored.members().voters().iter().map(|it| it.node.0));
-            let (standing, own) = (self.memory(node, group).standing, starts.own());
+            let (recovery, own) = (self.memory(node, group).recovery, starts.own());
             println!(
-                "  {node}: {term} {last:?} {condition:?} {standing:?} {voters:?} {own} {known:?}"
+                "  {node}: {term} {last:?} {condition:?} {recovery:?} {voters:?} {own} {known:?}"
             );
         }
     }
@@ -433,12 +433,12 @@ impl World {
             self.recover_fully(node, PARENT);
             self.nodes().try_for_each(|peer| self.call(node, peer, PARENT))?;
             let is_complete = |group| {
-                let standing = self.memory(node, group).standing;
-                self.stored(node, group).is_none_or(|stored| standing.may_vote_for(stored.last()))
+                let recovery = self.memory(node, group).recovery;
+                self.stored(node, group).is_none_or(|stored| recovery.may_vote_for(stored.last()))
             };
             // A node forgets damage once all of its replicas have caught up.
             if [PARENT, CHILD].into_iter().all(is_complete) {
-                self.disks[node as usize].is_doubtful = false;
+                self.disks[node as usize].is_suspect = false;
             }
         }
         Ok(())
@@ -529,7 +529,7 @@ the_model_finds! {
     former_voters_must_lose_their_clearance: FormerVotersStayCleared,
     a_crash_must_withdraw_every_clearance: StartClearsEverybody,
     a_leader_must_commit_before_it_is_cleared: LeaderAnswersAtOnce,
-    doubtful_logs_must_not_count: DoubtfulLogsCount,
+    suspect_logs_must_not_count: SuspectLogsCount,
     restarted_voters_must_wait_for_one_that_may_return: NobodyIsAwaited,
     a_stop_must_not_vouch_for_a_log_that_is_behind: StopVouchesWhileBehind,
     a_stop_must_not_vouch_for_a_child: StopVouchesForSplits,

@@ -460,7 +460,7 @@ fn backup_of_cut_off_leader(world: &mut World, in_vain: impl FnOnce(&mut World))
     in_vain(world);
     let mut backup = std::mem::replace(&mut world.state, committed);
     world.copy = copy;
-    backup.doubt_changes_since(&world.state.view);
+    backup.distrust_changes_since(&world.state.view);
     backup
 }
 
@@ -519,7 +519,7 @@ fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints()
     assert!(world.renew(1, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
     let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
     assert_eq!(key.fingerprint, real, "control keeps another key");
-    assert!(!world.state.view.restoration.doubts_key(TENANT, KeyVersion(2)));
+    assert!(!world.state.view.restoration.is_key_unverified(TENANT, KeyVersion(2)));
 }
 
 #[test]
@@ -537,7 +537,7 @@ fn a_key_stays_unverified_through_a_rotation_and_a_second_restore() {
     world.lose_control(&backup);
     (11..14).for_each(|id| world.answer(id, last.clone()));
     assert!(!world.state.awaits_disks());
-    assert!(world.state.view.restoration.doubts_key(TENANT, KeyVersion(2)));
+    assert!(world.state.view.restoration.is_key_unverified(TENANT, KeyVersion(2)));
 }
 
 #[test]

@@ -5,10 +5,10 @@ use super::*;
 impl World {
     fn forget(&mut self, (node, leaves_trace): (Node, bool), wholly: bool) {
         let (disk, image) = (&mut self.disks[node as usize], &self.images[node as usize]);
-        let is_doubtful = disk.is_doubtful || leaves_trace;
+        let is_suspect = disk.is_suspect || leaves_trace;
         *disk = match wholly || disk.is_lost {
             true => Disk { is_lost: true, ..Disk::default() },
-            false => Disk { is_doubtful, ..image.clone() },
+            false => Disk { is_suspect, ..image.clone() },
         };
         // If the machine stays up, the log does not end where its proof says.
         let keeps_proof = self.has(Flaw::ProofIgnoresTheDisk) && !wholly;

@@ -68,16 +68,16 @@ impl World {
     }
 
     fn next_memory(&self, node: Node, group: usize, is_recorded: bool) -> Memory {
-        let (old, mut new) = (self.memory(node, group), Memory::new(Standing::Recovering));
+        let (old, mut new) = (self.memory(node, group), Memory::new(RecoveryState::Recovering));
         let Some(last) = self.stored(node, group).map(Stored::last) else { return new };
-        let is_complete = old.standing.may_vote_for(last);
+        let is_complete = old.recovery.may_vote_for(last);
         if is_recorded && (is_complete || self.has(Flaw::StopVouchesWhileBehind)) {
-            let floor = match self.standing_since_loss(node, group) {
-                Standing::Recovered { floor } if is_complete => floor,
+            let floor = match self.recovery_since_loss(node, group) {
+                RecoveryState::Recovered { floor } if is_complete => floor,
                 _ => last,
             };
             let floor = floor.filter(|_| !self.has(Flaw::StopVouchesForSplits));
-            (new.standing, new.cleared) = (Standing::Recovered { floor }, old.cleared.clone());
+            (new.recovery, new.cleared) = (RecoveryState::Recovered { floor }, old.cleared.clone());
         } else if self.has(Flaw::StartClearsEverybody) {
             new.cleared.add(self.nodes().map(id), new.cleared.ticket());
         }
@@ -86,8 +86,8 @@ impl World {
 
     fn start(&mut self, node: Node, mut lineage: Lineage) {
         let (me, record) = (NodeId(node), self.disks[node as usize].stop_record.take());
-        let is_doubtful = self.disks[node as usize].is_doubtful;
-        let unconfirmed_stop = record.filter(|_| lineage.floors.is_empty() && !is_doubtful);
+        let is_suspect = self.disks[node as usize].is_suspect;
+        let unconfirmed_stop = record.filter(|_| lineage.floors.is_empty() && !is_suspect);
         if self.has(Flaw::ProofCoversUnfinishedRecoveries) && lineage.start != Start(0) {
             lineage.floors.insert(key(PARENT), None);
         }
@@ -107,7 +107,7 @@ impl World {
             Starts::numbered_by_control(me, self.control.clone())
         };
         for group in [PARENT, CHILD] {
-            if let Standing::Recovered { floor } = self.memory(node, group).standing {
+            if let RecoveryState::Recovered { floor } = self.memory(node, group).recovery {
                 lineage.lock().floors.insert(key(group), floor);
             }
         }
@@ -141,7 +141,7 @@ impl World {
 
     fn write_stop_record(&mut self, node: Node) {
         let last = self.stored(node, PARENT).map(Stored::last);
-        if !last.is_some_and(|last| self.memory(node, PARENT).standing.may_vote_for(last)) {
+        if !last.is_some_and(|last| self.memory(node, PARENT).recovery.may_vote_for(last)) {
             return;
         }
         let mut round = Round::new(id(node), self.state(node, PARENT), None);
@@ -171,8 +171,8 @@ impl World {
         }
     }
 
-    pub(super) fn standing_since_loss(&self, node: Node, group: usize) -> Standing {
-        self.process(node).lineage.lock().since_loss(key(group), self.memory(node, group).standing)
+    pub(super) fn recovery_since_loss(&self, node: Node, group: usize) -> RecoveryState {
+        self.process(node).lineage.lock().since_loss(key(group), self.memory(node, group).recovery)
     }
 
     /// A key voter that has heard of a later start of its own node recovers as after a power cut.
@@ -181,13 +181,13 @@ impl World {
         if starts.is_outranked() {
             lineage.lock().floors.clear();
             starts.give_up_number();
-            self.memories[node as usize][PARENT] = Memory::new(Standing::Recovering);
+            self.memories[node as usize][PARENT] = Memory::new(RecoveryState::Recovering);
         }
     }
 
     /// Starts a copy of the node's disk on another machine. The original runs on.
     pub(super) fn start_copy(&mut self, node: Node) {
-        let memories = [(); 2].map(|()| Memory::new(Standing::Recovering));
+        let memories = [(); 2].map(|()| Memory::new(RecoveryState::Recovering));
         let (disk, process) = (self.disks[node as usize].clone(), Process::before_the_first());
         self.twins.insert(node, Twin { disk, memories, process });
         self.change_twins(node);

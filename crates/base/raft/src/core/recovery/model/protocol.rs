@@ -16,7 +16,7 @@ impl World {
         if !exists && !disk.is_lost && !is_coming {
             if by_leader || !self.has(Flaw::OnlyLeadersMakeReplicas) {
                 self.disks[to as usize].replicas[group] = Some(Stored::default());
-                self.memories[to as usize][group] = Memory::new(Standing::Recovering);
+                self.memories[to as usize][group] = Memory::new(RecoveryState::Recovering);
             }
         } else if exists {
             self.memories[to as usize][group].contacts.insert(from);
@@ -33,7 +33,7 @@ impl World {
 
     pub(super) fn may_campaign(&self, node: Node, group: usize) -> bool {
         self.stored(node, group).is_some_and(|stored| {
-            self.memory(node, group).standing.may_vote_for(stored.last())
+            self.memory(node, group).recovery.may_vote_for(stored.last())
                 && stored.members().configs.iter().any(|voters| voters.contains(&id(node)))
         })
     }
@@ -43,7 +43,7 @@ impl World {
         let (at_once, is_patient) =
             (self.has(Flaw::LeaderAnswersAtOnce), self.random.random_ratio(3, 4));
         let memory = self.replica(node, group).1;
-        if memory.standing == Standing::Recovering {
+        if memory.recovery == RecoveryState::Recovering {
             return false;
         }
         if let Some((asked, ticket)) = memory.clearing.take() {
@@ -126,7 +126,7 @@ impl World {
         let (stored, memory) = self.replica(peer, group);
         if stored.vote.is_some_and(|other| other != node)
             || own.last() < stored.last()
-            || !memory.standing.may_vote_for(own.last())
+            || !memory.recovery.may_vote_for(own.last())
         {
             return Ok(());
         }
@@ -193,16 +193,17 @@ impl World {
 
     pub(super) fn found_child(&mut self, node: Node) {
         let Some((index, voters)) = self.disks[node as usize].split.take() else { return };
-        let (mut stored, mut memory) = (founded(voters.clone()), Memory::new(Standing::Recovering));
+        let (mut stored, mut memory) =
+            (founded(voters.clone()), Memory::new(RecoveryState::Recovering));
         if let Some(earlier) = self.stored(node, CHILD) {
             if !earlier.log.is_empty() || self.has(Flaw::EmptyChildrenStayEmpty) {
                 return;
             }
             (stored.term, stored.vote) = (earlier.term, earlier.vote);
-        } else if self.standing_since_loss(node, PARENT).is_new(index)
+        } else if self.recovery_since_loss(node, PARENT).is_new(index)
             || self.has(Flaw::ChildIsAlwaysNew)
         {
-            memory.standing = Standing::Recovered { floor: stored.last() };
+            memory.recovery = RecoveryState::Recovered { floor: stored.last() };
             self.process(node).lineage.lock().floors.insert(key(CHILD), stored.last());
             memory.cleared.add(voters, memory.cleared.ticket());
         }

@@ -6,9 +6,9 @@ impl World {
     pub(super) fn state(&self, node: Node, group: usize) -> PeerState {
         let stored = self.stored(node, group).expect("the replica exists");
         let (term, last, members) = (stored.term, stored.last(), (*stored.members()).clone());
-        let doubt = self.disks[node as usize].is_doubtful && !self.has(Flaw::DoubtfulLogsCount);
+        let is_suspect = self.disks[node as usize].is_suspect && !self.has(Flaw::SuspectLogsCount);
         let is_proven = self.process(node).lineage.lock().vouches_for(key(group), last);
-        let condition = self.memory(node, group).standing.condition(last, is_proven, doubt);
+        let condition = self.memory(node, group).recovery.condition(last, is_proven, is_suspect);
         let split = self.committed[PARENT].iter().position(|entry| entry.splits);
         let parent = split.filter(|_| group == CHILD && last.is_some());
         let parent = parent.map(|at| (key(PARENT), at as u64 + 1));
@@ -39,7 +39,7 @@ impl World {
     /// Asks one peer, or ends the round.
     pub(super) fn recover(&mut self, node: Node, group: usize) {
         let Some(stored) = self.stored(node, group) else { return };
-        if self.memory(node, group).standing.may_vote_for(stored.last()) {
+        if self.memory(node, group).recovery.may_vote_for(stored.last()) {
             return;
         }
         let running = self.replica(node, group).1.round.take();
@@ -116,18 +116,18 @@ impl World {
         let goes_on = !is_complete && round.has_enough_answers();
         self.replica(node, group).1.kept = goes_on.then(|| round.heard_voters());
         let is_new =
-            round.is_newer_than_any_crash(|_| Some(self.standing_since_loss(node, PARENT)));
+            round.is_newer_than_any_crash(|_| Some(self.recovery_since_loss(node, PARENT)));
         if !is_complete && !is_new {
             return;
         }
         if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
             self.write_off_what_the_other_voters_lack();
         }
-        let standing = match self.has(Flaw::AbandoningLeavesNoGap) {
-            true => Standing::Recovered { floor: None },
-            false => self.memory(node, group).standing,
+        let recovery = match self.has(Flaw::AbandoningLeavesNoGap) {
+            true => RecoveryState::Recovered { floor: None },
+            false => self.memory(node, group).recovery,
         };
-        let term = round.term(standing);
+        let term = round.term(recovery);
         if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < term {
             self.adopt_term(node, group, term);
             self.replica(node, group).0.vote = Some(Node::MAX);
@@ -135,7 +135,7 @@ impl World {
         let floor = round.floor().filter(|_| !is_new && !self.has(Flaw::NoFloor));
         let last = self.replica(node, group).0.last();
         self.process(node).lineage.lock().note_recovery(key(group), last, floor);
-        self.replica(node, group).1.standing = Standing::Recovered { floor };
+        self.replica(node, group).1.recovery = RecoveryState::Recovered { floor };
     }
 
     /// The order accepts the loss of what only abandoned voters still hold. Any other still fails the seed.

@@ -14,18 +14,19 @@ use crate::state::State;
 
 impl State {
     /// Versions stay unverified if the disk has data under them, and cannot name the key.
-    pub(super) fn keep_doubts_of(&mut self, Memory { view, traces, .. }: &Memory) {
+    pub(super) fn keep_unverified_of(&mut self, Memory { view, traces, .. }: &Memory) {
         let unnamed = traces.iter().flat_map(|(id, traces)| {
             traces.used.iter().filter(|(_, key)| key.is_none()).map(|(version, _)| (*id, *version))
         });
-        let inherited = view.iter().flat_map(|it| it.restoration.doubtful_keys.iter().copied());
-        let kept = Vec::from_iter(unnamed.chain(inherited).filter(|name| self.doubts_key(*name)));
+        let inherited = view.iter().flat_map(|it| it.restoration.unverified_keys.iter().copied());
+        let kept =
+            Vec::from_iter(unnamed.chain(inherited).filter(|name| self.is_key_unverified(*name)));
         self.keep_unverified(kept);
     }
 
     /// No data is under the other versions, unless a disk that was given up has it.
-    pub(super) fn end_doubts(&mut self, recall: &mut Recall) {
-        let open = std::mem::take(&mut recall.doubtful_keys);
+    pub(super) fn end_verification(&mut self, recall: &mut Recall) {
+        let open = std::mem::take(&mut recall.unverified_keys);
         if !recall.given_up.is_empty() {
             self.keep_unverified(open);
         }
@@ -37,18 +38,18 @@ impl State {
     ) {
         // A tenant's id is drawn with its first key, which therefore has no rival.
         let later = names.into_iter().filter(|(_, version)| *version > KeyVersion::FIRST);
-        self.view.restoration.doubtful_keys.extend(later);
+        self.view.restoration.unverified_keys.extend(later);
     }
 
     /// True if a restore left one of this tenant's keys unverified. A sound copy may then pass for damaged.
     pub fn has_unverified_live_key(&self, tenant: TenantId) -> bool {
         let live = self.view.tenants.get(&tenant).into_iter().flat_map(|it| it.live_keys.keys());
-        live.copied().any(|version| self.doubts_key((tenant, version)))
+        live.copied().any(|version| self.is_key_unverified((tenant, version)))
     }
 
     /// The tenants that take no writes for this reason.
     pub fn unverified_active_keys(&self) -> impl Iterator<Item = Blocker> {
-        self.view.restoration.doubtful_keys.iter().filter_map(|(id, version)| {
+        self.view.restoration.unverified_keys.iter().filter_map(|(id, version)| {
             let is_active = self.view.key_state(*id, *version) == Some(KeyState::Active);
             let name = quoted(&self.view.tenants.get(id).filter(|_| is_active)?.name);
             Some(Blocker::new("key-in-doubt", format!(
