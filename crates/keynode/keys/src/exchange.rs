@@ -46,6 +46,7 @@ requests! {
 
 impl KeyRing {
     pub(crate) fn serve_peers(&self) {
+        self.decline_offers();
         let ring = self.clone();
         self.net().handle(move |_, asked| ring.clone().prepare(asked));
         let ring = self.clone();
@@ -60,6 +61,7 @@ impl KeyRing {
     /// Only once the node has registered. Until then its disk may be a stand-in, or another
     /// cluster's, and must not count toward a key's majority.
     pub(crate) fn take_new_keys(&self) {
+        self.take_offers();
         let ring = self.clone();
         self.net().handle(move |_, StoreKeys(keys)| {
             let ring = ring.clone();

@@ -1,6 +1,6 @@
 //! A key node that has left the cluster erases its keys and its root key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,10 @@ use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
 
 use crate::files::KeyFiles;
+use crate::handover::offer_keys;
 use crate::ring::KeyRing;
 use crate::root::RootKeyFile;
+use crate::roster::{KeyName, Roster};
 use crate::tending::STALL;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,8 +44,9 @@ pub async fn erase_unopened_if_it_has_left(
     configured: &[NodeId],
 ) -> io::Result<Option<Erased>> {
     let files = KeyFiles::of_node(volumes).await?;
-    let voters = Voters::new(net, &files.load_roster().await?.voters, configured);
-    match voters.have_it_erase().await {
+    let roster = files.load_roster().await?;
+    let voters = Voters::new(net, &roster.voters, configured);
+    match voters.have_it_erase(&committed_keys(&files, &roster).await?, None).await {
         true => voters.erase(&files, root_key).await.map(Some),
         false => Ok(None),
     }
@@ -77,7 +80,8 @@ impl KeyRing {
     /// For a node that control has turned away. Only control's leader can have it erase anything.
     pub async fn erase_if_it_has_left(&self, configured: &[NodeId]) -> io::Result<Option<Erased>> {
         let voters = self.voters_to_ask(configured);
-        if !voters.have_it_erase().await {
+        let keys = committed_keys(&self.0.files, &self.roster()).await?;
+        if !voters.have_it_erase(&keys, Some(self)).await {
             return Ok(None);
         }
         self.stop();
@@ -90,6 +94,12 @@ impl KeyRing {
     fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
         Voters::new(self.net(), &self.roster().voters, configured)
     }
+}
+
+/// The keys in these files, each with whether this node knows that it was committed. An order that
+/// failed leaves a file too.
+async fn committed_keys(files: &KeyFiles, roster: &Roster) -> io::Result<BTreeMap<KeyName, bool>> {
+    Ok(files.list().await?.into_iter().map(|it| (it.key, roster.is_live(&it.key))).collect())
 }
 
 struct Voters<'a> {
@@ -106,12 +116,24 @@ impl<'a> Voters<'a> {
         matches!(self.ask(false).await, Some(Ok(true) | Err(_)))
     }
 
-    async fn have_it_erase(&self) -> bool {
-        let mut tries = 0;
+    async fn have_it_erase(&self, keys: &BTreeMap<KeyName, bool>, ring: Option<&KeyRing>) -> bool {
+        let (mut tries, names) = (0, Vec::from_iter(keys.keys().copied()));
         loop {
             match self.ask(false).await {
-                Some(Ok(must)) => return must,
-                Some(Err(_)) => tracing::warn!("keeping the keys until the voters have them all"),
+                Some(Ok(false)) => return false,
+                Some(answer) => {
+                    let mut only_here = offer_keys(self.net, &self.ids, &names, ring).await;
+                    only_here.retain(|name| keys[name]);
+                    match only_here.first() {
+                        None if answer.is_ok() => return true,
+                        None => tracing::warn!("keeping the keys until the voters have them all"),
+                        Some(KeyName { tenant, version, fingerprint }) => tracing::warn!(
+                            %tenant, %version, %fingerprint, only_here = only_here.len(),
+                            "keeping the keys, since no voter has this one; start every storage \
+                             node, so that control learns of it"
+                        ),
+                    }
+                }
                 None if tries < TRIES => tries += 1,
                 None => return false,
             }

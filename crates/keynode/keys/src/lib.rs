@@ -6,6 +6,7 @@
 mod backup;
 mod exchange;
 mod files;
+mod handover;
 mod leaving;
 mod ring;
 mod root;

@@ -135,6 +135,11 @@ impl Reporter {
         if !others.is_empty() {
             advice += &format!(" These versions are lost too: {}.", others.join(", "));
         }
+        if *version == facts.active && !key.revoked {
+            advice += &format!(
+                " The tenant takes no writes until then, or until you run `keyfall key rotate {name}`."
+            );
+        }
         Some(advice)
     }
 
@@ -167,7 +172,8 @@ fn way_back(fingerprint: Fingerprint) -> String {
     };
     format!(
         "If key nodes name their root key files as their trouble, they still have the key in memory: \
-         mend that, and stop none. Start any key node that is down. Otherwise find {file}, stop one \
-         voter, and run `keyfall backup restore` there, without --control."
+         mend that, and stop none. Start any key node that is down, even one that was abandoned. \
+         Otherwise find {file}, stop one voter, and run `keyfall backup restore` there, without \
+         --control."
     )
 }

@@ -1,0 +1,101 @@
+//! Key voters go on without the one that has their latest keys, and that one returns.
+
+mod common;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::{Cluster, eventually, read, write};
+use keyfall_s3_client::Client;
+use keyfall_testing::files_under;
+
+const STORAGE: [&str; 3] = ["storage-1", "storage-2", "storage-3"];
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn start(cluster: &Cluster, names: &[&str]) {
+    names.iter().for_each(|name| _ = cluster.dev(&format!("start {name} --no-wait")));
+}
+
+fn insist(cluster: &Cluster, line: &str) {
+    eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
+}
+
+/// Leaves an object under a key that only the abandoned key-1 has, and every storage node down.
+/// This `folder` of key-2's data directory goes back to before that key.
+async fn abandon_the_only_holder_of_a_key(folder: &str) -> (Cluster, Client) {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme").remove(0);
+    s3.create_bucket("data").await.unwrap();
+    cluster.wait_until_settled();
+    let data: PathBuf = cluster.key_nodes()[1].data_dir.join(folder).components().collect();
+    let image = cluster.dir().join("image");
+    cluster.dev("stop key-3 --kill");
+    cluster.dev("stop key-2 --kill");
+    copy(&data, &image);
+    cluster.dev("start key-2");
+    insist(&cluster, "key revoke acme --yes");
+    await_service(&s3).await;
+    write(&s3, "late").await;
+    ["key-1", "key-2"].iter().chain(&STORAGE).for_each(|name| cluster.cut_power(name));
+    fs::remove_dir_all(&data).unwrap();
+    copy(&image, &data);
+    start(&cluster, &["key-2", "key-3"]);
+    insist(&cluster, "node abandon key-1 --yes");
+    eventually("the voter's eviction", || {
+        let nodes = cluster.json("node list");
+        let voter = nodes.as_array()?.iter().find(|node| node["name"] == "key-1")?;
+        (voter["state"] == "evicted").then_some(())
+    });
+    (cluster, s3)
+}
+
+fn await_in_log_of_first_voter(cluster: &Cluster, phrase: &str) {
+    let log = cluster.key_nodes()[0].dir().join("keyfall.log");
+    eventually(phrase, || fs::read_to_string(&log).unwrap().contains(phrase).then_some(()));
+}
+
+fn key_files_of_first_voter(cluster: &Cluster) -> usize {
+    let files = files_under(&cluster.key_nodes()[0].data_dir.join("keys"));
+    files.iter().filter(|file| file.extension().is_some_and(|it| it == "key")).count()
+}
+
+async fn await_service(s3: &Client) {
+    let limit = std::time::Duration::from_secs(60);
+    let polling = keyfall_testing::Polling { every_ms: 100, limit };
+    polling.until("a write", async || s3.put("data", "probe", "".into()).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_has_left_keeps_a_forgotten_key_until_it_can_hand_it_over() {
+    let (cluster, s3) = abandon_the_only_holder_of_a_key("").await;
+    let before = key_files_of_first_voter(&cluster);
+    start(&cluster, &["key-1"]);
+    await_in_log_of_first_voter(&cluster, "keeping the keys, since no voter has this one");
+    assert_eq!(key_files_of_first_voter(&cluster), before);
+
+    start(&cluster, &STORAGE);
+    await_in_log_of_first_voter(&cluster, "has erased its keys");
+    assert_eq!(key_files_of_first_voter(&cluster), 0);
+    await_service(&s3).await;
+    read(&s3, "late").await;
+    assert_eq!(cluster.key_states("acme")[0], "revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_has_left_hands_over_a_key_that_the_others_have_lost() {
+    let (cluster, s3) = abandon_the_only_holder_of_a_key("keys").await;
+    start(&cluster, &STORAGE);
+    eventually("advice on the lost key", || {
+        let said = cluster.try_run("status").1;
+        let steps = ["even one that was abandoned", "`keyfall key rotate acme`"];
+        steps.iter().all(|step| said.contains(step)).then_some(())
+    });
+    start(&cluster, &["key-1"]);
+    await_in_log_of_first_voter(&cluster, "has erased its keys");
+    await_service(&s3).await;
+    read(&s3, "late").await;
+}
