@@ -44,3 +44,27 @@ The last reads began within 1.2 s of the faults' end, and the checks then took e
 
 In each, the PUT began within a second of a network fault, and ranges took entries after the last read. That these entries were the PUTs is inferred: the build logs no commands.
 The checks now read again while a copy seems misplaced. A chunk that is really lost fails that read.
+
+# Seeds after superblocks, the restart proof and `node abandon`
+
+All in the debug profile. Each run was stopped by hand, so its count is rounded down from the seeds that had begun.
+
+| Build | First seed | Ran | Failed |
+|---|---|---|---|
+| 94007a00 | 100000 | 2,470 | 100328, 100428, 101217, 102197 |
+| 9f04c9be with the change of 6ec20d64 | 200000 | 740 | None |
+| 6ece2751 with the same change | 300000 | 840 | 300717 |
+
+| Seed | Complaint | Cause | What was done |
+|---|---|---|---|
+| 2092, of an earlier build | Never at rest | The product: `bugs/erased-learner-stalls-its-range.md` | Fixed |
+| 102197 | Two members lack a chunk | The product: `bugs/move-trusts-a-short-rollback.md` | Open |
+| 100328 | A sound disk was taken for a lost one | The check. An abandoned node was killed as it registered, so its disk never stored its new incarnation, and it got another | A disk counts as sound in an incarnation once a start has ended in it, as already held for the first |
+| 100428, 101217 | A settled voter lacks notes | The faults. A power cut that was called off still marked its voter as lost, and the check then demanded notes that were only late | The mark is made when the power is cut |
+| 300717 | The root key is lost | The check, by reading. It sought the sealing key on every key node, also on one that had just left and erased its root key | It passes over former key nodes. The seed was not run again |
+
+Two checks became stricter. A swapped disk takes the restart proof with it, in scenarios and in half of the seeds' losses, since the proof would show up an old log at once.
+And a move with two members down excuses a missing chunk only until the group neither moves nor is in doubt.
+
+Seed 132 of dc242a15 replays. Reads of the catalog's volume were made to fail under the running node, a stamp failed 148 ms later, and the first start that could read the volume found it old.
+That fits the blind overwrite of `superblocks.md`, but the trace does not show the slots. No later seed had a volume taken for an old one.

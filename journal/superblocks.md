@@ -41,7 +41,7 @@ The cost in syncs is unchanged: one for a renewal, and two for a stamp. During f
   a node whose segments do not read must still start. Now `segments/` under a data directory that has run is let through, and gets no stamp until it reads.
   So a stranger's segments that fail at both checks and then read are opened until the next stamp ends the process.
 - The first version wrote over an unreadable superblock, from serial 0. Between its two writes the other, older slot would count, and the volume look old. Seed 132 of one build once took a sound catalog for an old one.
-  That build was not replayed, so this cause is only read.
+  A replay of dc242a15 fits that cause: see `simulation-findings.md`.
 - A slot was first read whole. For the fences, a bad block in a slot's padding would then have hidden the value.
 
 ## Left

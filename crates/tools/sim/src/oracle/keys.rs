@@ -64,7 +64,10 @@ impl Keys {
             let fingerprint = cluster.control.view().credential_key.expect("there is a tenant");
             let (tenant, version) = CREDENTIAL_KEY;
             let name = KeyName { tenant, version, fingerprint };
-            let held = cluster.key_nodes().iter().find_map(|node| synced_keys(node).remove(&name));
+            // One that has left erases its root key.
+            let (mut nodes, view) = (cluster.key_nodes(), cluster.state().view);
+            nodes.retain(|node| !view.is_former_key_node(node.id));
+            let held = nodes.iter().find_map(|node| synced_keys(node).remove(&name));
             held.expect("the credential key is lost")
         });
         SealingKey::new(&node_sealing_key(source, node))
