@@ -157,7 +157,9 @@ def test_a_fourth_node_makes_space_on_three_full_ones(lab: Lab) -> None:
     has_space = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 13 * MIB)
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
     dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
-    expect(has_space, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
+    expect(
+        has_space, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped
+    )
 
 
 def test_a_disk_without_inodes_is_named_as_such(lab: Lab) -> None:
