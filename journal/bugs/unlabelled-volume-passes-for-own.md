@@ -28,7 +28,7 @@ An empty superblock is also how an operator vouches for a volume, or takes back 
 - Refusing `segments/` without a superblock. Its files are sealed under the node's own key, which already stops the start, and an empty superblock there would hide its age.
 
 **Cost.** After the rise a voter refuses an image of its own `control/` or `audit/` from before the upgrade, where it used to catch up. The script `migrate_7524ba6` expects that catching up, and now fails at that step.
-A node whose root key is lost at the very restart that upgrades it needs the empty file.
+So does `roll`, with images of both volumes. A node whose root key is lost at the very restart that upgrades it needs the empty file.
 
 **Left.**
 
