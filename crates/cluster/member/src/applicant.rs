@@ -45,7 +45,7 @@ pub enum JoinError {
 /// A voting key node needs these steps apart, since control must run on it before it can register.
 pub struct Applicant {
     config: MemberConfig,
-    doubts_folder: bool,
+    suspects_folder: bool,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
     /// Tells this process from any other with the same identity.
@@ -88,7 +88,7 @@ impl Applicant {
         let boot_time = config.volumes.clocks().and_then(BootTime::resumed);
         Ok(Self {
             config,
-            doubts_folder: false,
+            suspects_folder: false,
             boot_time,
             nonce,
             known,
@@ -140,7 +140,7 @@ impl Applicant {
     /// So no key is destroyed on their word while the node waits for the volume.
     pub async fn look_at_stamp(&mut self, kind: VolumeKind) {
         // A stamp that does not read now may do so at that check.
-        self.doubts_folder |= self.volumes().run(move |it| it.age_of(kind)).await != Age::Current;
+        self.suspects_folder |= self.volumes().run(move |it| it.age_of(kind)).await != Age::Current;
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
@@ -226,7 +226,7 @@ impl Applicant {
             token,
             host_proof,
             steady,
-            doubts_folder: self.doubts_folder,
+            suspects_folder: self.suspects_folder,
         };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {

@@ -1,4 +1,4 @@
-//! A node's standing in the cluster: its incarnation, its lease and its copy of the view.
+//! A node's place in the cluster: its incarnation, its lease and its copy of the view.
 //!
 //! Call [`Member::join`], add every [`FenceKeeper`], then [`Member::start_renewing`]. From then on
 //! the node may serve whenever [`Member::has_lease`] says so.

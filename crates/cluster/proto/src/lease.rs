@@ -60,7 +60,7 @@ pub struct Register {
     pub steady: Option<Timestamp>,
     /// One of its folders may be old or empty, so what the disk has proven no longer counts.
     #[serde(default, with = "keyfall_types::since_v4")]
-    pub doubts_folder: bool,
+    pub suspects_folder: bool,
     /// The host key's signature of [`host_challenge`] for `nonce`.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub host_proof: HostProof,

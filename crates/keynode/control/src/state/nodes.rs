@@ -136,17 +136,18 @@ impl State {
         }
         self.check_registration(id, &request)?;
         let is_unconfirmed = self.missed_confirmation(id, &request);
-        let Register { nonce, name, kind, address, zone, disk, token, doubts_folder, .. } = request;
+        let Register { nonce, name, kind, address, zone, disk, token, suspects_folder, .. } =
+            request;
         if !self.nodes.contains_key(&id) {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
         }
         if !self.is_same_disk(id, disk) {
             self.change_disk(id, disk);
-        } else if doubts_folder {
+        } else if suspects_folder {
             self.distrust_folder(id);
         }
-        self.note_folder_wait(id, doubts_folder);
+        self.note_folder_wait(id, suspects_folder);
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);

@@ -49,7 +49,7 @@ impl World<'_> {
             id,
             Register {
                 steady: None,
-                doubts_folder: false,
+                suspects_folder: false,
                 nonce,
                 name,
                 kind,

@@ -207,7 +207,7 @@ fn a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write() 
 
 fn start_without_folder(world: &mut World, id: u32) {
     world.kill(id);
-    let request = Register { doubts_folder: true, ..world.registration(id) };
+    let request = Register { suspects_folder: true, ..world.registration(id) };
     let outcome = world.apply(Command::Register(NodeId(id), request));
     let Ok(Outcome::Registered(registered)) = outcome else { panic!("{outcome:?}") };
     world.disks.insert(id, registered.disk);

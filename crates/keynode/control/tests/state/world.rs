@@ -120,7 +120,7 @@ impl World {
         let Founder { name, kind, address, zone, .. } = self.founder(id);
         Register {
             steady: None,
-            doubts_folder: false,
+            suspects_folder: false,
             nonce: rand::random(),
             name,
             kind,
