@@ -17,6 +17,6 @@ Voters A, B and C become A, B, D and then A, D, E while C is down. B goes back t
 Control cannot wait so. Its list is a config and an old checkpoint, which may name voters that left long ago, and no order could give those up. It asks them and goes on. The manual and the command say what that leaves.
 
 **The model** now writes off an entry only if no node but the abandoned holds it as a voter. It also fails if two leaders each have a quorum in no later term, and an aimed event changes the voters, forgets that and gives the order.
-Its random draws changed, so the six seeds could not be run again one by one.
+Its random draws changed, so the six seeds could not be run again one by one. With the search 40,000 seeds pass, of which a quarter abandon.
 
-**Tests.** `voters_that_forgot_two_changes_of_members_elect_no_second_leader`, `abandoning_must_search_for_later_voters` and `the_search_must_wait_for_every_node`. The last two take the search, or its wait, out of the model, and both then fail at seed 3839.
+**Tests.** `voters_that_forgot_two_changes_of_members_elect_no_second_leader`, `abandoning_must_search_for_later_voters` and `the_search_must_wait_for_every_node`. The first fails under the rule removal `abandon-search`. The last two take the search, or its wait, out of the model, and both then fail at seed 3839.

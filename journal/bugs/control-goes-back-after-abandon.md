@@ -23,3 +23,4 @@ Evidence that comes after control has made changes of its own must not replace t
 **A wrong guess.** I left the storage nodes' reported health in place, and the recalled view marked them down. An invariant stopped both voters.
 
 **Tests.** `revocations_hold_on_running_nodes_although_control_lost_the_end_of_its_log` and `a_key_that_control_forgot_keeps_its_number_and_the_one_before_stays_revoked`.
+They fail under the rule removals `lost-end-revocations` and `lost-end-starts`.

@@ -121,6 +121,20 @@ async fn no_snapshot_skips_a_split_whose_child_has_too_few_copies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_snapshot_skips_a_split_before_its_child_has_had_time_to_commit() {
+    let mut cluster = split_on_one_node().await;
+    cluster.open(3, true).await.unwrap();
+    for _ in 0..200 {
+        if cluster.group(1).propose("w".into()).await.is_err() {
+            break;
+        }
+    }
+    lose_disk(&mut cluster, 1).await;
+    cluster.start(2).await;
+    assert_child_serves(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_empty_replica_takes_the_place_of_a_split_that_waits_for_a_stalled_machine() {
     let mut cluster = Cluster::of(3).await;
     cluster.stop(3).await;
