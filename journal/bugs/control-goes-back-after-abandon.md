@@ -18,7 +18,12 @@ A node that shows one of those gets no view, and begins the recall of a restore.
 | **Jump at the gap, and recall on evidence** | Chosen |
 
 The era's id stays the same, or a follower that is one entry behind would take its leader for a restored control, and set its state aside.
-Evidence that comes after control has made changes of its own must not replace them. It is treated like a disk that turns up after a restore. No test covers that branch yet.
+Evidence that comes after control has made changes of its own must not replace them. It is treated like a disk that turns up after a restore.
+
+**A key's number.** With every storage node down, `key rotate` after the abandonment still exited 0 and gave a forgotten number to a new key, and a schedule could do the same. So a tenant's next key now waits, for a lease at most,
+until each storage node that counts as up has renewed, and is refused while none has been heard. To wait for all would let a dead node hold up a revocation.
+`no_key_takes_a_forgotten_ones_number_and_other_orders_outlast_a_late_recall` failed without that, with "version 2 is active". It also covers the late evidence.
+What is left: the only nodes that are heard may all have missed the lost key.
 
 **A wrong guess.** I left the storage nodes' reported health in place, and the recalled view marked them down. An invariant stopped both voters.
 

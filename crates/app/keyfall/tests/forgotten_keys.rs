@@ -99,3 +99,22 @@ async fn a_voter_that_has_left_hands_over_a_key_that_the_others_have_lost() {
     await_service(&s3).await;
     read(&s3, "late").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_takes_a_forgotten_ones_number_and_other_orders_outlast_a_late_recall() {
+    let (cluster, s3) = abandon_the_only_holder_of_a_key("").await;
+    let (code, said) = cluster.try_run("key rotate acme");
+    assert!(code == 3 && said.contains("Start any storage node"), "{code}: {said}");
+    let added = cluster.json("access-key add acme");
+
+    start(&cluster, &STORAGE);
+    eventually("control to recall the revocation", || {
+        (cluster.key_states("acme") == ["revoked", "active"]).then_some(())
+    });
+    insist(&cluster, "key rotate acme");
+    start(&cluster, &["key-1"]);
+    await_in_log_of_first_voter(&cluster, "has erased its keys");
+    await_service(&s3).await;
+    read(&s3, "late").await;
+    assert!(cluster.run("access-key list acme").contains(added["access_key"].as_str().unwrap()));
+}

@@ -83,6 +83,11 @@ impl Service {
         &self,
         versions: Vec<(TenantId, KeyVersion)>,
     ) -> ControlResult<Prepared> {
+        if !versions.is_empty() {
+            // Each such node renews its lease, or loses it.
+            let heard = self.replica.wait_until(|state| !state.expects_word_on_lost_end());
+            _ = timeout(self.replica.with(State::longest_lease), heard).await;
+        }
         let state = self.replica.state();
         let holders = state.view.key_holders();
         if versions.is_empty() {
@@ -93,6 +98,9 @@ impl Service {
         let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
         if !unheard.is_empty() && versions.iter().any(follows_others) {
             return Err(ControlError::Blocked(self.reporter().unheard_keys(&unheard)));
+        }
+        if versions.iter().any(follows_others) {
+            state.check_key_numbers()?;
         }
         let asked = PrepareKeys { versions, holders: holders.clone() };
         let why = match self.ask_own_node(asked, PREPARE_TIMEOUT).await {

@@ -5,9 +5,11 @@
 //! a loss. It is shown no view, and control reads what the disks remember, as after a restore.
 
 use imbl::{OrdMap, OrdSet};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::Blocker;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::is_gap_in_terms;
-use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::state::restore::UNSTORED_REVISIONS;
@@ -74,6 +76,34 @@ impl State {
         let is_unheard = |id| self.may_have_forgotten_view_of(id).is_some();
         self.recalls_lost_end() && self.awaits_disks()
             || self.storage_members().any(|(id, _)| is_unheard(id) && !self.view.is_abandoned(id))
+    }
+
+    /// The storage nodes that could show a forgotten view, each with whether it has shown that it has none.
+    fn witnesses_of_lost_end(&self) -> impl Iterator<Item = (NodeId, bool)> + '_ {
+        self.storage_members().filter_map(|(id, node)| {
+            let is_heard = self.nodes[&id].fenced.1 >= self.lost_ends.last()?.next;
+            (node.start > Start(0) && !self.view.is_abandoned(id)).then_some((id, is_heard))
+        })
+    }
+
+    /// Whether a node that counts as up may be about to show a forgotten view.
+    pub fn expects_word_on_lost_end(&self) -> bool {
+        self.witnesses_of_lost_end().any(|(id, is_heard)| !is_heard && self.is_up(id))
+    }
+
+    /// A tenant's next key must not take the number of a forgotten one. Every node that was up has
+    /// stored that, so the word of one is taken, and dead nodes hold up no revocation.
+    pub fn check_key_numbers(&self) -> ControlResult<()> {
+        let witnesses = Vec::from_iter(self.witnesses_of_lost_end());
+        if witnesses.is_empty() || witnesses.iter().any(|(_, is_heard)| *is_heard) {
+            return Ok(());
+        }
+        let advice = "The key voters went on without one that was silent, and may have forgotten the \
+                      latest keys. Start any storage node, so that no key's number is used twice.";
+        let names = witnesses.iter().map(|(id, _)| &self.view.nodes[id].name);
+        Err(ControlError::Blocked(
+            names.map(|it| Blocker::new("node-down", advice).on(it)).collect(),
+        ))
     }
 
     pub(in crate::state) fn note_changes_since(&mut self, before: &ClusterView) {
