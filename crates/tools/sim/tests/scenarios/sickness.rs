@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::Mint;
 use keyfall_proto::operator::{
     GetClusterStatus, GetTenantStatus, ListNodes, NodeChange, NodeInfo, Steer,
@@ -256,7 +257,14 @@ async fn begin_evictions(scene: &Scene, evicted: &[Arc<Node>], others: &[Arc<Nod
         listed(scene, other, "full", |info| !info.troubles.is_empty()).await;
     }
     for node in evicted {
-        operator::change_node(&scene.cluster, node.id, NodeChange::Evict).await.unwrap();
+        let order = |change| operator::change_node(&scene.cluster, node.id, change);
+        match order(NodeChange::Evict).await {
+            // The refusal advises this. The node loses its keys all the same.
+            Err(ControlError::Blocked(why)) if why.iter().any(|it| it.kind == "ranges-need-it") => {
+                order(NodeChange::EvictSharingNames).await.unwrap();
+            }
+            outcome => outcome.unwrap(),
+        }
     }
 }
 
