@@ -19,3 +19,4 @@ custodian if it is revoked, and checks the digest. Refusing the second and third
 
 An eviction of a running node is now refused (`ranges-need-it`) if it and the running nodes that are already denied names would leave a range no majority. The operator lets the earlier eviction end, or adds `--share-names`.
 A range that waits because another voter is down still waits, since that ends when the voter returns. `an_eviction_that_would_stop_ranges_whose_voters_all_run_is_refused` guards this.
+The scenario `an_object_is_read_while_all_its_holders_are_being_evicted` now follows that advice when its third eviction is refused. Its checks are unchanged.

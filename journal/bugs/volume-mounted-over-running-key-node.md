@@ -12,4 +12,5 @@ Control used to set a damaged replica aside by moving `control/` itself, which a
 
 **Test.** `a_key_node_ends_and_writes_nothing_if_a_volume_is_replaced_while_it_runs`. Without the pins the node did not end.
 
-**A test that changed.** `a_certificate_lists_a_folder_of_keys_that_was_swapped` had a node run on after its `keys/` was swapped. It now waits for the node to end, starts it, and asks the same of the certificate.
+**A wrong first fix.** It also ended a node whose `keys/` was merely deleted. If that happens on every voter, [their memory has the last copies](unmounted-folder-goes-unnoticed.md).
+So that folder's pin allows it to go, and follows to an empty folder that is no mount. `voters_whose_keys_are_all_deleted_run_on_with_the_last_copies` guards that.

@@ -397,8 +397,6 @@ async fn a_certificate_lists_a_folder_of_keys_that_was_swapped() {
     cluster.signal("key-3", Signal::STOP);
     swap_keys(&nodes[2]);
     cluster.signal("key-3", Signal::CONT);
-    eventually("the node to end", || cluster.key_nodes()[2].pid.is_none().then_some(()));
-    cluster.dev("start key-3");
     assert!(outstanding_after_a_job(&cluster).contains(&"key-3".into()), "under a running node");
 
     // The next key may have been on its way to the former folder.

@@ -53,7 +53,9 @@ impl Pins {
     pub fn open(&mut self, dir: &Path, folders: &[&str]) -> Result<Arc<dyn Disk>> {
         let (mut disk, mut pins) = (RealDisk::new(dir)?, vec![Pin::new(dir)?]);
         for folder in folders {
-            pins.push(Pin::new(disk.folder(folder)?.path())?);
+            let pin = Pin::new(disk.folder(folder)?.path())?;
+            // If `keys/` is deleted on every voter, their memory has the last copies.
+            pins.push(if *folder == "keys" { pin.outlasting_deletion() } else { pin });
         }
         for pin in pins.into_iter().chain(Pin::of_mounts_in(dir)?).map(Arc::new) {
             self.0.push(pin.clone());

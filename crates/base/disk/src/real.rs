@@ -30,12 +30,34 @@ pub struct RealDisk {
 /// An open directory, and the path that must go on leading to it.
 pub struct Pin {
     path: PathBuf,
-    handle: fs::File,
+    handle: parking_lot::RwLock<fs::File>,
+    outlasts_deletion: bool,
 }
 
 impl Pin {
     pub fn new(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: path.to_owned(), handle: fs::File::open(path)? })
+        let handle = fs::File::open(path)?.into();
+        Ok(Self { path: path.to_owned(), handle, outlasts_deletion: false })
+    }
+
+    /// The folder may go, and an empty one that is no mount may take its place. That is nobody's.
+    #[must_use]
+    pub fn outlasting_deletion(self) -> Self {
+        Self { outlasts_deletion: true, ..self }
+    }
+
+    fn follows_to_empty_folder(&self) -> bool {
+        let mut handle = self.handle.write();
+        let Ok(now) = fs::File::open(&self.path) else { return false };
+        // Another thread may have followed, and filled the folder since.
+        let is_followed = handle.metadata().map(identity).ok() == now.metadata().map(identity).ok();
+        let is_empty = fs::read_dir(&self.path).is_ok_and(|mut files| files.next().is_none());
+        let is_mount = self.path.parent().is_some_and(|dir| is_mount_in(dir, &self.path));
+        let follows = is_followed || is_empty && !is_mount;
+        if follows {
+            *handle = now;
+        }
+        follows
     }
 
     /// One for each folder in `dir` that is a mount, or a link to another device.
@@ -53,10 +75,15 @@ impl Pin {
 
     /// The error, if the path is known to lead elsewhere or nowhere. A disk that fails does neither.
     pub fn check(&self) -> io::Result<()> {
-        let identity = |stat: fs::Metadata| (stat.dev(), stat.ino());
-        match (fs::metadata(&self.path).map(identity), self.handle.metadata().map(identity)) {
-            (Ok(now), Ok(then)) if now != then => {}
-            (Err(error), _) if error.kind() == io::ErrorKind::NotFound => {}
+        let pinned = self.handle.read().metadata().map(identity);
+        match (fs::metadata(&self.path).map(identity), pinned) {
+            (Ok(now), Ok(then)) if now != then => {
+                if self.outlasts_deletion && self.follows_to_empty_folder() {
+                    return Ok(());
+                }
+            }
+            (Err(error), _)
+                if error.kind() == io::ErrorKind::NotFound && !self.outlasts_deletion => {}
             _ => return Ok(()),
         }
         Err(io::Error::other(format!(
@@ -64,6 +91,10 @@ impl Pin {
             self.path.display()
         )))
     }
+}
+
+fn identity(stat: fs::Metadata) -> (u64, u64) {
+    (stat.dev(), stat.ino())
 }
 
 fn is_mount_in(dir: &Path, path: &Path) -> bool {

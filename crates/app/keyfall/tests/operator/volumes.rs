@@ -108,6 +108,25 @@ async fn a_key_node_ends_and_writes_nothing_if_a_volume_is_replaced_while_it_run
 }
 
 #[tokio::test]
+async fn voters_whose_keys_are_all_deleted_run_on_with_the_last_copies() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    cluster.wait_until_settled();
+    for voter in cluster.key_nodes() {
+        fs::remove_dir_all(voter.data_dir.join("keys")).unwrap();
+    }
+    // A node checks its folders every second.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(cluster.key_nodes().iter().all(|voter| voter.pid.is_some()), "a voter has ended");
+    for voter in cluster.key_nodes() {
+        fs::create_dir_all(voter.data_dir.join("keys")).unwrap();
+    }
+    cluster.run("reprotect acme --yes");
+    crate::assert_filled(&client).await;
+}
+
+#[tokio::test]
 async fn a_key_node_refuses_another_nodes_keys_that_have_no_superblock() {
     let cluster = Cluster::up(3);
     fill(&cluster.tenant("acme").remove(0)).await;

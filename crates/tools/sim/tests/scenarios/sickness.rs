@@ -256,11 +256,13 @@ async fn begin_evictions(scene: &Scene, evicted: &[Arc<Node>], others: &[Arc<Nod
         other.drive.lock().files.set_capacity(0);
         listed(scene, other, "full", |info| !info.troubles.is_empty()).await;
     }
-    for node in evicted {
+    for (earlier, node) in evicted.iter().enumerate() {
         let order = |change| operator::change_node(&scene.cluster, node.id, change);
         match order(NodeChange::Evict).await {
             // The refusal advises this. The node loses its keys all the same.
-            Err(ControlError::Blocked(why)) if why.iter().any(|it| it.kind == "ranges-need-it") => {
+            Err(ControlError::Blocked(why))
+                if earlier > 0 && why.iter().any(|it| it.kind == "ranges-need-it") =>
+            {
                 order(NodeChange::EvictSharingNames).await.unwrap();
             }
             outcome => outcome.unwrap(),

@@ -20,7 +20,7 @@ fn a_voter_whose_log_fails_while_it_waits_for_the_others_starts_again() {
     simulate(async {
         let scene = Scene::of(3).await;
         let (cluster, voters) = (&scene.cluster, scene.cluster.key_nodes());
-        voters.iter().for_each(|voter| voter.crash(cluster, Crash::Kill));
+        voters.iter().for_each(|voter| voter.crash(cluster, Crash::PowerLoss));
         voters[..2].iter().for_each(|voter| voter.start(cluster));
         sleep(Duration::from_secs(2)).await;
         for voter in &voters[..2] {
