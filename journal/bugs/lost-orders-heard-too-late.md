@@ -1,6 +1,6 @@
 # Control hears of its lost orders too late
 
-**Open.** Found by a model-run test of the recall after `node abandon`, on real processes, at 648cac53. No test in the project shows it yet.
+**Partly open.** Found by a model-run test of the recall after `node abandon`, on real processes, at 648cac53.
 
 Each case needs two of three key voters to fail: one is abandoned, and another goes back to an old disk. That is beyond the promised faults, but the command is meant for such days.
 
@@ -11,6 +11,9 @@ Each case needs two of three key voters to fail: one is abandoned, and another g
 | With `trust_syncs`, a second loss undoes the first recall | Every storage node was still down after 68 s, though restarted. In two runs one term had two successive leaders | Probably the era in `state/recall.rs` |
 | A recall waits for one node | `status` first advises abandoning all three, two of which run | Not traced |
 
-2fe4b925 came after that build. It makes a new key wait until one storage node is heard, which does not cover a node that missed the orders too.
+**Fix of the first two.** A rotation or revocation waited until one storage node was heard, which may have missed the orders too. It now exits 3 until every storage node is heard, abandoned or evicted, and names them.
+`a_storage_node_that_missed_a_forgotten_key_does_not_speak_for_the_others` guards that.
 
-**Options, not tried.** Let new key numbers wait for every storage node that is not abandoned; a revocation would then wait for dead nodes. Or let numbers jump after a gap, as revisions do, and have a recall revoke whatever a later revocation of all would have covered.
+**Cost.** After key voters go on without one, a dead storage node holds up revocations until one `node abandon`. Key numbers could jump after a gap instead, as revisions do, but versions count from 1 for users.
+
+**Left.** The last two rows, which have no test in the project.

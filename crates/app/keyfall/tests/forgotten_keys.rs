@@ -27,6 +27,13 @@ fn insist(cluster: &Cluster, line: &str) {
 /// Leaves an object under a key that only the abandoned key-1 has, and every storage node down.
 /// This `folder` of key-2's data directory goes back to before that key.
 async fn abandon_the_only_holder_of_a_key(folder: &str) -> (Cluster, Client) {
+    abandon_the_only_holder_of_a_key_missed_by(folder, &[]).await
+}
+
+async fn abandon_the_only_holder_of_a_key_missed_by(
+    folder: &str,
+    absent: &[&str],
+) -> (Cluster, Client) {
     let cluster = Cluster::up(3);
     let s3 = cluster.tenant("acme").remove(0);
     s3.create_bucket("data").await.unwrap();
@@ -37,6 +44,7 @@ async fn abandon_the_only_holder_of_a_key(folder: &str) -> (Cluster, Client) {
     cluster.dev("stop key-2 --kill");
     copy(&data, &image);
     cluster.dev("start key-2");
+    absent.iter().for_each(|name| _ = cluster.dev(&format!("stop {name}")));
     insist(&cluster, "key revoke acme --yes");
     await_service(&s3).await;
     write(&s3, "late").await;
@@ -104,7 +112,7 @@ async fn a_voter_that_has_left_hands_over_a_key_that_the_others_have_lost() {
 async fn no_key_takes_a_forgotten_ones_number_and_other_orders_outlast_a_late_recall() {
     let (cluster, s3) = abandon_the_only_holder_of_a_key("").await;
     let (code, said) = cluster.try_run("key rotate acme");
-    assert!(code == 3 && said.contains("Start any storage node"), "{code}: {said}");
+    assert!(code == 3 && said.contains("may have forgotten keys"), "{code}: {said}");
     let added = cluster.json("access-key add acme");
 
     start(&cluster, &STORAGE);
@@ -117,4 +125,24 @@ async fn no_key_takes_a_forgotten_ones_number_and_other_orders_outlast_a_late_re
     await_service(&s3).await;
     read(&s3, "late").await;
     assert!(cluster.run("access-key list acme").contains(added["access_key"].as_str().unwrap()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_storage_node_that_missed_a_forgotten_key_does_not_speak_for_the_others() {
+    let (cluster, s3) = abandon_the_only_holder_of_a_key_missed_by("", &["storage-3"]).await;
+    start(&cluster, &["storage-3"]);
+    eventually("the node's lease", || {
+        let (_, said) = cluster.try_run("key rotate acme");
+        (!said.contains("storage-3")).then_some(())
+    });
+    for line in ["key rotate acme", "key revoke acme --yes"] {
+        let (code, said) = cluster.try_run(line);
+        assert!(code == 3 && said.contains("keyfall node abandon storage-1"), "{code}: {said}");
+    }
+
+    start(&cluster, &["storage-1", "storage-2", "key-1"]);
+    await_in_log_of_first_voter(&cluster, "has erased its keys");
+    insist(&cluster, "key rotate acme");
+    await_service(&s3).await;
+    read(&s3, "late").await;
 }

@@ -6,7 +6,7 @@
 
 use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::Blocker;
+use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::is_gap_in_terms;
 use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
@@ -91,19 +91,20 @@ impl State {
         self.witnesses_of_lost_end().any(|(id, is_heard)| !is_heard && self.is_up(id))
     }
 
-    /// A tenant's next key must not take the number of a forgotten one. Every node that was up has
-    /// stored that, so the word of one is taken, and dead nodes hold up no revocation.
+    /// A tenant's next key must not take the number of a forgotten one, nor a revocation leave that out.
+    /// Any node may be the only one that was up to store it, so each is heard or given up first.
     pub fn check_key_numbers(&self) -> ControlResult<()> {
-        let witnesses = Vec::from_iter(self.witnesses_of_lost_end());
-        if witnesses.is_empty() || witnesses.iter().any(|(_, is_heard)| *is_heard) {
-            return Ok(());
-        }
-        let advice = "The key voters went on without one that was silent, and may have forgotten the \
-                      latest keys. Start any storage node, so that no key's number is used twice.";
-        let names = witnesses.iter().map(|(id, _)| &self.view.nodes[id].name);
-        Err(ControlError::Blocked(
-            names.map(|it| Blocker::new("node-down", advice).on(it)).collect(),
-        ))
+        let unheard = self.witnesses_of_lost_end().filter(|(_, is_heard)| !is_heard);
+        let blockers = Vec::from_iter(unheard.map(|(id, _)| {
+            let name = &self.view.nodes[&id].name;
+            let advice = format!(
+                "The key voters went on without one that was silent, and may have forgotten keys that \
+                 this node knows. Start it. If it is gone for good, run `keyfall node abandon {}`.",
+                quoted(name)
+            );
+            Blocker::new("node-down", advice).on(name)
+        }));
+        if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
     }
 
     pub(in crate::state) fn note_changes_since(&mut self, before: &ClusterView) {
