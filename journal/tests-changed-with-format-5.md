@@ -31,3 +31,7 @@ The script `restores-operator-migrated` is as strict as its original. It only ad
 - Control's search does not wait for silent key nodes, which the model calls the flaw `SilentNodesHaveNoReplica`. `docs/restarts.md` states that limit, and `docs/promises.md` now does too.
 - Seed 102197 showed [a bug that is open](bugs/move-trusts-a-short-rollback.md). The simulation's draws have changed since, and no scenario forces it. Seed 300717 was not run again after its check was changed.
 - A key node had begun to end when its `keys/` went, though an earlier fix chose to run on. [That is undone](bugs/volume-mounted-over-running-key-node.md).
+
+## After the reviews
+
+`real_files_have_all_that_was_applied_before_the_log_may_be_cut` failed once, since a merge removed a file while the test copied the folder. It now pauses merges, which also keeps their syncs from standing in for the one that it checks. Nobody else has read that change.

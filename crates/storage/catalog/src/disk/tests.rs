@@ -135,11 +135,14 @@ async fn real_files_have_all_that_was_applied_before_the_log_may_be_cut() {
     };
     let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (home, replica) = open(&dir);
+    // A merge would replace the files while they are copied, and would sync them itself.
+    let no_merges = home.database.store.pause_merges();
     install(&replica, bucket(1), 7).await;
     replica.make_durable().await.unwrap();
     keyfall_testing::copy_dir(dir.path(), copy.path());
     let unsynced = keyfall_testing::files_under(dir.path()).into_iter().filter(had_unsynced_bytes);
     assert_eq!(unsynced.collect::<Vec<_>>(), [] as [std::path::PathBuf; 0]);
+    drop(no_merges);
     home.close().await;
 
     let (home, replica) = open(&copy);

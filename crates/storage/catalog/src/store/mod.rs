@@ -284,6 +284,11 @@ impl Sealed {
     }
 
     /// Returns whether any merge is under way or may be due.
+    #[cfg(test)]
+    pub fn pause_merges(&self) -> impl Sized + '_ {
+        self.merges.lock()
+    }
+
     fn merge_some(&self) -> io::Result<bool> {
         let mut merges = self.merges.lock();
         self.punch_holes();
