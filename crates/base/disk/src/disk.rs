@@ -124,6 +124,12 @@ pub trait File: Send + Sync {
     /// system cannot, or if the file has another name.
     fn punch_hole(&self, span: Range<u64>) -> io::Result<()>;
 
+    /// For a write whose failure ends the node. A real file waits a moment for space, since a volume
+    /// that has just filled is about to get its ballast's.
+    fn write_patiently_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(bytes, offset)
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_parts_at(&mut [IoSlice::new(bytes)], offset)
     }

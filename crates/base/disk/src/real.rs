@@ -325,7 +325,25 @@ impl RealFile {
     }
 }
 
+/// Longer than any ballast's keeper takes to notice a full volume.
+const SPACE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 impl File for RealFile {
+    fn write_patiently_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let give_up_at = std::time::Instant::now() + SPACE_PATIENCE;
+        loop {
+            match File::write_at(self, bytes, offset) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::StorageFull
+                        && std::time::Instant::now() < give_up_at =>
+                {
+                    std::thread::sleep(SPACE_PATIENCE / 40);
+                }
+                written => return written,
+            }
+        }
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {

@@ -124,7 +124,7 @@ impl Files {
         if end > tail.file_bytes && tail.bytes >= BUSY_FILE_BYTES {
             frame.resize(frame.len() + ZEROED_AHEAD_BYTES, 0);
         }
-        tail.file.write_at(&frame, tail.bytes)?;
+        tail.file.write_patiently_at(&frame, tail.bytes)?;
         tail.file.sync()?;
         tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
         tail.digest.update(&frame[..(end - tail.bytes) as usize]);

@@ -1,0 +1,11 @@
+# A write of the Raft log ended the node just before the ballast was given up
+
+Found by `test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog`, which failed once in CI, and once in 16 further runs on a busy machine.
+
+**How it showed.** Another program filled the catalog's volume. A voter that was still writing earlier entries got "No space left on device", and restarted.
+
+**Cause.** The ballast is given up by a task that looks every 250 ms. A write in that gap failed for good.
+
+**Fix.** A frame's write is repeated for up to two seconds while the volume is full. That is safe, unlike repeating a sync: nothing has been acknowledged, and the same bytes go to the same place.
+
+**Left.** Space is still measured, not reserved. A ledger for each volume should replace this wait.
