@@ -202,3 +202,20 @@ Three key nodes, six storage nodes and a [recorder](../docs/testing.md#on-real-m
 | Jobs | 468, counted for each tenant, half of them through `reprotect --all`. They rewrote 7,139,529 copies; the longest took 13.3 s. Each certificate verified and named all nine disks |
 | Audit | It verified, and had each revocation, destruction and swept copy |
 | Disks | No destroyed version's segment or key file, at the end or as any of 37 restarts found its disk. At the end, no plaintext and none of 596 samples of old ciphertext. The same search found live ciphertext on every storage node |
+
+## On the way to format 5
+
+All are debug builds on a busy machine, with the fault run at 800 requests a second and every family of faults.
+
+| Build | Run | Result |
+|---|---|---|
+| After the first merge | Two rounds, seeds 658896 and 658897 | Passed: 42 faults, 41 jobs, 328,412 checked operations |
+| Before 13e44177 | `--upgrade` from 8b37ca8, seed 453350 | Passed: 40 faults, 35 jobs, 263,592 operations |
+| The same | `--backups`, seed 164241 | Passed: 22 faults, 26 jobs, 240,018 operations |
+| 13e44177 | The testers' recorded load, 300 s each, seeds 770201 to 770203 | All three hold |
+
+None of those rounds drew `kill-beside-dead` or `power-cut`.
+
+Of the testers' 144 scripts for earlier bugs, 135 held after the first merge. `store-evicting_three_refuses_reads` showed [a regression](bugs/evicting-three-refuses-reads.md), and `stress-mass_start_never_gets_view` was not set up under the load. Both hold on 13e44177.
+`known-two_short_rollbacks` reads the file `member`, and holds once it reads `superblock`. Six start this release on data of format 1, which now needs `keyfall migrate`. Of those, `operator-restore_after_old_release_reuses_version` holds with that step added.
+The other five have no replacement yet: `known-certificate_says_names_sealed`, `leads-delete_without_lease_ends_old_retention`, `operator-eviction_hangs_during_upgrade`, `operator-resume_admits_old_release` and `power-cut_leaves_clear_catalog_for_good`.

@@ -12,6 +12,9 @@ and the tests of old formats took turns at their fixed ports.
 | Moving sync removal and the open bugs to a nightly run | Not taken: no check may go |
 | More than 12 real clusters at once | Not tried. Without namespaces the tests have 12 blocks of ports |
 
+From an empty `target` on 32 quiet cores, with the system packages installed and the crates fetched, 13e44177 took 542 s: 188 for the build, 182 for the Rust tests, and 256 for the open bugs, whose lane ends last.
+With the open bugs behind the Rust tests, a919c6cd took 641 s beside another build. One test failed in each of those runs, and neither shortened its step.
+
 Each change's gain was not measured alone on a quiet machine.
 
 The README's test command is now `cargo nextest run --workspace`, which CI calls. It skips documentation tests, so CI runs those apart. `cargo test --workspace` still runs the same tests.
