@@ -212,7 +212,7 @@ All are debug builds on a busy machine, with the fault run at 800 requests a sec
 | After the first merge | Two rounds, seeds 658896 and 658897 | Passed: 42 faults, 41 jobs, 328,412 checked operations |
 | Before 13e44177 | `--upgrade` from 8b37ca8, seed 453350 | Passed: 40 faults, 35 jobs, 263,592 operations |
 | The same | `--backups`, seed 164241 | Passed: 22 faults, 26 jobs, 240,018 operations |
-| 13e44177 | The testers' recorded load, 300 s each, seeds 770201 to 770203 | All three hold |
+| 13e44177 | The testers' recorded load, 300 s each, seeds 770201 to 770203 | All three hold. In the first, one key's search ran out of steps, and was not checked by other means |
 
 None of those rounds drew `kill-beside-dead` or `power-cut`.
 
