@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot do its work: {{ $labels.work }}"
           advice: "`keyfall status` gives the cause, such as a full or failing disk, and the next step."
+      - alert: KeyfallNodeLimping
+        expr: max(keyfall_cluster_problems{kind="node-limping"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A node is up, but works far worse than the others
+          advice: "`keyfall status` names the node and what to check, and says whether it will be evicted."
       - alert: KeyfallGroupsDegraded
         expr: max(keyfall_cluster_groups_degraded) > 0
         for: 30m
@@ -160,6 +167,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops lines of its log"
           advice: Check whatever reads its standard error.
+      - alert: KeyfallAccessLogAtRisk
+        expr: keyfall_access_log_copies < 2 or increase(keyfall_access_log_lost_records_total[15m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The records of the requests to {{ $labels.instance }} are on fewer than two nodes"
+          advice: "`keyfall node list` shows which storage nodes are down or full. `keyfall access-log` names what is lost."
       - alert: KeyfallCertificateExpiring
         expr: keyfall_certificate_seconds_left < 30 * 86400
         labels: { severity: warning }

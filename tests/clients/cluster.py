@@ -6,8 +6,9 @@ import json
 import os
 import socket
 import subprocess
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -43,6 +44,13 @@ def run(*command: str | Path, env: dict[str, str] | None = None) -> str:
     )
     assert done.returncode == 0, f"{command} exited {done.returncode}:\n{done.stderr}"
     return done.stdout
+
+
+def eventually(holds: Callable[[], bool]) -> None:
+    deadline = time.time() + 60
+    while not holds():
+        assert time.time() < deadline
+        time.sleep(0.05)
 
 
 def is_free(port: int) -> bool:
@@ -125,6 +133,11 @@ class Tenant:
     def with_new_key(self, *options: str) -> Tenant:
         keys = self.cluster.admin("access-key", "add", self.name, *options)
         return replace(self, access_key=keys["access_key"], secret_key=keys["secret_key"])
+
+    def audit(self) -> list[Any]:
+        config = {"KEYFALL_CONFIG": str(self.cluster.directory / "admin.toml")}
+        lines = run(os.environ["KEYFALL"], "audit", "list", self.name, "--json", env=config)
+        return [json.loads(line) for line in lines.splitlines()]
 
     def reprotect(self) -> None:
         """Returns once every key version that the tenant has had is destroyed."""

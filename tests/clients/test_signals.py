@@ -10,7 +10,7 @@ import ssl
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import closing
 from typing import TYPE_CHECKING
 from urllib.parse import urlsplit
@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import raw
-from cluster import Cluster, Tenant, run
+from cluster import Cluster, Tenant, eventually, run
 
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
@@ -55,13 +55,6 @@ def probe(cluster: Cluster, node: int, path: str) -> str:
         answer = refusal
     with answer:
         return str(answer.read().decode())
-
-
-def eventually(holds: Callable[[], bool]) -> None:
-    deadline = time.time() + 60
-    while not holds():
-        assert time.time() < deadline
-        time.sleep(0.05)
 
 
 def test_the_s3_certificate_is_reloaded_and_watched(cluster: Cluster) -> None:
@@ -105,6 +98,20 @@ def test_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Client)
     cluster.dev("start", "storage-1", "--no-wait")
     cluster.dev("reload")
     eventually(lambda: probe(cluster, 0, "/readyz") == "ready\n")
+
+
+def test_a_stop_gives_a_load_balancer_time_to_notice(tenant: Tenant) -> None:
+    """HAProxy takes a node out after three failed checks, two seconds apart."""
+    cluster = tenant.cluster
+    assert probe(cluster, 0, "/readyz").startswith("ready")
+    noticed = time.time() + 6
+    os.kill(cluster.nodes()[0]["pid"], signal.SIGTERM)
+    while time.time() < noticed:
+        answer = raw.send_signed(tenant, "GET", "/")
+        assert answer.status == 200
+    assert answer.headers["connection"] == "close"
+    eventually(lambda: cluster.nodes()[0]["pid"] is None)
+    cluster.dev("start", "storage-1")
 
 
 def test_a_node_that_restarts_itself_survives_every_reload(cluster: Cluster) -> None:

@@ -25,6 +25,9 @@ def source(tmp_path: Path) -> Path:
         path = tmp_path / "source" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(os.urandom(size))
+        # Objects' dates are whole seconds, so a file could look newer than its upload.
+        second = int(path.stat().st_mtime)
+        os.utime(path, (second, second))
     return tmp_path / "source"
 
 

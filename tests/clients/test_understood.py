@@ -185,6 +185,47 @@ def test_framing_with_no_decoded_length_is_not_stored(tenant: Tenant) -> None:
     assert raw.send_signed(tenant, "GET", KEY).code == "NoSuchKey"
 
 
+@pytest.mark.parametrize(
+    "body", [b"plain", b"4\r\nbegins as chunks do", b"cafe", bytes(2 * MIB)], ids=len
+)
+def test_a_plain_body_may_call_itself_chunked(tenant: Tenant, s3: S3Client, body: bytes) -> None:
+    headers = {"Content-Encoding": "gzip, aws-chunked"}
+    assert raw.send_signed(tenant, "PUT", KEY, headers, body).status == 200
+    got = s3.get_object(Bucket="data", Key="key")
+    assert (got["ContentEncoding"], got["Body"].read()) == ("gzip", body)
+
+
+def test_every_listing_ignores_every_empty_parameter(tenant: Tenant, s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="key")
+    upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
+    empty = (
+        "bucket-region=&delimiter=&encoding-type=&fetch-owner=&key-marker=&marker=&max-buckets="
+        "&max-keys=&max-parts=&max-uploads=&part-number-marker=&prefix=&start-after="
+        "&upload-id-marker=&version-id-marker="
+    )
+    listings = ("/?", "/data?", "/data?list-type=2&", "/data?versions=&", "/data?uploads=&")
+    for listing in (*listings, f"{KEY}?uploadId={upload}&"):
+        plain = raw.send_signed(tenant, "GET", listing[:-1])
+        assert (200, raw.send_signed(tenant, "GET", listing + empty).body) == (
+            plain.status,
+            plain.body,
+        )
+
+
+def test_an_upload_id_marker_is_only_compared_as_text(s3: S3Client) -> None:
+    ids = [s3.create_multipart_upload(Bucket="data", Key=key)["UploadId"] for key in "aaab"]
+
+    def listed(**markers: Any) -> list[str]:
+        page = s3.list_multipart_uploads(Bucket="data", **markers)
+        return [upload["UploadId"] for upload in page["Uploads"]]
+
+    of_a = sorted(ids[:3])
+    assert listed(UploadIdMarker="no id") == [*of_a, ids[3]]
+    for marker in ("!", "0", "z", of_a[1], of_a[1][:-1], of_a[1] + "x"):
+        later = [upload for upload in of_a if upload > marker]
+        assert listed(KeyMarker="a", UploadIdMarker=marker) == [*later, ids[3]]
+
+
 @pytest.mark.parametrize("mark", [b"", b"\xef\xbb\xbf"])
 def test_xml_may_refer_to_any_character(tenant: Tenant, s3: S3Client, mark: bytes) -> None:
     for key in ("\U0001f511 & \U00020bb7", "plain"):
@@ -259,6 +300,8 @@ def test_an_upload_begun_with_no_algorithm_takes_that_of_its_parts(s3: S3Client)
     sent = s3.upload_part(**upload, PartNumber=1, Body=b"body", ChecksumAlgorithm="CRC32")
     upload["MultipartUpload"] = {"Parts": [{"PartNumber": 1, "ETag": sent["ETag"]}]}
     with refused("InvalidRequest"):
+        s3.complete_multipart_upload(**upload, ChecksumCRC32C="AAAAAA==")
+    with refused("BadDigest"):
         s3.complete_multipart_upload(**upload, ChecksumCRC64NVME="AAAAAAAAAAA=")
     assert s3.complete_multipart_upload(**upload)["ChecksumCRC32"] == sent["ChecksumCRC32"]
     # A repeat is judged like the first.

@@ -88,6 +88,12 @@ paths:
     delete:
       summary: Revoke an access key. Returns once no node accepts it
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/s3-endpoints:
+    get:
+      summary: Where up to 32 healthy storage nodes serve S3
+      responses:
+        "200": { description: URLs, content: { application/json: { schema: { type: array, items: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/access-keys/confirm:
     post:
       summary: Accept the access keys of a restored backup that no disk could bring up to date
@@ -104,6 +110,15 @@ paths:
       responses:
         "200": { description: The estimate, content: { application/json: { schema: { $ref: "#/components/schemas/DryRun" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/write-off:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: Search every member's disk for up to 64 chunks that are reported lost. Changes nothing
+      responses: { "200": { description: What can be written off, content: { application/json: { schema: { $ref: "#/components/schemas/WriteOffReport" } } } }, default: { $ref: "#/components/responses/Error" } }
+    post:
+      summary: Search again, and let proofs pass over these chunks
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [chunks], properties: { chunks: { type: array, maxItems: 64, items: { type: string } } } } } } }
+      responses: { "200": { description: What this call wrote off, content: { application/json: { schema: { $ref: "#/components/schemas/WriteOffReport" } } } }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/prune:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
@@ -167,6 +182,7 @@ paths:
                   job: { type: integer }
                   lacks_marks: { type: boolean, description: "An old release ended the job, so a version may be late and not be marked" }
                   predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
+                  since: { type: [string, "null"], format: date-time, description: "On the first page: the leak, or else the revocation" }
                   next: { type: [string, "null"] }
                   versions:
                     type: array
@@ -202,13 +218,13 @@ paths:
                   tenant: { type: string }
                   bytes: { type: integer }
                   objects: { type: integer }
-                  quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] } } }
+                  quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: integer, x-absent-if-unset: true }, bytes_per_s: { type: integer, x-absent-if-unset: true } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/quota:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
       summary: Replace the tenant's quota. A limit that is left out is lifted
-      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: [integer, "null"], minimum: 1 }, bytes_per_s: { type: [integer, "null"], minimum: 1 } } } } } }
       responses: { "200": { description: Done, content: { application/json: { schema: { type: object, properties: {} } } } }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/certificate.html:
     parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }]
@@ -272,6 +288,8 @@ paths:
                 tenants: { $ref: "#/components/schemas/Tenants" }
                 again: { type: boolean, default: false, description: Revoke the current version even while a job is open }
                 attach: { type: boolean, default: false, description: "Change nothing, and name each tenant's newest job" }
+                reason: { type: string, maxLength: 256, description: Goes into the audit and the certificate }
+                leaked_at: { type: string, format: date-time, description: Likewise }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/sweep:
     post:
@@ -314,6 +332,49 @@ paths:
         - { name: text, in: query, description: "Must be in the actor, the action or the detail", schema: { type: string } }
         - { name: cursor, in: query, description: The previous page's `next`, schema: { type: string } }
       responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/tenants/{tenant}/access-log:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: A page of the tenant's S3 requests. Send the same filters with each page's cursor
+      parameters: &access-log-search
+        - { name: since, in: query, schema: { $ref: "#/components/schemas/Time" } }
+        - { name: until, in: query, schema: { $ref: "#/components/schemas/Time" } }
+        - { name: access_key, in: query, schema: { type: string } }
+        - { name: bucket, in: query, schema: { type: string } }
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: cursor, in: query, schema: { type: string } }
+      responses: &access-log-page
+        "200": { description: The page, content: { application/json: { schema: { $ref: "#/components/schemas/AccessLogPage" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/access-log:
+    get:
+      summary: The same for the requests that name no access key of any tenant
+      parameters: *access-log-search
+      responses: *access-log-page
+  /v1/evidence/receipts:
+    post:
+      summary: Audit and sign that the caller has exported a folder of evidence
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, sha256]
+              properties: { tenants: { $ref: "#/components/schemas/Names" }, sha256: { type: string, description: Of its SHA256SUMS } }
+      responses:
+        "200":
+          description: The receipt
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  export:
+                    type: object
+                    properties: { at: { $ref: "#/components/schemas/Time" }, by: { type: string }, sha256: { type: string }, tenants: { $ref: "#/components/schemas/Names" } }
+                  signature: { type: object, properties: { certificate: { type: string }, value: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/audit/verify:
     post:
       summary: Check every chain on every voter
@@ -484,10 +545,30 @@ paths:
             schema:
               type: object
               required: [name, sha256]
-              properties: { name: { type: string }, sha256: { type: string, description: "Of the token, in hexadecimal" } }
+              properties:
+                name: { type: string }
+                sha256: { type: string, description: "Of the token, in hexadecimal" }
+                role: { enum: [viewer, responder, admin], default: admin }
+                tenant: { type: string, description: Limits a viewer or a responder }
+                expires_at: { type: string, format: date-time }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/admin-tokens/{name}:
     parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    get:
+      summary: What a token may do
+      responses:
+        "200":
+          description: Its limits
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: { type: string }
+                  role: { enum: [viewer, responder, admin] }
+                  tenant: { type: [string, "null"] }
+                  expires_at: { type: [string, "null"], format: date-time }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       summary: Withdraw a token. Returns once no key node accepts it
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
@@ -519,7 +600,7 @@ components:
   responses:
     Settings: { description: The settings, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
     Done: { description: Done, content: { application/json: { schema: { type: object } } } }
-    Error: { description: "400 invalid, 401 unauthorized, 404 not-found, 409 not-safe-yet, 503 unavailable", content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
+    Error: { description: "400 invalid, 401 unauthorized, 403 forbidden, 404 not-found, 409 not-safe-yet, 503 unavailable", content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
     Keys: { description: All of the tenant's versions, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Key" } } } } }
     KeyChanges: { description: One for each tenant, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/KeyChange" } } } } }
     AuditEntries:
@@ -533,6 +614,15 @@ components:
               next: { type: [string, "null"], description: Null after the last page }
 
   schemas:
+    WriteOffReport:
+      type: object
+      properties:
+        chunks: { type: array, items: { type: object, properties: { chunk: { type: string }, object: { type: string } } } }
+        disks_outstanding: { $ref: "#/components/schemas/UnsearchedDisks" }
+    UnsearchedDisks:
+      type: array
+      description: They were not searched, and may have a copy
+      items: { type: object, properties: { node: { type: string }, kind: { type: string }, reason: { type: string } } }
     Time: { type: string, format: date-time }
     TimeOrNull: { type: [string, "null"], format: date-time }
     Names: { type: array, items: { type: string } }
@@ -552,7 +642,7 @@ components:
     Error:
       type: object
       properties:
-        code: { enum: [invalid, unauthorized, not-found, not-safe-yet, unavailable] }
+        code: { enum: [invalid, unauthorized, forbidden, not-found, not-safe-yet, unavailable] }
         message: { type: string }
         blockers: { $ref: "#/components/schemas/Blockers" }
     LostRanges:
@@ -577,6 +667,8 @@ components:
         scrub_every: { type: string }
         range_split_bytes: { type: integer }
         trust_syncs: { type: boolean }
+        access_log_keep: { type: string }
+        access_log_bytes: { type: integer }
     Health:
       type: object
       properties:
@@ -608,6 +700,8 @@ components:
         bytes_left: { type: integer }
         sweep_bytes_per_s: { type: integer }
         foreground_p99_us: { type: integer, description: On the worst node }
+        read_p99_us: { type: integer, description: "Of all nodes' clients, in the last ten seconds" }
+        write_p99_us: { type: integer, description: "Of all nodes' clients, in the last ten seconds" }
         format: { type: integer, description: The cluster's format version }
         problems: { $ref: "#/components/schemas/Blockers" }
         warnings: { $ref: "#/components/schemas/Blockers" }
@@ -618,17 +712,54 @@ components:
         created: { type: boolean }
         access_key: { type: [string, "null"] }
         secret_key: { type: [string, "null"] }
+    AccessLogPage:
+      type: object
+      properties:
+        records:
+          type: array
+          items:
+            type: object
+            properties:
+              time: { $ref: "#/components/schemas/Time" }
+              request_id: { type: string }
+              access_key: { type: [string, "null"] }
+              address: { type: [string, "null"] }
+              operation: { type: [string, "null"] }
+              bucket: { type: [string, "null"] }
+              key: { type: [string, "null"] }
+              version_id: { type: [string, "null"] }
+              status: { type: integer }
+              bytes: { type: integer }
+              modified: { type: [string, "null"], format: date-time }
+              objects:
+                type: array
+                items: { type: object, properties: { bucket: { type: string }, key: { type: string }, version_id: { type: [string, "null"] } } }
+        gaps:
+          type: array
+          description: The log may lack requests that the node answered in this time. The last page has those that still go on
+          items: { type: object, properties: { node: { type: string }, from: { $ref: "#/components/schemas/Time" }, to: { $ref: "#/components/schemas/Time" } } }
+        next: { type: [string, "null"] }
     Rights:
       type: object
       required: [write, release_locks]
       properties:
         write: { type: boolean }
         release_locks: { type: boolean, description: May lift legal holds and bypass GOVERNANCE retention }
+        terms:
+          type: [object, "null"]
+          description: What narrows the key. A field that is null or left out narrows nothing
+          properties:
+            label: { type: [string, "null"] }
+            imports: { type: boolean, description: "Widens the key: it may set versions' ids, dates and ETags, as `keyfall import` does" }
+            scopes: { type: [array, "null"], items: { type: string }, description: Each is BUCKET or BUCKET/PREFIX }
+            allow: { type: [array, "null"], items: { enum: [read, list, write, delete, delete-version, lock, configure] } }
+            expires_at: { type: [string, "null"], format: date-time }
     AccessKey:
       type: object
       properties:
         access_key: { type: string }
         rights: { $ref: "#/components/schemas/Rights" }
+        last_used_at: { type: [string, "null"], format: date-time, description: Up to an hour early }
         created_at: { $ref: "#/components/schemas/Time" }
         revision: { type: integer }
     Key:
@@ -787,6 +918,11 @@ components:
               bytes_rewritten: { type: integer }
               copies_rewritten: { type: integer }
         key_nodes_erased: { $ref: "#/components/schemas/Names" }
+        written_off:
+          type: array
+          x-absent-if-unset: true
+          description: Absent unless an admin has written off lost chunks of the tenant
+          items: { type: object, properties: { chunks: { type: array, items: { type: string } }, ordered_at: { type: string }, ordered_by: { type: string }, disks_outstanding: { $ref: "#/components/schemas/UnsearchedDisks" } } }
         disks_outstanding:
           type: array
           items: { type: object, properties: { node: { type: string }, kind: { $ref: "#/components/schemas/NodeKind" }, reason: { type: string } } }

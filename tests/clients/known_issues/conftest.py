@@ -1,4 +1,4 @@
-"""Gives each test a time limit and a machine of its own, and turns mishaps into skips."""
+"""Gives each test a time limit and a machine of its own."""
 
 from __future__ import annotations
 
@@ -28,12 +28,10 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Generator[None, object, object]:
     mark = pyfuncitem.get_closest_marker("time_limit")
     seconds = mark.args[0] if mark else TIME_LIMIT_S
-    signal.signal(signal.SIGALRM, lambda *_: pytest.skip(f"{pyfuncitem.name}: over {seconds} s"))
+    signal.signal(signal.SIGALRM, lambda *_: pytest.fail(f"{pyfuncitem.name}: over {seconds} s"))
     # It repeats, in case the test hangs again as it cleans up.
     signal.setitimer(signal.ITIMER_REAL, seconds, 10)
     try:
         return (yield)
-    except MISHAPS as error:
-        pytest.skip(f"{pyfuncitem.name}: not set up: {type(error).__name__}: {error}")
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)

@@ -11,7 +11,7 @@ from typing import Literal
 from cluster import run
 
 from .lab import Bucket, Env, Lab, in_parallel
-from .verdicts import require, within
+from .verdicts import need, require, within
 
 
 def mount_disk(lab: Lab, name: str, mib: int) -> None:
@@ -104,7 +104,7 @@ class WallClock:
 
     def __init__(self, lab: Lab) -> None:
         libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        require(libraries, "libfaketime is not installed")
+        need(libraries, "libfaketime")
         self.file = lab.scratch / "clock"
         self.env = {
             "LD_PRELOAD": str(libraries[0]),

@@ -71,6 +71,7 @@ def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
     bucket = lab.bucket("acme")
     in_parallel(lambda n: put_metadata(bucket, str(n)), range(3500))
     lab.dev("stop", "storage-3")
+    (lab.data("storage-3") / "segments/ballast").unlink()  # Or the snapshot would fit in its space.
     take_space(lab, "storage-3", leave=30 * MIB)  # Over twice the headroom.
     # The others' logs move on so far that the node needs a snapshot.
     in_parallel(lambda _: put_metadata(bucket, "0"), range(4500))
@@ -103,7 +104,6 @@ def test_deleting_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab, one_i
     expect(within(10, lambda: put_metadata(bucket, "new") == 200), "new objects are refused")
 
 
-@open_bug("full-catalog-never-shrinks")
 @pytest.mark.time_limit(180)
 def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> None:
     found_on_small_disks(lab, 256, "delete_grace=1s")

@@ -17,7 +17,7 @@ from cluster import MIB
 from .faults import found_on_small_disks, free_bytes, mount_disk, take_space
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .test_full_disks import put_metadata, ran_out_of_space
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def spooled_bytes(pid: int) -> int:
@@ -139,7 +139,6 @@ def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: 
     expect(is_over, "a rewrite has begun, and does not end")
 
 
-@open_bug("deletes-fill-disks-with-raft-log")
 @pytest.mark.time_limit(240)
 def test_deletes_end_no_node_on_full_disks_while_one_is_down(lab: Lab) -> None:
     found_on_small_disks(lab, 256)
@@ -166,7 +165,6 @@ def test_deletes_end_no_node_on_full_disks_while_one_is_down(lab: Lab) -> None:
     require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
 
 
-@open_bug("metadata-wedges-tiny-disks")
 @pytest.mark.time_limit(140)
 def test_deletes_make_room_when_the_rows_in_memory_outgrow_the_free_space(lab: Lab) -> None:
     found_on_small_disks(lab, 100, "delete_grace=1s")

@@ -15,7 +15,6 @@ BODY = b"123456789"
 ITS_CRC64NVME = "rosUhgp5mIg="
 
 
-@open_bug("very-slow-download-is-cut")
 def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
     lab.found()
     bucket, body, got = lab.bucket("acme"), bytes(8 << 20), b""
@@ -32,7 +31,6 @@ def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
     expect(got == body, "the download was cut", sign=got)
 
 
-@open_bug("right-checksum-of-other-algorithm-refused")
 def test_a_right_crc64nvme_completes_an_upload_of_crc32_parts(lab: Lab) -> None:
     lab.found()
     bucket = lab.bucket("acme")
@@ -51,6 +49,8 @@ def test_a_right_crc64nvme_completes_an_upload_of_crc32_parts(lab: Lab) -> None:
     claim = {"x-amz-checksum-crc64nvme": ITS_CRC64NVME}
     bucket.must("PUT", "whole", BODY, claim)
 
+    wrong = {"x-amz-checksum-crc64nvme": "AAAAAAAAAAA="}
+    assert bucket.send("POST", f"key?uploadId={upload}", parts, wrong).code == "BadDigest"
     answer = bucket.send("POST", f"key?uploadId={upload}", parts, claim)
 
     expect(answer.code is None, f"it gets {answer.code}", sign=answer.status < 500)

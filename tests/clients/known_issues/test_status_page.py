@@ -11,13 +11,13 @@ from urllib.parse import quote
 from playwright.sync_api import Error, Page, sync_playwright
 
 from .lab import Lab
-from .verdicts import NotSetUp, expect, require, within
+from .verdicts import NotSetUp, expect, need, require, within
 
 
 @contextmanager
 def page_of(lab: Lab, tenant: str) -> Iterator[Page]:
     chromium = shutil.which("chromium")
-    require(chromium, "Chromium is not installed")
+    need(chromium, "Chromium")
     try:
         with sync_playwright() as playwright:
             browser = playwright.chromium.launch(executable_path=chromium, args=["--disable-quic"])

@@ -13,7 +13,7 @@ from cluster import MIB, run
 
 from .lab import STORAGE, Lab, in_parallel
 from .test_full_disks import put_metadata, ran_out_of_space
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def test_a_job_ends_on_a_file_system_that_cannot_allocate(lab: Lab) -> None:
@@ -86,7 +86,6 @@ def fill(folder: Path, name: str = "foreign") -> None:
     within(5, allocate)  # It fails if the node writes between the measuring and the taking.
 
 
-@open_bug("catalog-volume-has-no-ballast")
 def test_status_names_a_full_volume_of_the_catalogs_own(lab: Lab) -> None:
     folder = found_with_catalog_volumes(lab)[0]
     lab.settle()
@@ -121,7 +120,6 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
     expect(not within(10, has_ended), "a node ran out of space, and ended or cannot start")
 
 
-@open_bug("catalog-volume-has-no-ballast")
 def test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume(lab: Lab) -> None:
     folder = found_with_catalog_volumes(lab)[0]
     bucket = lab.bucket("acme").through("storage-2")

@@ -1,4 +1,4 @@
-"""How a test ends. Only `expect` can show a bug; a scenario that was not reached is a skip."""
+"""How a test ends. Only `expect` can show a bug; a scenario that was not reached fails."""
 
 from __future__ import annotations
 
@@ -37,6 +37,12 @@ MISHAPS = (
 def open_bug(name: str) -> pytest.MarkDecorator:
     """Remove this mark with the fix, and the test guards it."""
     return pytest.mark.xfail(raises=BugShown, strict=False, reason=f"journal/bugs/{name}.md")
+
+
+def need(present: object, what: str) -> None:
+    """Only a missing tool skips a test, since a bug can also make a set-up fail."""
+    if not present:
+        pytest.skip(f"{what} is not installed")
 
 
 def require(holds: object, otherwise: str) -> None:

@@ -64,6 +64,8 @@ enum Command {
     /// Create, list and delete tenants
     #[command(subcommand)]
     Tenant(operate::tenant::Command),
+    /// Copy buckets from another S3 store, with their versions, dates and locks
+    Import(operate::import::Args),
     /// A tenant's S3 credentials
     #[command(subcommand)]
     AccessKey(operate::tenant::AccessCommand),
@@ -81,6 +83,11 @@ enum Command {
     Audit(operate::audit::Command),
     /// List the object versions that a tenant's newest job found under a revoked key
     Exposure(operate::exposure::Args),
+    /// List a tenant's S3 requests: who read or changed what, when and from where
+    AccessLog(operate::access_log::Args),
+    /// Save an incident's evidence in one folder, and verify such a folder
+    #[command(subcommand)]
+    Evidence(operate::evidence::Command),
     /// Count what a storage node's files hold under each key version, from the files alone
     Inspect { data_dir: PathBuf },
     /// List, add, drain and evict nodes
@@ -143,10 +150,13 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Reprotect(args) => wait(operate::reprotect::run(args, session)),
         Command::Status { tenant } => wait(operate::status::run(tenant.as_deref(), session)),
         Command::Tenant(command) => wait(operate::tenant::run(command, session)),
+        Command::Import(args) => wait_on_all_cores(operate::import::run(args, session)),
         Command::AccessKey(command) => wait(operate::tenant::run_access(command, session)),
         Command::Key(command) => wait(operate::key::run(command, session)),
         Command::Sweep(command) => wait(operate::sweep::run(command, session)),
         Command::Certificate(command) => wait(operate::certificate::run(command, session)),
+        Command::AccessLog(args) => wait(operate::access_log::run(args, session)),
+        Command::Evidence(command) => wait(operate::evidence::run(command, session)),
         Command::Exposure(args) => wait(operate::exposure::run(args, session)),
         Command::Audit(command) => wait(operate::audit::run(command, session)),
         Command::Inspect { data_dir } => inspect::run(&data_dir, out),

@@ -157,8 +157,8 @@ async fn a_version_whose_read_is_in_an_archive_is_not_listed_as_unread() {
     client.get("files", "key", None).await.unwrap();
     assert_eq!(read(), true);
     cluster.run(&archive(&cluster.key_nodes()[0]));
-    assert_eq!(
-        common::eventually("the erasure", || Some(read()).filter(|it| it != true)),
-        Value::Null
-    );
+    common::eventually("the erasure", || {
+        (!cluster.run("audit list acme").contains("custodian-unwrap")).then_some(())
+    });
+    assert_eq!(read(), true);
 }

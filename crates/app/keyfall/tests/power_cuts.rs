@@ -129,12 +129,13 @@ async fn with_trusted_syncs_such_a_power_cut_ends_unaided() {
     assert_serves(&client).await;
 }
 
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
 /// Control takes `orders` on two of its three voters. One of those is then abandoned, and the other
 /// goes back to before them. The nodes of `also_cut` lose power too.
 fn lose_the_end_of_controls_log(cluster: &Cluster, also_cut: &[&str], orders: impl FnOnce()) {
-    let copy = |from: &Path, to: &Path| {
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-    };
     let (data, image) = (cluster.key_nodes().remove(1).data_dir, cluster.dir().join("image"));
     cluster.dev("stop key-3 --kill");
     cluster.dev("stop key-2 --kill");
@@ -192,6 +193,67 @@ async fn a_key_that_control_forgot_keeps_its_number_and_the_one_before_stays_rev
     let storage = ["storage-1", "storage-2", "storage-3"];
     lose_the_end_of_controls_log(&cluster, &storage, || _ = cluster.run("key revoke acme --yes"));
     await_key_states(&cluster, &["revoked", "active"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_trusted_syncs_control_recalls_again_after_it_has_lost_its_first_recall() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await;
+    let keys = [(); 2].map(|()| cluster.json("access-key add acme")["access_key"].clone());
+    let keys = keys.map(|id| id.as_str().unwrap().to_owned());
+    cluster.run("settings set trust_syncs=true");
+    cluster.wait_until_settled();
+    let voters = &cluster.key_nodes()[1..];
+    for voter in voters {
+        cluster.dev(&format!("stop {} --kill", voter.name));
+        copy(&voter.data_dir, &cluster.dir().join(format!("image-of-{}", voter.name)));
+    }
+    cluster.dev("start key-2");
+    for (losses, key) in keys.iter().enumerate() {
+        let revoke = format!("access-key revoke acme {key} --yes");
+        eventually(&revoke, || (cluster.try_run(&revoke).0 == 0).then_some(()));
+        ["key-1", "key-2", "key-3"].iter().for_each(|name| cluster.cut_power(name));
+        for voter in voters {
+            std::fs::remove_dir_all(&voter.data_dir).unwrap();
+            copy(&cluster.dir().join(format!("image-of-{}", voter.name)), &voter.data_dir);
+            cluster.dev(&format!("start {} --no-wait", voter.name));
+        }
+        eventually("control to recall the revocations", || {
+            let (code, listed) = cluster.try_run("access-key list acme");
+            (code == 0 && !keys[..=losses].iter().any(|key| listed.contains(key))).then_some(())
+        });
+        assert_serves(&client).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_outlast_moves_of_their_groups_that_control_recalls_too_late() {
+    let cluster = Cluster::up(5);
+    let client = fill(&cluster).await;
+    let storage = Vec::from_iter(cluster.storage_nodes().into_iter().map(|node| node.name));
+    let body = |number: usize| vec![number as u8; 20_000];
+    lose_the_end_of_controls_log(&cluster, &[], || {
+        for name in &storage[..2] {
+            let drain = format!("node drain {name} --wait");
+            eventually(&drain, || (cluster.try_run(&drain).0 == 0).then_some(()));
+        }
+        let writes = async {
+            for number in 0..OBJECTS {
+                client.put(BUCKET, &format!("moved-{number}"), body(number).into()).await.unwrap();
+            }
+        };
+        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(writes));
+        storage.iter().for_each(|name| cluster.cut_power(name));
+    });
+    cluster.run("access-key add acme");
+    storage.iter().for_each(|name| _ = cluster.dev(&format!("start {name} --no-wait")));
+    assert_serves(&client).await;
+    assert!(cluster.run("audit list").contains("had other members"));
+    cluster.run("reprotect acme --yes");
+    for number in 0..OBJECTS {
+        let object = client.get(BUCKET, &format!("moved-{number}"), None).await.unwrap();
+        assert_eq!(object.body, body(number));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::fs;
 
 use bytes::Bytes;
 use common::{Cluster, Node, eventually};
-use keyfall_s3_client::Client;
+use keyfall_s3_client::{Client, Method, Request};
 use keyfall_testing::files_under;
 use serde_json::Value;
 
@@ -72,21 +72,24 @@ fn start_on_an_empty_disk(cluster: &Cluster, name: &str) {
     cluster.dev(&format!("start {name}"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_object_with_no_good_copy_is_named_and_its_deletion_ends_the_job() {
+/// Stores the object `lost`, damages all its copies, and begins a job. Returns the version's id.
+async fn block_a_job(
+    cluster: &Cluster,
+    client: &Client,
+    lock: fn(Request) -> Request,
+) -> Option<String> {
     const SIZE: usize = 200_000;
-    let cluster = Cluster::up_with("--nodes 3 --set delete_grace=1s");
-    let client = fill(&cluster).await.remove(0);
     // So that the object has a file to itself on each node.
     cluster.run("key rotate acme");
     let nodes = cluster.storage_nodes();
     let lost = loop {
-        let put = client.put_held(BUCKET, "lost", vec![7; SIZE].into()).await.unwrap();
-        if copies(&cluster, &nodes, 2) > 0 {
+        let put = lock(Request::new(Method::PUT, BUCKET, "lost")).digested_body(vec![7; SIZE]);
+        let put = client.send(put).await.unwrap().meta();
+        if copies(cluster, &nodes, 2) > 0 {
             break put.version_id;
         }
     };
-    eventually("its copies", || (copies(&cluster, &nodes, 2) == 3).then_some(()));
+    eventually("its copies", || (copies(cluster, &nodes, 2) == 3).then_some(()));
     cluster.dev("down");
     let segments = nodes.iter().flat_map(|node| files_under(&node.data_dir.join("segments")));
     for file in segments.filter(|file| file.to_string_lossy().contains("-v2-")) {
@@ -97,7 +100,43 @@ async fn an_object_with_no_good_copy_is_named_and_its_deletion_ends_the_job() {
     cluster.dev("up");
 
     cluster.run("reprotect acme --no-wait --yes");
-    assert_eq!(await_blocker(&cluster, "no-good-copy")["object"], "files/lost");
+    assert_eq!(await_blocker(cluster, "no-good-copy")["object"], "files/lost");
+    lost
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_off_ends_the_job_and_keeps_the_version_and_its_compliance_lock() {
+    let cluster = Cluster::up_with("--nodes 3");
+    let client = fill(&cluster).await.remove(0);
+    let retain = |put: Request| {
+        put.header("x-amz-object-lock-mode", "COMPLIANCE")
+            .header("x-amz-object-lock-retain-until-date", "2099-01-01T00:00:00Z")
+    };
+    let lost = block_a_job(&cluster, &client, retain).await;
+    let found = cluster.json("key write-off acme --dry-run");
+    assert_eq!(found["chunks"][0]["object"], "files/lost");
+    assert!(!cluster.run("audit list acme").contains("write-off"));
+
+    assert_eq!(cluster.json("key write-off acme --yes"), found);
+    await_end_of_job(&cluster);
+    let chunk = found["chunks"][0]["chunk"].as_str().unwrap();
+    assert_eq!(cluster.json("certificate show acme")["written_off"][0]["chunks"][0], chunk);
+    assert!(cluster.run("certificate show acme").contains("listed as written off"));
+    let audit = cluster.run("audit list acme --json");
+    assert!(audit.lines().any(|line| line.contains("write-off") && line.contains(chunk)));
+    let version = lost.as_deref();
+    client.head(BUCKET, "lost", version).await.unwrap();
+    assert_eq!(client.delete(BUCKET, "lost", version).await.unwrap_err().code(), "AccessDenied");
+    assert_eq!(client.get(BUCKET, "lost", version).await.unwrap_err().code(), "ServiceUnavailable");
+    cluster.wait_until_settled();
+    assert_recovered(&cluster, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_with_no_good_copy_is_named_and_its_deletion_ends_the_job() {
+    let cluster = Cluster::up_with("--nodes 3 --set delete_grace=1s");
+    let client = fill(&cluster).await.remove(0);
+    let lost = block_a_job(&cluster, &client, Request::held).await;
     let refusal = client.get(BUCKET, "lost", lost.as_deref()).await.unwrap_err();
     assert_eq!(refusal.code(), "ServiceUnavailable");
     client.set_hold(BUCKET, "lost", lost.as_deref(), false).await.unwrap();

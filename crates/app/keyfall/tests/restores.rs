@@ -540,7 +540,7 @@ async fn tenants_from_after_the_backup_stop_neither_backups_nor_a_repeated_delet
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_read_whose_entry_a_restore_has_lost_is_unknown_to_the_list_of_exposed_objects() {
+async fn a_read_whose_entry_a_restore_has_lost_is_still_in_the_list_of_exposed_objects() {
     let (cluster, s3) = with_an_object(3).await;
     let was_read = || {
         let said = eventually("the list", || {
@@ -557,7 +557,7 @@ async fn a_read_whose_entry_a_restore_has_lost_is_unknown_to_the_list_of_exposed
     cluster.dev("down");
     restore(&cluster, &cluster.key_nodes());
     start(&cluster, &cluster.storage_nodes());
-    assert_eq!(was_read(), None);
+    assert_eq!(was_read(), Some(true));
 
     insist(&cluster, "sweep resume acme");
     cluster.run("key destroy acme --wait --yes");

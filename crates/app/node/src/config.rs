@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keyfall_admin::AdminConfig;
@@ -56,14 +57,32 @@ pub struct S3Config {
     pub domain: Option<String>,
     #[serde(default = "S3Config::default_region")]
     pub region: String,
+    /// The length of a day in the lifecycle rules that are set through this node. Only tests shorten it.
+    #[serde(
+        default = "S3Config::whole_day",
+        with = "keyfall_types::duration",
+        skip_serializing_if = "is_whole_day"
+    )]
+    pub lifecycle_day: Duration,
     #[serde(default)]
     pub limits: keyfall_gateway::Limits,
+    /// The access log believes the `X-Forwarded-For` of these alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<keyfall_gateway::AddressRange>,
 }
 
 impl S3Config {
     pub fn default_region() -> String {
         "us-east-1".into()
     }
+
+    pub fn whole_day() -> Duration {
+        Duration::from_hours(24)
+    }
+}
+
+fn is_whole_day(day: &Duration) -> bool {
+    *day == S3Config::whole_day()
 }
 
 const fn yes() -> bool {

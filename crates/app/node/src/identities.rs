@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use keyfall_net::pki::{HOST_KEY_FILE, HostKey, Identity};
 use keyfall_net::{Net, Role};
 use keyfall_proto::view::NodeKind;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -64,7 +63,7 @@ impl Identities {
             "{} is another node's; {ADVICE}",
             dir.join(identity_file(Role::Custodian)).display()
         );
-        let listener = TcpListener::bind(config.listen).await.with_context(|| {
+        let listener = keyfall_net::listen_on(config.listen).with_context(|| {
             format!("cannot listen on {}; stop what uses it, or change `listen`", config.listen)
         })?;
         let key_threads = (!stores).then(KeyThreads::start).transpose()?;

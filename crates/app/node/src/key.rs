@@ -15,8 +15,9 @@ use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::Host;
+use crate::{Host, unlabelled};
 
 /// Why a former key node does not start.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +41,7 @@ pub struct KeyParts {
     pub(crate) control: Option<Control>,
     pub(crate) member: Member,
     keys: KeyService,
-    _reserve: Reserve,
+    _reserve: AbortOnDropHandle<()>,
 }
 
 impl KeyParts {
@@ -49,12 +50,15 @@ impl KeyParts {
         if config.kind == NodeKind::KeyVoter {
             keyfall_control::refuse_orders_until_open(&net);
         }
-        Applicant::new(net.clone(), config.clone()).await?.check_cluster().await?;
+        let applicant = Applicant::new(net.clone(), config.clone()).await?;
+        applicant.check_cluster().await?;
+        unlabelled::refuse_other_clusters(&net, &applicant, config.kind).await?;
+        drop(applicant);
         let volumes = config.volumes.clone();
         if let Err(error) = volumes.run(Volumes::note_mounts).await {
             tracing::warn!(%error, "cannot note the mounts in `data_dir`");
         }
-        let mut reserve = Reserve::start(data.clone()).await;
+        let reserve = Reserve::open(&data).await?;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
         // An applicant tells the network where the voters are.
         let has_left_meanwhile = async {
@@ -95,10 +99,9 @@ impl KeyParts {
             }
             joined => joined?,
         };
-        Reserve::renew_ballast(&data).await;
+        let reserve = reserve.keep_for(member.clone());
         let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
-        reserve.report_to(member.clone());
         member.start_renewing();
         Ok(Self { control, member, keys, _reserve: reserve })
     }

@@ -8,6 +8,7 @@ mod node;
 mod restart_proof;
 mod run;
 mod storage;
+mod unlabelled;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
 pub use data_dir::claim as claim_data_dir;

@@ -8,6 +8,7 @@ use anyhow::Result;
 use keyfall_admin::Admin;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
+use keyfall_proto::import::{AskS3Listener, S3Listener};
 use keyfall_proto::view::NodeKind;
 use keyfall_store::segments_dir;
 use tokio_util::sync::CancellationToken;
@@ -60,6 +61,10 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     };
     let s3 = node.storage().zip(config.s3.as_ref());
     let listener = s3.map(|(parts, s3)| parts.gateway.listen(s3.listen, tls)).transpose()?;
+    if let Some(s3) = &config.s3 {
+        let answer = S3Listener { port: s3.listen.port(), has_tls: s3.tls };
+        net.handle(move |_, AskS3Listener| std::future::ready(answer));
+    }
     let member = node.member();
     admin.attach(member.clone());
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
@@ -75,6 +80,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     }
     admin.report_stopping();
     if let Some(listener) = listener {
+        if admin.is_readiness_checked() {
+            listener.announce_stop().await;
+        }
         listener.stop().await;
     }
     node.stop().await;

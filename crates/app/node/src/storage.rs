@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use keyfall_access_log::AccessLog;
 use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
+use keyfall_disk::{Ballast, Queue};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::{Applicant, Member, MemberConfig, VolumeKind};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
-use keyfall_store::{Store, find_traces, release_ballast_if_full};
+use keyfall_store::{Store, find_traces};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Host, NodeConfig};
@@ -23,9 +25,11 @@ pub struct StorageParts {
     pub catalog: Catalog,
     pub replicas: Replicas,
     pub gateway: Gateway,
+    access_log: AccessLog,
     custodian: Custodian,
     repairing: AbortOnDropHandle<()>,
     finishing: AbortOnDropHandle<()>,
+    expiring: AbortOnDropHandle<()>,
 }
 
 impl StorageParts {
@@ -42,6 +46,8 @@ impl StorageParts {
             domain: s3.domain,
             region: s3.region,
             limits: s3.limits,
+            trusted_proxies: s3.trusted_proxies,
+            lifecycle_day: s3.lifecycle_day,
             chunk_bytes: host.chunk_bytes,
         };
 
@@ -50,7 +56,9 @@ impl StorageParts {
         if applicant.mark().is_none() {
             applicant.check_cluster().await?;
         }
-        release_ballast_if_full(&segments).await?;
+        // Whatever writes before the store is open may need its space.
+        let folder = segments.clone();
+        let _ballast = segments.run(Queue::Writes, move || Ballast::open(&folder)).await?;
         if applicant.mark().is_none() {
             Store::begin_folder(&segments).await?;
         }
@@ -65,7 +73,7 @@ impl StorageParts {
             (host.data.clone(), member.incarnation(), member.sealing_key().clone());
         let seal = move || keyfall_migrate::seal_rows(&data, incarnation, &key);
         host.data
-            .run(keyfall_disk::Queue::Writes, seal)
+            .run(Queue::Writes, seal)
             .await
             .context("cannot seal the catalog's rows, which needs their size in free space")?;
         let (store, ranges) = tokio::try_join!(
@@ -73,6 +81,8 @@ impl StorageParts {
             Ranges::start(net.clone(), member.clone(), host.data.clone(), host.memory),
         )?;
         member.stamp_folder(VolumeKind::Segments, segments).await?;
+        // This is the last wait, so the node serves nothing and drops no copy while half started.
+        let access_log = AccessLog::start(net.clone(), member.clone(), host.data.clone()).await;
         let keys = KeyClient::new(net.clone(), member.clone());
         member.start_renewing();
 
@@ -95,11 +105,19 @@ impl StorageParts {
         let repairing = tokio::spawn(repair.run(move || writer.take_unused()));
         let repairing = AbortOnDropHandle::new(repairing);
 
-        let gateway =
-            Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas.clone())?;
+        let gateway = Gateway::new(
+            gateway_config,
+            member.clone(),
+            keys,
+            catalog.clone(),
+            replicas.clone(),
+            access_log.recorder.clone(),
+        )?;
         gateway.serve(&net);
         let finishing = gateway.clone().finish_bucket_changes(ranges.unfinished_buckets());
         let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
+        let expiring = ranges.expire(catalog.clone(), store.scheduler().clone());
+        let expiring = AbortOnDropHandle::new(tokio::spawn(expiring));
         Ok(Self {
             member,
             store,
@@ -107,9 +125,11 @@ impl StorageParts {
             catalog,
             replicas,
             gateway,
+            access_log,
             custodian,
             repairing,
             finishing,
+            expiring,
         })
     }
 
@@ -117,7 +137,8 @@ impl StorageParts {
         self.custodian.stop();
         self.repairing.abort();
         self.finishing.abort();
-        self.ranges.stop().await;
+        self.expiring.abort();
+        tokio::join!(self.access_log.stop(), self.ranges.stop());
         self.member.stop_cleanly().await;
     }
 }

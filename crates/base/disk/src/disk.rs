@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 
-use crate::Format;
+use crate::{Format, Ledger};
 
 /// The subfolder that holds whatever its parent has set aside.
 pub const SET_ASIDE: &str = "set-aside";
@@ -85,7 +85,10 @@ pub trait Disk: Send + Sync + 'static {
     fn path(&self) -> &Path;
     #[track_caller]
     fn sync_dir(&self) -> io::Result<()>;
+    /// Writers go by `balance`, which also knows what is set aside.
     fn space(&self) -> io::Result<Space>;
+    /// The same for every folder on a volume.
+    fn ledger(&self) -> Arc<Ledger>;
     /// How many more files fit. `None` if only their bytes count.
     fn free_inodes(&self) -> io::Result<Option<u64>> {
         Ok(None)
@@ -120,15 +123,12 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Grows the file to `size` with zeroes, taking the space now.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Takes the space for later writes to `span`, and keeps the size. A truncation gives it back.
+    /// It does nothing on a file system that cannot.
+    fn preallocate(&self, span: Range<u64>) -> io::Result<()>;
     /// Frees whole blocks inside the file, which then read as zeroes. `Unsupported` if the file
     /// system cannot, or if the file has another name.
     fn punch_hole(&self, span: Range<u64>) -> io::Result<()>;
-
-    /// For a write whose failure ends the node. A real file waits a moment for space, since a volume
-    /// that has just filled is about to get its ballast's.
-    fn write_patiently_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_at(bytes, offset)
-    }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_parts_at(&mut [IoSlice::new(bytes)], offset)

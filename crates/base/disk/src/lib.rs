@@ -2,10 +2,11 @@
 
 mod buffer;
 mod disk;
+mod ledger;
 mod lost_and_found;
 #[cfg(feature = "memory")]
 mod memory;
-mod quota;
+mod pending;
 mod real;
 mod rot;
 mod slots;
@@ -15,9 +16,11 @@ mod threads;
 
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
+pub use ledger::{BALLAST, Balance, Ballast, Class, Earmark, Ledger, Reserved};
 pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
+pub use pending::{PendingCall, oldest_call};
 pub use real::{Pin, RealDisk, drop_cache};
 pub use rot::{is_refusal, pause_after_check};
 pub use slots::{SlotFile, Slots, Slotted};

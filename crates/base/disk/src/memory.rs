@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::io::Errno;
 
-use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+use crate::{Access, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space};
 
 /// The unit in which a write tears.
 const SECTOR_BYTES: usize = 512;
@@ -43,6 +43,9 @@ pub struct MemoryDisk {
 struct Medium {
     life: u64,
     capacity_bytes: BTreeMap<PathBuf, u64>,
+    quota_bytes: Option<u64>,
+    /// Each folder that has a capacity is a volume. They go with the process.
+    ledgers: BTreeMap<PathBuf, Arc<Ledger>>,
     contents: Contents,
     next_inode: u64,
     open_files: usize,
@@ -256,12 +259,30 @@ impl Medium {
         space
     }
 
+    fn ledger(&mut self, path: &Path) -> Arc<Ledger> {
+        let volume = path.ancestors().find(|folder| self.capacity_bytes.contains_key(*folder));
+        self.ledgers.entry(volume.unwrap_or(path).to_owned()).or_default().clone()
+    }
+
+    fn check_space(&mut self, path: &Path, inode: u64, len: usize) -> io::Result<()> {
+        let inode = self.inode(inode);
+        let more = len.saturating_sub(inode.bytes.len().max(inode.preallocated_len)) as u64;
+        if more == 0 {
+            return Ok(());
+        }
+        let space = self.space(path);
+        if more > space.free_bytes {
+            Err(io::ErrorKind::StorageFull.into())
+        } else if self.quota_bytes.is_some_and(|most| self.contents.used_bytes(TOP) + more > most) {
+            Err(self.ledger(path).as_full(Errno::DQUOT.into(), || Ok(space)))
+        } else {
+            Ok(())
+        }
+    }
+
     fn grow(&mut self, path: &Path, inode: u64, len: usize) -> io::Result<()> {
-        let old_len = self.inode(inode).bytes.len();
-        if len > old_len {
-            if (len - old_len) as u64 > self.space(path).free_bytes {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
+        if len > self.inode(inode).bytes.len() {
+            self.check_space(path, inode, len)?;
             Arc::make_mut(&mut self.inode(inode).bytes).resize(len, 0);
         }
         Ok(())
@@ -294,6 +315,7 @@ impl MemoryDisk {
         medium.life += 1;
         medium.changes_left = None;
         medium.open_files = 0;
+        medium.ledgers.clear();
         medium.contents.inodes.values_mut().for_each(|inode| inode.handles = 0);
         let next = Self { life: medium.life, ..self.clone() };
         drop(medium);
@@ -390,6 +412,11 @@ impl MemoryDisk {
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.medium.lock().capacity_bytes.insert(self.path.clone(), capacity_bytes);
+    }
+
+    /// Limits the whole disk, though its free space does not show that.
+    pub fn set_quota(&self, bytes: u64) {
+        self.medium.lock().quota_bytes = Some(bytes);
     }
 
     /// Panics if there is no such byte.
@@ -576,7 +603,13 @@ impl Disk for MemoryDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        Ok(self.lock()?.space(&self.path))
+        let space = self.lock()?.space(&self.path);
+        Ok(self.ledger().within_quota(space))
+    }
+
+    fn ledger(&self) -> Arc<Ledger> {
+        let mut medium = self.medium.lock();
+        if medium.life == self.life { medium.ledger(&self.path) } else { Arc::default() }
     }
 }
 
@@ -687,6 +720,14 @@ impl File for MemoryFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.disk.lock_to_change()?.grow(&self.disk.path, self.inode, size as usize)
+    }
+
+    fn preallocate(&self, span: Range<u64>) -> io::Result<()> {
+        let mut medium = self.disk.lock()?;
+        medium.check_space(&self.disk.path, self.inode, span.end as usize)?;
+        let len = &mut medium.inode(self.inode).preallocated_len;
+        *len = (span.end as usize).max(*len);
+        Ok(())
     }
 
     fn punch_hole(&self, span: Range<u64>) -> io::Result<()> {

@@ -1,17 +1,21 @@
 //! A directory of the operating system.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
+};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads, quota};
+use crate::pending::watch;
+use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space, Threads};
 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
@@ -19,12 +23,17 @@ const ZEROES_AT_ONCE: usize = 1 << 20;
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
 
+/// By device.
+static LEDGERS: parking_lot::Mutex<BTreeMap<u64, Arc<Ledger>>> =
+    parking_lot::Mutex::new(BTreeMap::new());
+
 pub struct RealDisk {
     dir: PathBuf,
     writable: bool,
     pools: Arc<Pools>,
     /// Of this folder, and of those above and below it.
     pins: Vec<Arc<Pin>>,
+    ledger: OnceLock<Arc<Ledger>>,
 }
 
 /// An open directory, and the path that must go on leading to it.
@@ -93,6 +102,10 @@ impl Pin {
     }
 }
 
+fn space_in(stat: &StatVfs) -> Space {
+    Space { total_bytes: stat.f_blocks * stat.f_frsize, free_bytes: stat.f_bavail * stat.f_frsize }
+}
+
 fn identity(stat: fs::Metadata) -> (u64, u64) {
     (stat.dev(), stat.ino())
 }
@@ -143,7 +156,12 @@ impl RealDisk {
             bulk_reads: Threads::new("bulk-read", 1, || ())?,
             bulk_writes: Threads::new("bulk-write", 1, || ())?,
         };
-        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools), pins: Vec::new() })
+        let (pins, ledger) = Default::default();
+        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools), pins, ledger })
+    }
+
+    fn as_full(&self, error: io::Error) -> io::Error {
+        self.ledger().as_full(error, || Ok(space_in(&rustix::fs::statvfs(&self.dir)?)))
     }
 
     fn dir(&self) -> io::Result<&Path> {
@@ -174,12 +192,12 @@ impl RealDisk {
             .mode(0o600)
             .custom_flags(flags.bits() as i32)
             .open(self.dir()?.join(name))
-            .map_err(|error| quota::as_full_in(error, &self.dir))?;
+            .map_err(|error| self.as_full(error))?;
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
-        Ok(Arc::new(RealFile { file, access }))
+        Ok(Arc::new(RealFile { file, access, ledger: self.ledger() }))
     }
 }
 
@@ -208,7 +226,7 @@ impl Disk for RealDisk {
         let flags = OFlags::NONBLOCK.bits() as i32;
         let file =
             OpenOptions::new().read(true).custom_flags(flags).open(self.dir()?.join(name))?;
-        Ok(Arc::new(RealFile { file, access: Access::Cached }))
+        Ok(Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -222,12 +240,13 @@ impl Disk for RealDisk {
         let file = OpenOptions::new().write(true).open(self.dir()?.join(name)).ok();
         self.remove(name)?;
         let file = file.filter(|file| file.metadata().is_ok_and(|stat| stat.nlink() == 0));
-        Ok(file.map(|file| Arc::new(RealFile { file, access: Access::Cached }) as _))
+        Ok(file.map(|file| {
+            Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }) as _
+        }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.dir()?.join(from), self.dir.join(to))
-            .map_err(|error| quota::as_full_in(error, &self.dir))
+        fs::rename(self.dir()?.join(from), self.dir.join(to)).map_err(|error| self.as_full(error))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -243,7 +262,7 @@ impl Disk for RealDisk {
         if self.writable {
             match fs::create_dir(&dir) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                other => other.map_err(|error| quota::as_full_in(error, &self.dir))?,
+                other => other.map_err(|error| self.as_full(error))?,
             }
             // Even if it was there: the process that made it may have crashed before this.
             self.sync_dir()?;
@@ -253,6 +272,7 @@ impl Disk for RealDisk {
             writable: self.writable,
             pools: self.pools.clone(),
             pins: self.pins.clone(),
+            ledger: OnceLock::new(),
         }))
     }
 
@@ -272,7 +292,16 @@ impl Disk for RealDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        quota::space(self.dir()?, self.writable)
+        Ok(self.ledger().within_quota(space_in(&rustix::fs::statvfs(self.dir()?)?)))
+    }
+
+    fn ledger(&self) -> Arc<Ledger> {
+        let find = || {
+            let device = fs::metadata(&self.dir).ok()?.dev();
+            Some(self.ledger.get_or_init(|| LEDGERS.lock().entry(device).or_default().clone()))
+        };
+        // A folder that cannot be found takes no writes, so there is nothing to account for.
+        self.ledger.get().or_else(find).cloned().unwrap_or_default()
     }
 
     fn free_inodes(&self) -> io::Result<Option<u64>> {
@@ -306,11 +335,13 @@ pub fn drop_cache(file: &fs::File) -> io::Result<()> {
 struct RealFile {
     file: fs::File,
     access: Access,
+    ledger: Arc<Ledger>,
 }
 
 impl RealFile {
     fn changed<T>(&self, outcome: Result<T, impl Into<io::Error>>) -> io::Result<T> {
-        outcome.map_err(|error| quota::as_full(error.into(), &self.file))
+        let measure = || Ok(space_in(&rustix::fs::fstatvfs(&self.file)?));
+        outcome.map_err(|error| self.ledger.as_full(error.into(), measure))
     }
 
     /// For a file system that cannot allocate. libc's way of doing this fails with direct I/O.
@@ -325,29 +356,12 @@ impl RealFile {
     }
 }
 
-/// Longer than any ballast's keeper takes to notice a full volume.
-const SPACE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
-
 impl File for RealFile {
-    fn write_patiently_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let give_up_at = std::time::Instant::now() + SPACE_PATIENCE;
-        loop {
-            match File::write_at(self, bytes, offset) {
-                Err(error)
-                    if error.kind() == io::ErrorKind::StorageFull
-                        && std::time::Instant::now() < give_up_at =>
-                {
-                    std::thread::sleep(SPACE_PATIENCE / 40);
-                }
-                written => return written,
-            }
-        }
-    }
-
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            let read = self.file.read_at(&mut buffer[filled..], offset + filled as u64)?;
+            let read = || self.file.read_at(&mut buffer[filled..], offset + filled as u64);
+            let read = watch("read", &self.file, read)?;
             filled += read;
             // A direct read ends inside a block only at the end of the file, and cannot go on there.
             if read == 0 || (self.access == Access::Direct && read % BLOCK_BYTES != 0) {
@@ -366,7 +380,8 @@ impl File for RealFile {
     fn write_parts_at(&self, mut parts: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
-            let written = self.changed(rustix::io::pwritev(&self.file, parts, offset))?;
+            let write = || rustix::io::pwritev(&self.file, parts, offset);
+            let written = self.changed(watch("write", &self.file, write))?;
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
@@ -377,7 +392,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.changed(self.file.sync_data())
+        self.changed(watch("sync", &self.file, || self.file.sync_data()))
     }
 
     fn drop_cache(&self) -> io::Result<()> {
@@ -395,6 +410,14 @@ impl File for RealFile {
     fn allocate(&self, size: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size) {
             Err(Errno::OPNOTSUPP) => self.grow_by_writing(size),
+            allocated => self.changed(allocated),
+        }
+    }
+
+    fn preallocate(&self, span: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
             allocated => self.changed(allocated),
         }
     }
@@ -419,7 +442,7 @@ mod tests {
         fs::write(&path, b"abc").unwrap();
         let mut options = OpenOptions::new();
         let file = options.write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
-        let file = RealFile { file: file.unwrap(), access: Access::Direct };
+        let file = RealFile { file: file.unwrap(), access: Access::Direct, ledger: Arc::default() };
         for (asked, size) in [(2, 3), (5, 5), (3_000_001, 3_000_001), (10_000, 3_000_001)] {
             file.grow_by_writing(asked).unwrap();
             let mut expected = b"abc".to_vec();

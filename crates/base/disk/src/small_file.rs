@@ -146,7 +146,8 @@ pub fn create_dir(path: &Path) -> io::Result<()> {
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    let dir = File::open(dir)?;
+    crate::pending::watch("sync", &dir, || dir.sync_all())
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {

@@ -19,14 +19,18 @@ use tokio_util::sync::CancellationToken;
 use crate::ask::Asking;
 use crate::frame::{self, Frame};
 use crate::handlers::Handlers;
-use crate::peers::{Peers, Score};
+use crate::peers::{Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
+use crate::stages::Stages;
 use crate::{Lane, Peer, Request, Role, RpcError, tls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that has waited this long has its peer probed, even if nobody asks about that peer.
 const SLOW_CALL: Duration = Duration::from_secs(1);
+
+/// An empty message counts as this much traffic, since it costs CPU too.
+const MESSAGE_COST_BYTES: u64 = 4096;
 
 /// Differences in time below this say nothing about a peer.
 const TIME_NOISE: Duration = Duration::from_millis(2);
@@ -43,11 +47,13 @@ pub(crate) struct Host {
     pub handlers: Handlers,
     pub peers: Peers,
     pub asking: Asking,
+    stages: Stages,
     pub shedder: Shedder,
     started: Instant,
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
     bytes_sent: [AtomicU64; Lane::ALL.len()],
+    traffic: AtomicU64,
     methods: Mutex<BTreeMap<&'static str, Method>>,
 }
 
@@ -67,11 +73,13 @@ impl Host {
             handlers,
             peers: Peers::default(),
             asking: Asking::default(),
+            stages: Stages::default(),
             shedder: Shedder::default(),
             started: Instant::now(),
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
             bytes_sent: Default::default(),
+            traffic: AtomicU64::new(0),
             methods: Mutex::default(),
         })
     }
@@ -93,6 +101,7 @@ impl Host {
 
     pub fn count_sent(&self, lane: Lane, frame: &Frame) {
         self.bytes_sent[lane as usize].fetch_add(frame.len() as u64, Ordering::Relaxed);
+        self.traffic.fetch_add(frame.len() as u64 + MESSAGE_COST_BYTES, Ordering::Relaxed);
     }
 
     pub fn stop(&self) {
@@ -181,6 +190,10 @@ impl Net {
         self.host.id
     }
 
+    pub fn stages(&self) -> &Stages {
+        &self.host.stages
+    }
+
     pub fn role(&self) -> Role {
         self.role
     }
@@ -255,6 +268,7 @@ impl Net {
         let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, R::METHOD));
         let (version, payload) = self.exchange(to, request, timeout).await?;
         let reply = version.coding(|| frame::decode_reply::<R>(&payload));
+        self.host.traffic.fetch_add(payload.len() as u64, Ordering::Relaxed);
         frame::discard(payload);
         match (&reply, &mut stopwatch) {
             (Err(_), Some(_)) => self.note_refusal(to),
@@ -328,6 +342,20 @@ impl Net {
         score
     }
 
+    /// By score, then this node, then the calmest, then this node's zone.
+    pub fn rank(&self, node: NodeId) -> Rank {
+        self.host.peers.rank(node, self.score(node), node != self.me())
+    }
+
+    /// Takes control's grade of how often `node` stalls. Zero is calm.
+    pub fn set_restlessness(&self, node: NodeId, grade: u8) {
+        self.host.peers.set_restlessness(node, grade);
+    }
+
+    pub fn set_in_own_zone(&self, node: NodeId, is_in_own_zone: bool) {
+        self.host.peers.set_in_own_zone(node, is_in_own_zone);
+    }
+
     /// Whether a process of that node answers, even one that has yet to start or join.
     pub async fn is_running(&self, node: NodeId, limit: Duration) -> bool {
         self.call(node, Ping, limit).await.is_ok()
@@ -347,9 +375,24 @@ impl Net {
         self.host.peers.refused(node);
     }
 
-    /// A node that is behind in a job is relieved of other work.
-    pub fn set_behind(&self, node: NodeId, is_behind: bool) {
-        self.host.peers.set_behind(node, is_behind);
+    /// Takes control's word that `node` deserves no better score than `best`.
+    pub fn mark(&self, node: NodeId, best: Score) {
+        self.host.peers.mark(node, best);
+    }
+
+    /// The peers that have answered nothing since a call to them failed, and how long ago that was.
+    pub fn failed_peers(&self) -> Vec<(NodeId, Duration)> {
+        self.host.peers.all_failed()
+    }
+
+    /// `node` has been away, so its failures until now say nothing of the link to it.
+    pub fn note_return(&self, node: NodeId) {
+        self.host.peers.forgive(node);
+    }
+
+    /// A count of the work that messages have made so far, in bytes.
+    pub fn traffic(&self) -> u64 {
+        self.host.traffic.load(Ordering::Relaxed)
     }
 
     pub(crate) fn has_link(&self, node: NodeId, lane: Lane) -> bool {

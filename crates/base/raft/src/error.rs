@@ -69,6 +69,14 @@ impl Stalled {
 pub struct NoSpace(pub io::Error);
 
 impl NoSpace {
+    /// Marks the error of a full disk, and passes on any other.
+    pub fn if_full(error: io::Error) -> io::Error {
+        match error.kind() {
+            kind @ io::ErrorKind::StorageFull => io::Error::new(kind, Self(error)),
+            _ => error,
+        }
+    }
+
     pub fn is_cause_of(error: &io::Error) -> bool {
         error.get_ref().is_some_and(|cause| cause.is::<Self>())
     }

@@ -9,7 +9,7 @@ use keyfall_types::{Incarnation, NodeId};
 use tokio::sync::watch;
 
 use crate::replica::Replica;
-use crate::{GroupKey, RaftError, ReplicaId};
+use crate::{GroupKey, LogPosition, LogTail, RaftError, ReplicaId, Vouch};
 
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 
@@ -90,6 +90,39 @@ impl Group {
     /// On any replica: returns once its machine has applied all that was committed before the call.
     pub async fn read_barrier(&self) -> Result<(), RaftError> {
         self.0.read_barrier().await
+    }
+
+    /// For a reader that asks the voters itself: see [`crate::Source`]. `None` while this replica's log
+    /// may lack what it has acknowledged.
+    pub fn vouch(&self) -> Option<Vouch> {
+        self.0.vouch()
+    }
+
+    /// What the log has gained since it ended at `seen`, committed or not.
+    pub fn log_after(&self, seen: LogPosition) -> LogTail {
+        self.0.log_after(seen)
+    }
+
+    /// The latest entry that anyone may have seen, if no other replica has been elected meanwhile. It is
+    /// of this leader's own term. `None` too while the gate holds reads back.
+    pub fn commit_if_leading(&self) -> Option<LogPosition> {
+        self.0.commit_if_leading()
+    }
+
+    /// On a follower: applies now what it would apply later, and those of `commits` that its log has.
+    /// Each must be a committed entry of this group. It waits for a tick at most.
+    pub async fn apply_upto(&self, commits: &[LogPosition]) {
+        self.0.apply_upto(commits).await;
+    }
+
+    /// Waits for a tick at most.
+    pub async fn until_applied(&self, index: u64) {
+        self.0.until_applied(index).await;
+    }
+
+    /// On a follower: somebody needs the leader, so a silent one is replaced sooner.
+    pub fn check_on_leader(&self) {
+        self.0.handle_use();
     }
 
     /// While this replica leads, reads at all replicas wait until `gate` accepts the index that is

@@ -5,7 +5,6 @@ mod route;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
@@ -19,7 +18,6 @@ use tokio_util::sync::CancellationToken;
 use crate::core::checkpoint::LogLimits;
 use crate::core::starts::Starts;
 use crate::error::Failure;
-use crate::proof::Proof;
 use crate::replica::{Context, Past, Replica, Replicas};
 use crate::wal::{Change, GroupLog, Log, Wal};
 use crate::wire::PeerQueues;
@@ -70,8 +68,8 @@ impl Host {
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let starts = Starts::numbered_by_control(net.me(), std::mem::take(&mut config.starts));
-        Self::open_with(net.clone(), config, factory, |proof| {
-            proof.change(|lineage| lineage.follow_with(starts.of(net.me())));
+        Self::open_with(net.clone(), config, factory, |wal| {
+            wal.proof.change(|lineage| lineage.follow_with(starts.of(net.me())));
             starts
         })
         .await
@@ -86,9 +84,11 @@ impl Host {
         now: Timestamp,
     ) -> Result<Self, OpenError> {
         let me = net.me();
-        let host =
-            Self::open_with(net, config, factory, |proof| resume_starts(me, now, proof)).await?;
+        let host = Self::open_with(net, config, factory, |wal| resume_starts(me, now, wal)).await?;
         let (inner, context) = (Arc::downgrade(&host.0), host.0.context.clone());
+        if !context.stores_starts() {
+            tokio::spawn(store_starts_once_allowed(context.clone()));
+        }
         tokio::spawn(outranked::recover_when_outranked(inner, context));
         Ok(host)
     }
@@ -97,14 +97,14 @@ impl Host {
         net: Net,
         config: HostConfig,
         factory: Arc<dyn Factory>,
-        starts: impl FnOnce(&Arc<Proof>) -> Starts,
+        starts: impl FnOnce(&Wal) -> Starts,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
         let (wal, mut stop) = Wal::open(&config, failure.clone()).await?;
         if !config.clean_stop {
             stop.complete.clear();
         }
-        let queues = PeerQueues::new(net.clone(), starts(&wal.proof), config.absence.clone());
+        let queues = PeerQueues::new(net.clone(), starts(&wal), config.absence.clone());
         let stopped = CancellationToken::new();
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {
@@ -115,7 +115,6 @@ impl Host {
                 replicas: Arc::downgrade(&replicas),
                 queues,
                 wal,
-                backlog_bytes: u64::MAX.into(),
                 failure,
                 started: Instant::now(),
                 stopped,
@@ -139,6 +138,10 @@ impl Host {
         tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
         tokio::spawn(forget_damage(Arc::downgrade(&host.0), host.0.context.clone()));
         let Context { wal, config, stopped, .. } = &*host.0.context;
+        // The catalog does this sooner, and knows which voters are fit to lead.
+        if config.role == keyfall_net::Role::Key {
+            tokio::spawn(hand_over_while_full(Arc::downgrade(&host.0), host.0.context.clone()));
+        }
         tokio::spawn(stopped.clone().run_until_cancelled_owned(wal.clone().scrub(config.timing)));
         Ok(host)
     }
@@ -264,22 +267,6 @@ impl Host {
     pub fn skip_recovery(&self) -> Vec<GroupKey> {
         let replicas = self.0.replicas().into_iter();
         replicas.filter(|replica| replica.skip_recovery()).map(|replica| replica.key).collect()
-    }
-
-    /// Until the next call, the replicas together take only `bytes` of entries that were committed
-    /// without them.
-    pub fn allow_backlog(&self, bytes: u64) {
-        self.0.context.backlog_bytes.store(bytes, Ordering::Relaxed);
-    }
-
-    /// Until the next call, the logs are purged and rewritten while their file has more than `file_bytes`.
-    pub fn shrink_log_to(&self, file_bytes: Option<u64>) {
-        self.0.context.wal.shrink_to(file_bytes);
-    }
-
-    /// Of the entries that the logs have, and the machines not yet.
-    pub fn unapplied_bytes(&self) -> u64 {
-        self.0.replicas().iter().map(|replica| replica.unapplied_bytes()).sum()
     }
 
     /// Resolves, with the cause, if the log or a machine fails. The node should then exit.
@@ -410,16 +397,27 @@ impl Inner {
 }
 
 /// A key voter's starts, which go on from its restart proof if that vouches for anything.
-fn resume_starts(me: NodeId, now: Timestamp, proof: &Arc<Proof>) -> Starts {
+fn resume_starts(me: NodeId, now: Timestamp, wal: &Wal) -> Starts {
+    let proof = &wal.proof;
     let (earlier, kept_in) = (proof.read(Clone::clone), proof.clone());
     let keep = move |own, latest: &BTreeMap<_, _>| {
         kept_in.change(|lineage| (lineage.start, lineage.starts) = (own, latest.clone()));
     };
-    let starts = Starts::self_numbered(me, now, Box::new(keep));
+    let starts = Starts::self_numbered(me, wal.synced_starts(), now, Box::new(keep));
     if earlier.floors.is_empty() || !starts.resume(earlier.start, &earlier.starts) {
         proof.change(|lineage| lineage.floors.clear());
     }
     starts
+}
+
+/// The recoveries from before the format rose have stored nothing.
+async fn store_starts_once_allowed(context: Arc<Context>) {
+    while !context.stores_starts() {
+        let pause = tokio::time::sleep(context.config.timing.ticks(2));
+        let Some(()) = context.stopped.run_until_cancelled(pause).await else { return };
+    }
+    // The log reports its own failure.
+    _ = context.store_starts().await;
 }
 
 /// A suspect log vouches for nobody, so the suspicion must end once every replica has caught up.
@@ -432,6 +430,19 @@ async fn forget_damage(inner: Weak<Inner>, context: Arc<Context>) {
     }
 }
 
+/// A leader whose volume is full refuses commands that the other voters could commit.
+async fn hand_over_while_full(inner: Weak<Inner>, context: Arc<Context>) {
+    let pause = context.config.timing.ticks(2 * REVIEW_SPACE_TICKS as u32);
+    while context.stopped.run_until_cancelled(tokio::time::sleep(pause)).await.is_some() {
+        let Some(replicas) = inner.upgrade().map(|inner| inner.replicas()) else { return };
+        for replica in replicas.iter().filter(|_| context.wal.space.is_short()) {
+            replica.hand_over().await;
+        }
+    }
+}
+
+const REVIEW_SPACE_TICKS: u64 = 5;
+
 /// The one timer of all replicas.
 async fn tick(inner: Weak<Inner>, context: Arc<Context>) {
     let mut interval = tokio::time::interval(context.config.timing.tick);
@@ -439,10 +450,13 @@ async fn tick(inner: Weak<Inner>, context: Arc<Context>) {
     let mut tick = u64::from(rand::random::<u16>());
     while context.stopped.run_until_cancelled(interval.tick()).await.is_some() {
         let Some(replicas) = inner.upgrade().map(|inner| inner.replicas()) else { return };
-        let live_bytes = context.wal.live_bytes();
-        let limits = LogLimits::new(context.config.checkpoint_entries, live_bytes, replicas.len())
-            .within(context.wal.retry_copy(), replicas.len());
+        let (wal, entries) = (&context.wal, context.config.checkpoint_entries);
+        let limits =
+            LogLimits::new(entries, wal.live_bytes(), wal.space.most_live_bytes(), replicas.len());
         tick += 1;
+        if tick.is_multiple_of(REVIEW_SPACE_TICKS) {
+            wal.review_space();
+        }
         replicas.iter().for_each(|replica| replica.handle_tick(tick, limits));
     }
 }

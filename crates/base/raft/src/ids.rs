@@ -40,6 +40,11 @@ impl ReplicaId {
         Self { serial: self.serial_at(index) + SERIALS_PER_REBUILD, ..self }
     }
 
+    /// How often its group had been rebuilt when it joined. Each rebuild begins another history.
+    pub fn rebuilds(self) -> u64 {
+        self.serial / SERIALS_PER_REBUILD
+    }
+
     pub(crate) fn is_founder(self) -> bool {
         self.serial == 0
     }

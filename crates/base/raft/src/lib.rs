@@ -25,13 +25,14 @@ mod replica;
 mod wal;
 mod wire;
 
-pub use config::{HostConfig, LogKey, PossibleHolders, Timing, VoteGate};
+pub use config::{HostConfig, LogKey, Timing, VoteGate};
+pub use core::majority::{Source, Vouch, Vouched};
 pub use core::recovery::Absence;
-pub use core::spacing::Spacing;
 pub use core::terms::is_gap_in_terms;
 pub use error::{NoSpace, OpenError, RaftError, Stalled};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};
-pub use machine::{Applied, Entry, Factory, Machine, SnapshotStream};
+pub use machine::{Applied, Entry, Factory, Machine, Position as LogPosition, SnapshotStream};
 pub use proof::note_start;
+pub use replica::vouch::LogTail;

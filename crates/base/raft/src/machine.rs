@@ -84,13 +84,13 @@ pub trait Factory: Send + Sync + 'static {
 /// How far a machine has got, and the group's members at that point. The default is "empty".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
-    last: Option<Position>,
-    members: Members,
+    pub(crate) last: Option<Position>,
+    pub(crate) members: Members,
 }
 
 /// A log entry's place. Ordered as Raft orders logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
     pub term: u64,
     pub index: u64,
 }
@@ -114,6 +114,10 @@ impl Applied {
 
     pub fn index(&self) -> u64 {
         self.last.map_or(0, |last| last.index)
+    }
+
+    pub fn position(&self) -> Position {
+        self.last.unwrap_or_default()
     }
 
     pub fn is_empty(&self) -> bool {

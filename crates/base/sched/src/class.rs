@@ -1,5 +1,9 @@
 //! The kinds of background work.
 
+/// Beside clients. Copies that cross the network cost several times the CPU of a sweep's, in the
+/// kernel and on the threads that serve clients, where no wait for the disk shows it.
+pub const MOST_REBUILD_BYTES_PER_S: f64 = 64e6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// A sweep that will be over in a moment, and so should not wait for a large one.
@@ -26,12 +30,6 @@ impl Class {
             Self::Compaction | Self::Proof => 12e6,
             Self::Scrub => 2e6,
         }
-    }
-
-    /// Beside clients. Copies that cross the network cost several times the CPU of a sweep's, in the
-    /// kernel and on the threads that serve clients, where no wait for the disk shows it.
-    pub(crate) fn most_bytes_per_s(self) -> Option<f64> {
-        (self == Self::Rebuild).then_some(64e6)
     }
 
     pub fn name(self) -> &'static str {

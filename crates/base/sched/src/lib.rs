@@ -1,12 +1,13 @@
 //! Shares a node's disk and cores between its clients and its background work (rule 12).
 //!
 //! Clients never wait here; they only report how long the disk kept them. Background work takes a
-//! [`Turn`] for each block, and three things bound it:
+//! [`Turn`] for each block, and four things bound it:
 //!
 //! | Bound | Decided by | Keeps |
 //! |---|---|---|
 //! | One read and one write at a time, of a few milliseconds | The disk's threads, `pace` | The disk's queue short |
 //! | A rate that falls with the harm that clients come to | `pace` | Clear of caps on the disk and the cores |
+//! | A ceiling on sweeps | Control | All nodes to one finish line |
 //! | A share of that rate for each [`Class`] | `queue` | Every class moving |
 //!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
@@ -19,8 +20,7 @@ mod scheduler;
 mod task;
 mod throttle;
 
-pub use class::Class;
-pub use pace::Position;
+pub use class::{Class, MOST_REBUILD_BYTES_PER_S};
 pub use scheduler::{Scheduler, Turn};
 pub use task::{Next, Task};
 pub use throttle::Throttle;

@@ -18,6 +18,7 @@ pub struct Metrics {
     pub harm_by_disk: Seconds,
     pub harm_by_lag: Seconds,
     pub allowed_bytes_per_s: Gauge,
+    pub sweep_allowance: Gauge,
     pub transfer_bytes: Gauge,
 }
 
@@ -33,6 +34,8 @@ impl Metrics {
         registry.register("harm_by_lag_seconds", help, self.harm_by_lag.clone());
         let help = "Its limit beside clients, or 0 without any";
         registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
+        let help = "Control's limit on this node's sweeps, or 0 without any";
+        registry.register("sweep_allowance_bytes_per_second", help, self.sweep_allowance.clone());
         registry.register(
             "transfer_bytes",
             "How much it reads or writes at once",

@@ -61,18 +61,6 @@ const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
 
-/// Where a node stands among those that run the same jobs, which end with the slowest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Position {
-    /// Its speed gains the job nothing, so it keeps to half of its peak.
-    Ahead,
-    #[default]
-    Level,
-    /// Others take its clients' work, and a write needs only the two quicker copies. So its disk
-    /// may keep requests waiting, though not for so long that it would seem to have failed.
-    Behind,
-}
-
 /// What happened since the last one.
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
@@ -96,7 +84,9 @@ pub struct Harm {
 #[derive(Debug)]
 pub struct Pace {
     cores: usize,
-    pub position: Position,
+    /// Others then take its clients' work, and a write needs only the two quicker copies. So its disk
+    /// may keep requests waiting, though not for so long that it would seem to have failed.
+    pub is_behind: bool,
     pub shares_machine: bool,
     bytes_per_s: f64,
     mean_bytes_per_s: f64,
@@ -119,7 +109,7 @@ impl Pace {
     pub fn new(cores: usize) -> Self {
         Self {
             cores,
-            position: Position::Level,
+            is_behind: false,
             shares_machine: false,
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
@@ -140,11 +130,7 @@ impl Pace {
     }
 
     pub fn bytes_per_s(&self) -> f64 {
-        match self.position {
-            _ if !self.has_clients() => f64::INFINITY,
-            Position::Ahead => self.bytes_per_s.min(self.safe_bytes_per_s().max(FIRST_BYTES_PER_S)),
-            Position::Level | Position::Behind => self.bytes_per_s,
-        }
+        if self.has_clients() { self.bytes_per_s } else { f64::INFINITY }
     }
 
     /// As much as a deadline may claim: what clients are known to leave, with a wide margin.
@@ -185,7 +171,7 @@ impl Pace {
             (TRANSFER_TAKES_WITHOUT_CLIENTS, 1.0)
         } else if self.shares_machine {
             (SHARED_TRANSFER_TAKES.max(2 * self.quickest_transfer), LEAST_SHARE_OF_TIME)
-        } else if self.position == Position::Behind {
+        } else if self.is_behind {
             (*TRANSFER_TAKES.end(), 1.0)
         } else {
             (self.transfer_takes, 1.0)
@@ -233,7 +219,7 @@ impl Pace {
 
     fn harm_in(&mut self, seen: &Observation) -> Harm {
         self.recent_lag = self.recent_lag.saturating_sub(seen.elapsed / 4).max(seen.lag);
-        let patience = if self.position == Position::Behind { PATIENCE_BEHIND } else { 1 };
+        let patience = if self.is_behind { PATIENCE_BEHIND } else { 1 };
         // While the whole machine stands still, every wait for the disk looks long.
         let slowness = |wait: &Duration| {
             let wait = wait.saturating_sub(self.recent_lag) / patience;
@@ -295,12 +281,12 @@ mod tests {
     /// The mean rate over five minutes on four cores. `waits` gives one request's wait for the disk
     /// and the lag, in ms, from the tick and the rate. Four requests come in a tick.
     fn mean_rate(waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
-        mean_rate_at(Position::Level, waits)
+        mean_rate_at(false, waits)
     }
 
-    fn mean_rate_at(position: Position, waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
+    fn mean_rate_at(is_behind: bool, waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
         let (mut pace, mut bytes, mut total) =
-            (Pace { position, ..Pace::new(4) }, 0.0, Duration::ZERO);
+            (Pace { is_behind, ..Pace::new(4) }, 0.0, Duration::ZERO);
         for tick in 0..30_000 {
             let rate = pace.bytes_per_s().min(MOST);
             let (wait, lag) = waits(tick, rate);
@@ -342,33 +328,8 @@ mod tests {
     fn a_node_that_is_behind_bears_stalls_but_not_a_disk_that_stands_still() {
         let stalls = |wait| move |tick, _| (if tick % 30 == 0 { wait } else { 3 }, 0);
         assert!(mean_rate(stalls(120)) < 0.1 * MOST);
-        assert!(mean_rate_at(Position::Behind, stalls(120)) > 0.98 * MOST);
-        assert!(mean_rate_at(Position::Behind, stalls(500)) < 0.1 * MOST);
-    }
-
-    #[test]
-    fn a_node_that_is_ahead_keeps_to_half_of_its_peak_until_it_is_level() {
-        let mut pace = Pace {
-            position: Position::Ahead,
-            peak_bytes_per_s: MOST,
-            bytes_per_s: MOST,
-            ..Pace::new(4)
-        };
-        for _ in 0..1000 {
-            let background_bytes = (pace.bytes_per_s().min(MOST) / 100.0) as u64;
-            pace.observe(
-                &Observation {
-                    elapsed: ms(10),
-                    background_bytes,
-                    requests: 4,
-                    ..Default::default()
-                },
-                24e6,
-            );
-            assert_eq!(pace.bytes_per_s(), MOST / 2.0);
-        }
-        pace.position = Position::Level;
-        assert!(pace.bytes_per_s() >= MOST);
+        assert!(mean_rate_at(true, stalls(120)) > 0.98 * MOST);
+        assert!(mean_rate_at(true, stalls(500)) < 0.1 * MOST);
     }
 
     /// The share of the time for which each of `nodes` is at a disk that takes `alone` for the smallest

@@ -10,9 +10,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::metrics::Metrics;
-use crate::pace::{LONG_WAIT, Observation, Pace, Position};
+use crate::pace::{LONG_WAIT, Observation, Pace};
 use crate::queue::{FairQueue, Ticket};
-use crate::{Class, Throttle};
+use crate::{Class, MOST_REBUILD_BYTES_PER_S, Throttle};
 
 /// One block is being read, one written, and the others are with the ciphers.
 const TURNS_AT_ONCE: usize = 4;
@@ -41,6 +41,7 @@ struct State {
     throttle: Throttle,
     pace: Pace,
     classes: [ClassState; Class::ALL.len()],
+    sweep_allowance: Option<u64>,
     seen: Observation,
     observed_at: Instant,
     has_observer: bool,
@@ -76,6 +77,16 @@ impl State {
         least.max(wanted.min(self.pace.safe_bytes_per_s()))
     }
 
+    /// Beside clients. What a deadline needs comes before control's allowance.
+    fn most_bytes_per_s(&self, class: Class) -> Option<f64> {
+        let least = class.least_bytes_per_s().max(self.classes[class as usize].needed_bytes_per_s);
+        match class {
+            Class::Rebuild => Some(MOST_REBUILD_BYTES_PER_S),
+            Class::Sweep => self.sweep_allowance.map(|allowed| least.max(allowed as f64)),
+            _ => None,
+        }
+    }
+
     fn wake_first(&self) {
         if let Some((_, waiter)) = self.queue.first().filter(|_| self.turns < TURNS_AT_ONCE) {
             waiter.notify_one();
@@ -91,6 +102,7 @@ impl Default for Scheduler {
             throttle: Throttle::default(),
             pace: Pace::new(std::thread::available_parallelism().map_or(1, usize::from)),
             classes: Default::default(),
+            sweep_allowance: None,
             seen: Observation::default(),
             observed_at: Instant::now(),
             has_observer: false,
@@ -122,9 +134,20 @@ impl Scheduler {
         self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
     }
 
-    pub fn set_position(&self, position: Position, shares_machine: bool) {
+    /// Control's limit on sweeps, in bytes a second. It holds while the node has clients.
+    pub fn set_sweep_allowance(&self, bytes_per_s: Option<u64>) {
+        self.0.state.lock().sweep_allowance = bytes_per_s;
+        self.0.metrics.sweep_allowance.set(bytes_per_s.unwrap_or(0) as i64);
+    }
+
+    pub fn set_position(&self, is_behind: bool, shares_machine: bool) {
         let pace = &mut self.0.state.lock().pace;
-        (pace.position, pace.shares_machine) = (position, shares_machine);
+        (pace.is_behind, pace.shares_machine) = (is_behind, shares_machine);
+    }
+
+    /// Of all the class's turns so far.
+    pub fn bytes_served(&self, class: Class) -> u64 {
+        self.0.metrics.bytes.get_or_create(&[("class", class.name())]).get()
     }
 
     /// How much to take a turn for.
@@ -171,7 +194,7 @@ impl Scheduler {
     /// When the turn may be asked for, if not at once.
     fn book_under_ceiling(&self, class: Class, bytes: usize) -> Option<Instant> {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        let most = class.most_bytes_per_s().filter(|_| state.pace.has_clients())?;
+        let most = state.most_bytes_per_s(class).filter(|_| state.pace.has_clients())?;
         Some(state.classes[class as usize].ceiling.book(now, bytes, most)).filter(|at| *at > now)
     }
 

@@ -101,6 +101,12 @@ pub fn from_marked<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
     version.coding(|| postcard::from_bytes(body))
 }
 
+/// For `skip_serializing_if`, on a new field of signed JSON, so that what was signed earlier stays the
+/// same. Postcard gives such a field no bytes before version 5 anyway.
+pub fn is_default_before_v5<T: Default + PartialEq>(value: &T) -> bool {
+    CODING.get().version < FormatVersion::V5 && *value == T::default()
+}
+
 fn is_before(version: u16, human_readable: bool) -> bool {
     !human_readable && CODING.get().version.0 < version
 }

@@ -9,7 +9,7 @@ mod time;
 
 pub use backoff::{Backoff, jittered};
 pub use format::with::*;
-pub use format::{FormatVersion, from_marked, to_marked};
+pub use format::{FormatVersion, from_marked, is_default_before_v5, to_marked};
 pub use ids::*;
 pub use sizes::{encoded_bytes, until_bytes};
 pub use time::Timestamp;

@@ -2,6 +2,7 @@
 
 mod record;
 mod sealing;
+mod shares;
 mod wrap;
 
 pub use record::{
@@ -9,6 +10,7 @@ pub use record::{
     seal_in_place,
 };
 pub use sealing::SealingKey;
+pub use shares::{SharedRead, combine_shares};
 pub use wrap::{
     RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_material,
 };

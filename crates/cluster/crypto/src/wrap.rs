@@ -1,17 +1,21 @@
 //! Keys under keys, with AES-256-GCM-SIV, which has no limit on the number of nonces.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use keyfall_proto::keys::{DataKey, KeyBytes, KeyError, KeyMaterial, MintedKey, WrappedKey};
+use keyfall_proto::keys::{
+    DataKey, KeyBytes, KeyError, KeyMaterial, KeyShare, MintedKey, WrappedKey,
+};
 use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, TenantId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
+use crate::shares::{SharedRead, SharingKey};
+
 /// Key material under a root key.
 pub type SealedKey = WrappedKey;
 
 /// Runs work that copies a key to the stack, and wipes that part of the stack.
-fn traceless<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn traceless<T>(work: impl FnOnce() -> T) -> T {
     #[inline(never)]
     fn below<T>(work: impl FnOnce() -> T) -> T {
         work()
@@ -57,11 +61,17 @@ pub struct TenantKey {
     tenant: TenantId,
     version: KeyVersion,
     wrapper: Wrapper,
+    sharing: SharingKey,
 }
 
 impl TenantKey {
     pub fn new(tenant: TenantId, version: KeyVersion, material: &KeyMaterial) -> Self {
-        Self { tenant, version, wrapper: Wrapper::new(material) }
+        Self {
+            tenant,
+            version,
+            wrapper: Wrapper::new(material),
+            sharing: SharingKey::new(material),
+        }
     }
 
     /// A fresh data key for each chunk.
@@ -80,6 +90,11 @@ impl TenantKey {
     pub fn unwrap(&self, chunk: ChunkId, wrapped: &WrappedKey) -> Result<DataKey, KeyError> {
         let binding = Binding::new(self.tenant, self.version, chunk.0);
         self.wrapper.unwrap(&binding, wrapped).map(DataKey).ok_or(KeyError::BadWrap)
+    }
+
+    /// The share of `key` that the voter at `place` gives for this read.
+    pub fn share(&self, key: DataKey, read: SharedRead, place: usize) -> KeyShare {
+        self.sharing.share(key, read, place)
     }
 }
 

@@ -18,6 +18,7 @@ impl CustodianKeys {
     /// `net` must have the custodian's identity; key nodes refuse any other.
     pub fn new(net: Net, member: Member) -> Self {
         let router = Router::new(net, member);
+        router.keep_links_to_sharers();
         let reads = Batcher::start(router.clone(), UnwrapPath::Custodian(Purpose::Read));
         Self { router, reads }
     }

@@ -8,6 +8,7 @@ mod custodian;
 mod fake;
 mod pools;
 mod router;
+mod shares;
 
 pub use client::KeyClient;
 pub use custodian::CustodianKeys;

@@ -8,10 +8,10 @@ use keyfall_member::Member;
 use keyfall_net::{Ask, Lane, Miss, Net, Request, Score};
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CustodianUnwrap, DataKey, Envelope, KeyError, MAX_KEYS_PER_CALL, Mint,
-    MintedKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
+    MintedKey, Secret, Sharers, Unwrap, UnwrapPath, UnwrapReply,
 };
 use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, TenantId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// A node takes turns among this many key nodes, so that a hedge finds a warm connection.
 const NEAR: usize = 3;
@@ -56,7 +56,7 @@ impl Route {
 
 #[derive(Clone)]
 pub(crate) struct Router {
-    net: Net,
+    pub net: Net,
     pub member: Member,
     rota: Arc<Mutex<Rota>>,
 }
@@ -66,6 +66,8 @@ struct Rota {
     revision: Option<Revision>,
     /// With whether each is up. Starts at a place that depends on this node, to spread the load.
     key_nodes: Vec<(NodeId, bool)>,
+    /// The same for those that give shares. Empty if keys are not shared.
+    sharers: Vec<(NodeId, bool)>,
     turn: usize,
 }
 
@@ -150,7 +152,7 @@ impl Router {
         }
     }
 
-    async fn call<T, R>(&self, node: NodeId, request: R) -> Result<T, KeyError>
+    pub async fn call<T, R>(&self, node: NodeId, request: R) -> Result<T, KeyError>
     where
         R: Request<Reply = Result<T, KeyError>>,
     {
@@ -199,14 +201,42 @@ impl Router {
         nodes.into_iter().map(|(node, _)| node).collect()
     }
 
-    fn next_turn(&self) -> Vec<(NodeId, bool)> {
+    /// The voters to ask for shares, the best first, and how many must answer. `None` if too few can.
+    pub fn sharers(&self) -> Option<(Vec<NodeId>, usize)> {
+        let (mut voters, turn) = (self.rota().sharers.clone(), usize::from(rand::random::<u16>()));
+        let (first, majority) = (turn.checked_rem(voters.len())?, voters.len() / 2 + 1);
+        voters.rotate_left(first);
+        voters.sort_by_cached_key(|(voter, up)| {
+            (self.net.is_silent(*voter), !up, self.net.rank(*voter))
+        });
+        let voters = Vec::from_iter(voters.into_iter().map(|(voter, _)| voter));
+        (!self.net.is_silent(voters[majority - 1])).then_some((voters, majority))
+    }
+
+    /// So that the first reads after a revocation wait for no handshake.
+    pub fn keep_links_to_sharers(&self) {
+        let router = self.clone();
+        self.net.keep_links(move || {
+            let up = router.rota().sharers.clone().into_iter().filter(|(_, up)| *up);
+            up.map(|(voter, _)| (voter, Lane::Foreground)).collect()
+        });
+    }
+
+    fn rota(&self) -> MutexGuard<'_, Rota> {
         let view = self.member.view();
         let mut rota = self.rota.lock();
         if rota.revision.replace(view.revision) != Some(view.revision) {
             rota.key_nodes = view.key_nodes().map(|(id, node)| (id, node.up)).collect();
             let home = (self.net.me().0 as usize).checked_rem(rota.key_nodes.len());
             rota.key_nodes.rotate_left(home.unwrap_or(0));
+            let sharers = Sharers::of(&view).into_iter().flat_map(|sharers| sharers.0);
+            rota.sharers = sharers.map(|(id, ..)| (id, view.is_up(id))).collect();
         }
+        rota
+    }
+
+    fn next_turn(&self) -> Vec<(NodeId, bool)> {
+        let mut rota = self.rota();
         rota.turn += 1;
         let mut nodes = rota.key_nodes.clone();
         let near = nodes.len().min(NEAR);

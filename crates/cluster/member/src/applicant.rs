@@ -16,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
-use crate::memory::{FindTraces, ViewKeeper, serve_memory};
+use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
 use crate::volumes::{Age, VolumeKind, Volumes, check_cluster};
 use crate::voters::{Addresses, KnownVoters};
 
@@ -84,6 +84,9 @@ impl Applicant {
         net.handle(move |_, WhichProcess| {
             std::future::ready((!ends.iter().any(CancellationToken::is_cancelled)).then_some(nonce))
         });
+        if config.kind == NodeKind::Storage {
+            serve_voter_roll(&net, config.disk.clone());
+        }
         let stop_on_drop = Arc::new(stopped.clone().drop_guard());
         let boot_time = config.volumes.clocks().and_then(BootTime::resumed);
         Ok(Self {

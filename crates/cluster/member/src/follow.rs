@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use keyfall_net::RpcError;
+use keyfall_net::{Net, RpcError, Score};
 use keyfall_proto::lease::{ListVoters, ReadViewPiece, WatchView};
 use keyfall_proto::view::{ClusterView, Condition, NodeKind, ViewUpdate, changes};
 use keyfall_types::{NodeId, Revision, from_marked};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::member::Shared;
+use crate::member::{Member, Shared};
 use crate::voters::Addresses;
 
 /// Longer than a key node holds a poll.
@@ -21,6 +21,19 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const PIECE_TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+fn best_score(condition: &Condition, is_this_node: bool) -> Score {
+    if condition.sick || condition.limp.is_some() {
+        Score::Limping
+    } else if condition.behind {
+        Score::Avoided
+    } else if condition.restlessness > 1 && !is_this_node {
+        // Its cores are left to its own clients, for whom a local copy is the cheapest.
+        Score::Slow
+    } else {
+        Score::Good
+    }
+}
 
 impl Shared {
     /// A view from before `registered` is never taken: it comes from a replica with an old disk,
@@ -59,7 +72,7 @@ impl Shared {
                     Err(RpcError::Malformed(cause)) => {
                         let _one_at_a_time = in_pieces.lock().await;
                         tracing::info!(%source, cause, "fetching the view in pieces");
-                        let update = self.fetch_in_pieces(source, have, registered).await?;
+                        let update = fetch_in_pieces(net, source, have, registered).await?;
                         Some(Some(Arc::new(update)))
                     }
                     reply => reply.ok(),
@@ -87,26 +100,6 @@ impl Shared {
         }
     }
 
-    async fn fetch_in_pieces(
-        &self,
-        source: NodeId,
-        have: Revision,
-        registered: Revision,
-    ) -> Option<ViewUpdate> {
-        let (mut to, mut bytes) = (registered.max(Revision(have.0 + 1)), Vec::new());
-        loop {
-            let read = ReadViewPiece { have, to, offset: bytes.len() as u64 };
-            let piece = self.finder().net().call(source, read, PIECE_TIMEOUT).await;
-            let piece = piece.inspect_err(|error| tracing::warn!(%error, "cannot fetch the view"));
-            let piece = piece.ok()??;
-            to = piece.to;
-            bytes.extend_from_slice(&piece.bytes);
-            if piece.is_last {
-                return from_marked(&bytes).ok();
-            }
-        }
-    }
-
     async fn overdue(&self, have: Revision, patience: Duration) {
         _ = self.wanted.subscribe().wait_for(|wanted| *wanted > have).await;
         sleep(patience).await;
@@ -130,6 +123,9 @@ impl Shared {
                         _ => self.finder().net().set_address(*id, &node.address),
                     }
                     self.finder().net().set_evicted(*id, view.is_evicted(*id));
+                    self.finder().net().note_return(*id);
+                    let is_near = view.nodes.get(&self.me).is_some_and(|me| me.zone == node.zone);
+                    self.finder().net().set_in_own_zone(*id, is_near);
                 }
             }
             self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
@@ -139,8 +135,11 @@ impl Shared {
             crate::take_pins(self.finder().net(), &view);
         }
         for (id, _) in changes(&old.conditions, &view.conditions) {
-            let Condition { sick, behind, .. } = view.condition(*id);
-            self.finder().net().set_behind(*id, *sick || *behind);
+            self.finder().net().mark(*id, best_score(view.condition(*id), *id == self.me));
+            self.finder().net().set_restlessness(*id, view.condition(*id).restlessness);
+        }
+        if view.condition(self.me).limp != old.condition(self.me).limp {
+            self.log_limp(&view);
         }
         self.show(Arc::new(view));
     }
@@ -148,5 +147,40 @@ impl Shared {
     pub fn show(&self, view: Arc<ClusterView>) {
         self.view.store(view.clone());
         self.views.send_replace(view);
+    }
+}
+
+impl Member {
+    /// The view of the first of `voters` that has one, for a node that has not registered. It may be old.
+    pub async fn peek_view(net: &Net, voters: &[NodeId]) -> Option<ClusterView> {
+        let none = Revision::default();
+        let fetches = voters.iter().map(|voter| fetch_in_pieces(net, *voter, none, none));
+        let mut fetches = FuturesUnordered::from_iter(fetches);
+        while let Some(update) = fetches.next().await {
+            if let Some(view) = update.and_then(|it| ClusterView::default().updated(&it)) {
+                return Some(view);
+            }
+        }
+        None
+    }
+}
+
+async fn fetch_in_pieces(
+    net: &Net,
+    source: NodeId,
+    have: Revision,
+    registered: Revision,
+) -> Option<ViewUpdate> {
+    let (mut to, mut bytes) = (registered.max(Revision(have.0 + 1)), Vec::new());
+    loop {
+        let read = ReadViewPiece { have, to, offset: bytes.len() as u64 };
+        let piece = net.call(source, read, PIECE_TIMEOUT).await;
+        let piece = piece.inspect_err(|error| tracing::warn!(%error, "cannot fetch the view"));
+        let piece = piece.ok()??;
+        to = piece.to;
+        bytes.extend_from_slice(&piece.bytes);
+        if piece.is_last {
+            return from_marked(&bytes).ok();
+        }
     }
 }

@@ -17,23 +17,28 @@ mod lease;
 mod member;
 mod memory;
 mod missing_folder;
+mod observing;
 mod renew;
 mod sealing;
+mod square;
 mod standing;
 mod steady;
 mod volumes;
+mod voter_roll;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
 #[cfg(feature = "fake")]
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
-pub use foreground::{ForegroundLatency, Percentiles};
+pub use foreground::ForegroundLatency;
 pub use host::take_pins;
 pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
+pub use square::{Square, SquareCache};
 pub use steady::SteadyClock;
 pub use volumes::{
     KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
     claim_file, is_about_a_stranger, read_disk_mark,
 };
+pub use voter_roll::{GetVoterRoll, RolledVoter, VoterRoll};

@@ -24,6 +24,7 @@ use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
 use crate::memory::ViewKeeper;
+use crate::observing::Observer;
 use crate::renew::Outbox;
 use crate::standing::Reports;
 use crate::volumes::{StampedVolume, Volumes};
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub view_keeper: Mutex<Option<ViewKeeper>>,
     pub outbox: Mutex<Outbox>,
     pub reports: Mutex<Reports>,
+    pub observer: Mutex<Observer>,
     pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
     pub acknowledge_now: Notify,
@@ -91,6 +93,7 @@ impl Shared {
             view_keeper: Mutex::default(),
             outbox: Mutex::default(),
             reports: Mutex::default(),
+            observer: Mutex::default(),
             attends_since: watch::Sender::default(),
             renew_now: Notify::new(),
             acknowledge_now: Notify::new(),
@@ -188,6 +191,11 @@ impl Member {
         self.shared.lease.borrow().is_held(lease::now())
     }
 
+    /// The latest view whose fences every keeper has stored.
+    pub fn fenced(&self) -> Revision {
+        self.shared.lease.borrow().fenced()
+    }
+
     /// Other nodes then refuse it nearly every call, so it must not take clients.
     pub fn is_evicted(&self) -> bool {
         self.shared.view.load().is_evicted(self.shared.me)
@@ -216,6 +224,7 @@ impl Member {
             self.spawn(|shared| async move { shared.send_acknowledgements().await });
             self.spawn(|shared| async move { shared.keep_renewing().await });
             self.spawn(|shared| async move { shared.keep_pinned().await });
+            self.spawn(|shared| async move { shared.keep_probing().await });
         }
     }
 
@@ -278,6 +287,12 @@ impl Member {
     /// The lower of this node's wall clock and control's, so that one jump ends no retention.
     pub fn retention_clock(&self) -> Timestamp {
         Timestamp::now().min(self.control_clock().unwrap_or(Timestamp(u64::MAX)))
+    }
+
+    /// The higher of this node's wall clock and the least time that it can be, so that no jump revives
+    /// a credential.
+    pub fn expiry_clock(&self) -> Timestamp {
+        Timestamp::now().max(self.steady_clock().unwrap_or_default().plus(self.known_downtime()))
     }
 
     /// Control's count of the time that it has run, which no jump of any wall clock moves.

@@ -15,6 +15,7 @@ use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::known_keys;
+use crate::voter_roll::{GetVoterRoll, VoterRoll};
 
 /// Overwritten by turns, so that a torn write leaves the one before, and a full disk takes the next.
 const FILE_NAMES: [&str; 2] = ["last-view.0", "last-view.1"];
@@ -99,6 +100,16 @@ pub(crate) fn serve_memory(net: &Net, disk: Arc<dyn Disk>, find_traces: FindTrac
     });
 }
 
+pub(crate) fn serve_voter_roll(net: &Net, disk: Arc<dyn Disk>) {
+    net.handle(move |_, GetVoterRoll| {
+        let folder = disk.clone();
+        disk.run(Queue::Reads, move || {
+            let slot = newest_slot(&*folder).ok().flatten();
+            slot.map(|slot| VoterRoll::of(&slot.view)).unwrap_or_default()
+        })
+    });
+}
+
 fn read(disk: &dyn Disk, known: Revision, find_traces: &FindTraces) -> io::Result<Memory> {
     let mut memory = newest_slot(disk)?.map(|slot| Memory::of(slot.view)).unwrap_or_default();
     memory.view.take_if(|view| view.revision <= known);
@@ -173,7 +184,7 @@ fn save(disk: &dyn Disk, last: Option<u64>, view: &ClusterView) -> io::Result<u6
     };
     // With a salt, a copy of the credential key would yield the secret.
     let unsalted =
-        |(id, key): (&String, &AccessKey)| (id.clone(), AccessKey { salt: [0; 16], ..*key });
+        |(id, key): (&String, &AccessKey)| (id.clone(), AccessKey { salt: [0; 16], ..key.clone() });
     let access_keys = view.access_keys.iter().map(unsalted).collect();
     let bytes = frame(&Slot { serial, view: ClusterView { access_keys, ..view.clone() } });
     let open = |serial: u64| {
@@ -186,7 +197,7 @@ fn save(disk: &dyn Disk, last: Option<u64>, view: &ClusterView) -> io::Result<u6
         }
     };
     let files = [open(serial)?, open(serial + 1)?];
-    files[0].write_at(&bytes, 0)?;
+    disk.write_essential(|| files[0].write_at(&bytes, 0))?;
     files[0].sync()?;
     if is_first {
         disk.sync_dir()?;

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
-use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
+use keyfall_proto::lease::{CleanReport, Grant, RENEWALS_PER_LEASE, RelayRenewal, Renew, Renewal};
 use keyfall_proto::standing::Work;
 use keyfall_types::{
     DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp, until_bytes,
@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::boot::{BootTime, Clocks};
 use crate::lease;
 use crate::member::Shared;
+use crate::volumes::VolumeKind;
 
-const RENEWALS_PER_LEASE: u32 = 5;
 const NODES_PER_COHORT: usize = 32;
 /// Shared out among the nodes, so that control's queue is short even when all have thousands.
 const MAX_REPORTS_IN_FLIGHT: usize = 40_000;
@@ -130,7 +130,8 @@ impl Shared {
             return Ok(());
         }
         match reply?.map_err(io::Error::other)? {
-            Grant::Lease { revision, time, steady, common_time, least_time } => {
+            Grant::Lease { revision, time, steady, common_time, least_time, sweep_bytes_per_s } => {
+                self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
                 let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
                 let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
@@ -181,7 +182,8 @@ impl Shared {
         let boot = *self.boot_time.lock();
         let least_time = boot.and_then(BootTime::least_time);
         let clocks = steady.map(|steady| Clocks { steady, boot, least_time });
-        let counter = volumes.run(move |volumes| volumes.advance(clocks)).await;
+        let advance = volumes.run(move |volumes| volumes.advance(clocks));
+        let counter = self.time_sync(VolumeKind::Data, advance).await;
         let cause = counter.as_ref().err().map(|e| format!("cannot sync its counter: {e}"));
         if counter.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {
             tracing::error!(cause, "the data directory has gone back");
@@ -198,7 +200,9 @@ impl Shared {
         load.wrong_clock = self.trouble(Work::Clock);
         let recent = self.foreground.recent(Duration::from_secs(3));
         [load.foreground_p90_us, load.foreground_p99_us] =
-            [recent.p90, recent.p99].map(|time| time.as_micros().try_into().unwrap_or(u32::MAX));
+            [90, 99].map(|percent| recent.percentile_us(percent));
+        load.waits = self.foreground.take_unreported();
+        load.observations = self.observations(load.sweep_bytes_per_s);
         load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
         load
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::standing::{Standing, Work};
-use keyfall_proto::view::{ClusterView, NodeKind, Steering};
+use keyfall_proto::view::{ClusterView, Steering};
 use keyfall_types::{GroupId, NodeId, Revision, Timestamp};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -65,6 +65,16 @@ struct Comparison {
 
 fn shortened(cause: &str) -> String {
     cause.chars().take(MAX_CAUSE_CHARS).collect()
+}
+
+/// The silent partners that count against this node. One that limps explains its own silence.
+fn unexplained(
+    view: &ClusterView,
+    partners: &BTreeSet<NodeId>,
+    is_silent: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let counts = |node: &NodeId| is_silent(*node) && view.condition(*node).limp.is_none();
+    partners.iter().copied().filter(counts).collect()
 }
 
 impl Member {
@@ -163,8 +173,24 @@ impl Shared {
         self.reports.lock().troubles.get(&work).cloned()
     }
 
-    fn is_storage(&self, view: &ClusterView) -> bool {
-        view.nodes.get(&self.me).is_some_and(|node| node.kind == NodeKind::Storage)
+    /// Covers the volumes that are not stamped each second, and reads.
+    fn check_disk_calls(&self, view: &ClusterView) {
+        match keyfall_disk::oldest_call(STALL) {
+            Some(call) => {
+                let cause =
+                    format!("{} has taken over {STALL:?}, so its volume may hang", call.what);
+                self.report_hung_volume(VolumeKind::Data, cause);
+            }
+            None => self.report_answering_volume(VolumeKind::Data),
+        }
+        // A key node has no store to end the trouble.
+        if !self.is_storage(view) {
+            self.report_trouble(Work::Store, None);
+        }
+    }
+
+    pub fn is_storage(&self, view: &ClusterView) -> bool {
+        view.is_storage(self.me)
     }
 
     /// Compares the wall clock with those of most storage nodes.
@@ -203,6 +229,7 @@ impl Shared {
         let load = self.load.lock().clone();
         self.report_trouble(Work::Sweep, self.sweep_trouble(&view, &load));
         self.report_trouble(Work::Peers, self.cut_off(&view));
+        self.check_disk_calls(&view);
         let attends_since = *self.attends_since.borrow();
         let mut reports = self.reports.lock();
         reports.fill_failures.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
@@ -279,14 +306,13 @@ impl Shared {
     /// Whether most of the node's partners have been silent for longer than dead ones could stay up.
     fn cut_off(&self, view: &ClusterView) -> Option<String> {
         let partners = self.partners(view);
-        let is_silent = |node: &&NodeId| self.finder().net().is_silent(**node);
-        let silent: Vec<_> = partners.iter().filter(is_silent).collect();
+        let silent = unexplained(view, &partners, |node| self.finder().net().is_silent(node));
         let since = &mut self.reports.lock().cut_off_since;
         *since = (silent.len() * 2 > partners.len()).then(|| since.unwrap_or_else(Instant::now));
         let lasted = since.map_or(Duration::ZERO, |since| since.elapsed());
         (lasted > view.settings.lease * 5 / 4).then(|| {
             let name = |id| format!("{} at {}", view.nodes[id].name, view.nodes[id].address);
-            let names: Vec<_> = silent.iter().copied().take(MAX_PEERS_NAMED).map(name).collect();
+            let names: Vec<_> = silent.iter().take(MAX_PEERS_NAMED).map(name).collect();
             let (silent, all, names) = (silent.len(), partners.len(), names.join(", "));
             format!("{silent} of its {all} partners are up, but do not answer it: {names}")
         })
@@ -298,11 +324,21 @@ mod tests {
     use std::sync::Arc;
 
     use keyfall_proto::control::SweepProgress;
-    use keyfall_proto::view::{Group, GroupMember, Tenant};
+    use keyfall_proto::limping::{Limp, Symptom};
+    use keyfall_proto::view::{Condition, Group, GroupMember, Tenant};
     use keyfall_types::{GroupEpoch, KeyVersion, TenantId};
     use tokio::time::sleep;
 
     use super::*;
+
+    #[test]
+    fn the_silence_of_limping_partners_does_not_count_against_a_node() {
+        let mut view = ClusterView::default();
+        let limp = Some(Limp { symptom: Symptom::LateAnswers, is_sickness: false });
+        view.conditions.insert(NodeId(2), Condition { limp, ..Condition::default() });
+        let partners = [2, 3, 4].map(NodeId).into();
+        assert_eq!(unexplained(&view, &partners, |node| node != NodeId(4)), [NodeId(3)]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_comparison_lapses_when_no_later_one_ends() {

@@ -19,6 +19,12 @@ pub struct ObjectName {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position(pub Bytes);
 
+impl Position {
+    pub fn tenant(&self) -> Option<TenantId> {
+        self.0.first_chunk().map(|bytes| TenantId(u64::from_be_bytes(*bytes)))
+    }
+}
+
 const END_OF_KEY: [u8; 2] = [0, 1];
 
 fn encode_prefix(tenant: TenantId, bucket: &str, key_prefix: &str) -> Vec<u8> {

@@ -29,7 +29,7 @@ pub struct Certificate {
     pub active_version: KeyVersion,
     /// The sum of the nodes' reports. A node that restarted may have counted only part of its work.
     pub rewritten: SweepTotals,
-    /// What the catalog refers to: all of it was found under unrevoked keys.
+    /// What the catalog refers to: all of it was found under unrevoked keys, or is written off.
     pub verified: SurveyCounts,
     pub ranges_scanned: u64,
     pub nodes: Vec<NodeReport>,
@@ -38,6 +38,17 @@ pub struct Certificate {
     pub disks_outstanding: Vec<OutstandingDisk>,
     pub audit_heads: Vec<ChainHead>,
     pub not_scanned: Vec<String>,
+    /// As those who revoked the versions gave them. The signed form leaves out either that is `None`.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub reason: Option<String>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub leaked_at: Option<Timestamp>,
+    /// All of the tenant's so far. `verified` counts their chunks while their versions exist.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub written_off: Vec<WriteOffRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,4 +78,14 @@ pub struct OutstandingDisk {
     pub node: String,
     pub kind: NodeKind,
     pub reason: String,
+}
+
+/// Chunks of which no member's disk had a copy, and which an admin let the proof pass over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOffRecord {
+    pub chunks: Vec<String>,
+    pub ordered_at: Timestamp,
+    pub ordered_by: String,
+    /// They were not searched, and may have a copy.
+    pub disks_outstanding: Vec<OutstandingDisk>,
 }

@@ -228,6 +228,16 @@ pub struct KeyReport {
     /// The voters whose copies of the audit this start has fetched in full.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub audit_level_with: BTreeSet<NodeId>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub root_at_upgrade: Option<RootAtUpgrade>,
+}
+
+/// The root key that a key node had when it was upgraded from format 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootAtUpgrade {
+    pub fingerprint: keyfall_types::Fingerprint,
+    /// Nothing else showed that `keys/` was the node's own. That fails if another node had the same root key.
+    pub is_only_proof: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -299,6 +309,25 @@ pub struct NodeLoad {
     pub stray_group: Option<GroupId>,
     /// The bytes that running uploads have brought so far, of tenants with a quota.
     pub uploading: std::collections::BTreeMap<TenantId, u64>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub observations: crate::limping::Observations,
+    /// Of the requests that it has answered since its last renewal.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub waits: crate::waits::ClientWaits,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub meter: SweepMeter,
+}
+
+/// How all of a node's sweeps stood at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepMeter {
+    /// These three count from the node's start.
+    pub at: std::time::Duration,
+    pub bytes_done: u64,
+    /// Includes the dead space between copies, as the node's allowance does.
+    pub bytes_read: u64,
+    /// Without the sweeps that an operator steers, or that something holds up.
+    pub bytes_left: u64,
 }
 
 requests! {

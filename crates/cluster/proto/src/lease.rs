@@ -107,6 +107,8 @@ pub struct Registered {
     pub time: Timestamp,
 }
 
+pub const RENEWALS_PER_LEASE: u32 = 5;
+
 /// A walk of the node's files found nothing under `versions` (rule 4).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CleanReport {
@@ -167,6 +169,9 @@ pub enum Grant {
         common_time: Option<Timestamp>,
         /// A time that has surely come: the steady clock, plus the downtime that nodes have measured.
         least_time: Option<Timestamp>,
+        /// The most that the node may sweep beside clients, until its next lease.
+        #[serde(default, with = "keyfall_types::since_v5")]
+        sweep_bytes_per_s: Option<u64>,
     },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,

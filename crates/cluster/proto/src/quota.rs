@@ -1,4 +1,6 @@
-//! What a tenant stores, and may store.
+//! What a tenant stores, and may store and send.
+
+use std::num::NonZeroU64;
 
 use keyfall_net::requests;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,14 @@ use crate::control::ControlResult;
 pub struct Quota {
     pub bytes: Option<u64>,
     pub objects: Option<u64>,
+    /// Through all gateways together.
+    #[serde(with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub requests_per_s: Option<NonZeroU64>,
+    /// Likewise, of uploads and downloads together.
+    #[serde(with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub bytes_per_s: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +32,14 @@ pub struct Usage {
 }
 
 impl Quota {
+    pub fn limits_storage(self) -> bool {
+        self.bytes.is_some() || self.objects.is_some()
+    }
+
+    pub fn limits_rates(self) -> bool {
+        self.requests_per_s.is_some() || self.bytes_per_s.is_some()
+    }
+
     pub fn is_reached_by(self, usage: Usage) -> bool {
         self.bytes.is_some_and(|most| usage.bytes >= most) || self.are_objects_reached_by(usage)
     }

@@ -65,6 +65,32 @@ pub struct Settings {
     /// snapshot. See `journal/abandoning-nodes.md`.
     #[serde(with = "keyfall_types::since_v5")]
     pub trust_syncs: bool,
+    #[serde(with = "keyfall_types::since_v5")]
+    pub access_log_keep: AccessLogKeep,
+    #[serde(with = "keyfall_types::since_v5")]
+    pub access_log_bytes: AccessLogBytes,
+}
+
+/// How long the access log is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct AccessLogKeep(#[serde(with = "duration")] pub Duration);
+
+/// How much of each storage node's disk the access log may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct AccessLogBytes(pub u64);
+
+impl Default for AccessLogKeep {
+    fn default() -> Self {
+        Self(Duration::from_hours(90 * 24))
+    }
+}
+
+impl Default for AccessLogBytes {
+    fn default() -> Self {
+        Self(256 << 30)
+    }
 }
 
 impl Default for Settings {
@@ -78,6 +104,8 @@ impl Default for Settings {
             scrub_every: Duration::from_hours(7 * 24),
             range_split_bytes: 1 << 30,
             trust_syncs: false,
+            access_log_keep: AccessLogKeep::default(),
+            access_log_bytes: AccessLogBytes::default(),
         }
     }
 }
@@ -97,6 +125,8 @@ impl Settings {
         refuse_zeroes([
             ("job_deadline", self.job_deadline.is_zero()),
             ("delete_grace", self.delete_grace.is_zero()),
+            ("access_log_keep", self.access_log_keep.0.is_zero()),
+            ("access_log_bytes", self.access_log_bytes.0 == 0),
         ])?;
         match times.iter().find(|(_, time)| time.as_secs() > MOST_YEARS * SECONDS_PER_YEAR) {
             Some((name, _)) => Err(format!("`{name}` can be at most {MOST_YEARS} years")),
@@ -124,6 +154,8 @@ impl Settings {
             scrub_every: change.scrub_every.unwrap_or(self.scrub_every),
             range_split_bytes: change.range_split_bytes.unwrap_or(self.range_split_bytes),
             trust_syncs: change.trust_syncs.unwrap_or(self.trust_syncs),
+            access_log_keep: change.access_log_keep.unwrap_or(self.access_log_keep),
+            access_log_bytes: change.access_log_bytes.unwrap_or(self.access_log_bytes),
             ..self.clone()
         }
     }
@@ -154,6 +186,10 @@ pub struct SettingsChange {
     pub range_split_bytes: Option<u64>,
     #[serde(with = "keyfall_types::since_v5")]
     pub trust_syncs: Option<bool>,
+    #[serde(with = "keyfall_types::since_v5")]
+    pub access_log_keep: Option<AccessLogKeep>,
+    #[serde(with = "keyfall_types::since_v5")]
+    pub access_log_bytes: Option<AccessLogBytes>,
 }
 
 impl fmt::Display for SettingsChange {
@@ -168,6 +204,10 @@ impl fmt::Display for SettingsChange {
         let times = times.iter().filter_map(|(name, time)| Some(format!("{name}={:?}", (*time)?)));
         let size = self.range_split_bytes.map(|bytes| format!("range_split_bytes={bytes}"));
         let trust = self.trust_syncs.map(|trusts| format!("trust_syncs={trusts}"));
-        f.write_str(&times.chain(size).chain(trust).collect::<Vec<_>>().join(" "))
+        let keep = self.access_log_keep.map(|time| format!("access_log_keep={:?}", time.0));
+        let log = keep
+            .into_iter()
+            .chain(self.access_log_bytes.map(|it| format!("access_log_bytes={}", it.0)));
+        f.write_str(&times.chain(size).chain(trust).chain(log).collect::<Vec<_>>().join(" "))
     }
 }

@@ -27,10 +27,13 @@ pub enum Work {
     Audit,
     /// Tell the time, by which it judges clients' signatures. Never part of a [`Standing`].
     Clock,
+    /// Find space for new rows, on a volume that is the catalog's alone. It still takes copies.
+    /// Never reported before format 5.
+    CatalogSpace,
 }
 
 impl Work {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Store,
         Self::Space,
         Self::Sweep,
@@ -40,6 +43,7 @@ impl Work {
         Self::Keys,
         Self::Audit,
         Self::Clock,
+        Self::CatalogSpace,
     ];
 
     pub const fn name(self) -> &'static str {
@@ -53,13 +57,14 @@ impl Work {
             Self::Keys => "keys",
             Self::Audit => "audit",
             Self::Clock => "clock",
+            Self::CatalogSpace => "catalog-space",
         }
     }
 
     /// Whether clients should go to another node. A full disk or a stuck sweep fails no read, and
     /// may well strike every node at once. A wrong clock fails only S3's clients.
     pub const fn turns_clients_away(self) -> bool {
-        !matches!(self, Self::Space | Self::Sweep | Self::Clock)
+        !matches!(self, Self::Space | Self::CatalogSpace | Self::Sweep | Self::Clock)
     }
 }
 
@@ -92,7 +97,8 @@ impl Standing {
 
     /// A full disk is no sickness, whatever else it stops: evicting the node would only fill others.
     pub fn is_sick(&self) -> bool {
-        let is_excused = |work: &Work| self.is_full() && *work != Work::Peers;
+        let is_excused =
+            |work: &Work| *work == Work::CatalogSpace || self.is_full() && *work != Work::Peers;
         !self.troubles.keys().all(is_excused)
     }
 }

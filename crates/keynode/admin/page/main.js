@@ -58,6 +58,19 @@ async function request(path) {
 /** @type {<T>(path: string) => Promise<T>} */
 const get = async (path) => (await request(path)).json();
 
+/**
+ * Gives nothing to a token that is limited to one tenant.
+ * @type {<T>(path: string) => Promise<T | undefined>}
+ */
+const ofCluster = async (path) => {
+  try {
+    return await get(path);
+  } catch (error) {
+    if (error instanceof Error && error.cause === 403) return undefined;
+    throw error;
+  }
+};
+
 /** Also runs on a timer, since a frozen key node gives no error for a long time. */
 function showTrouble() {
   const signedIn = sessionStorage.getItem(TOKEN) !== null;
@@ -190,7 +203,8 @@ async function askAbout(tenant) {
 
 /** @param {unknown} error */
 function unlessNotFound(error) {
-  if (error instanceof Error && error.cause === 404) return undefined;
+  // To a token that is limited to one tenant, no other exists.
+  if (error instanceof Error && (error.cause === 404 || error.cause === 403)) return undefined;
   throw error;
 }
 
@@ -219,8 +233,12 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
 
 /** @param {() => boolean} overtaken */
 async function load(overtaken) {
-  /** @type {[ClusterStatus, TenantSummary[], NodeInfo[]]} */
-  const [cluster, tenants, nodes] = await Promise.all([get("/status"), get("/tenants"), get("/nodes")]);
+  /** @type {[ClusterStatus | undefined, TenantSummary[], NodeInfo[] | undefined]} */
+  const [cluster, tenants, nodes = []] = await Promise.all([
+    ofCluster("/status"),
+    get("/tenants"),
+    ofCluster("/nodes"),
+  ]);
   tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
   const open = tenants.filter(views.isBusy);
   const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant ?? tenants[0]?.tenant;
@@ -234,7 +252,8 @@ async function load(overtaken) {
   if (overtaken()) return;
 
   views.showAttention(cluster, jobs, open.length);
-  views.showCluster(cluster);
+  if (cluster) views.showCluster(cluster);
+  byId("summary").hidden = byId("node-card").hidden = !cluster;
   views.showTenants([...tenants, ...deleted], filterInput.value, chosen, Boolean(foundKey));
   views.showFoundKey(foundKey || undefined);
   views.showNodes(nodes, details?.[0]);
@@ -242,7 +261,7 @@ async function load(overtaken) {
     const [job, keys, certificates] = details;
     views.showJob(
       job,
-      cluster.time,
+      cluster?.time ?? new Date().toISOString(),
       jobs.some(({ tenant }) => tenant === chosen),
     );
     chart(job);
@@ -256,7 +275,8 @@ async function load(overtaken) {
   byId("status").hidden = false;
   const keyNodes = nodes.filter(({ kind, state }) => kind !== "storage" && state !== "evicted");
   shown = { at: new Date(), keyNodes };
-  byId("updated").textContent = `Led by ${cluster.leader}. Updated ${new Date().toISOString().slice(11, 19)} UTC`;
+  const leader = cluster ? `Led by ${cluster.leader}. ` : "";
+  byId("updated").textContent = `${leader}Updated ${new Date().toISOString().slice(11, 19)} UTC`;
 }
 
 /** @param {string[]} cursors */

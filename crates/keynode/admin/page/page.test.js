@@ -77,6 +77,14 @@ test("a wrong token shows nothing of the cluster", async () => {
   assert.doesNotMatch(await page.content(), /globex|storage-1/);
 });
 
+test("a tenant's own token shows that tenant alone", async () => {
+  keyfall("admin-token add dana --dir . --role viewer --tenant initech");
+  const page = await signIn(readFileSync(join(dir, "admin-dana.toml"), "utf8").match(/kfa_\w+/)?.[0]);
+  await page.locator("#job").getByText("No key has been revoked").waitFor();
+  assert.doesNotMatch(await page.content(), /globex|storage-1/);
+  assert.equal(await page.locator("#trouble").isVisible(), false);
+});
+
 test("a token is sent as it was typed", async () => {
   const page = await signIn("wrong");
   await page.getByText("the admin token is unknown").waitFor();

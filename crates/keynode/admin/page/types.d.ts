@@ -112,7 +112,7 @@ interface Sample {
 interface Usage {
   bytes: number;
   objects: number;
-  quota: { bytes: number | null; objects: number | null };
+  quota: { bytes: number | null; objects: number | null; requests_per_s?: number; bytes_per_s?: number };
 }
 
 interface ExposurePage {

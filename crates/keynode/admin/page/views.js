@@ -60,7 +60,7 @@ function alerts(blockers) {
 
 /**
  * What needs the operator, whichever tenant is chosen.
- * @type {(cluster: ClusterStatus, jobs: TenantStatus[], openJobs: number) => void}
+ * @type {(cluster: ClusterStatus | undefined, jobs: TenantStatus[], openJobs: number) => void}
  */
 export function showAttention(cluster, jobs, openJobs) {
   const shown = jobs.map((job) => ({ job, alerts: alerts(job.blockers) }));
@@ -77,7 +77,8 @@ export function showAttention(cluster, jobs, openJobs) {
     );
   const more = openJobs > jobs.length ? `and ${openJobs - jobs.length} more open jobs` : "";
   const card = element("div", { className: "card" }, ...parts, element("span", { className: "muted" }, more));
-  show("attention", ...(parts.length ? [card] : []), ...alerts([...cluster.problems, ...cluster.warnings]));
+  const problems = cluster ? [...cluster.problems, ...cluster.warnings] : [];
+  show("attention", ...(parts.length ? [card] : []), ...alerts(problems));
 }
 
 /** @type {(cause: string, figuresFrom: Date | undefined, keyNodes: NodeInfo[]) => void} */
@@ -280,6 +281,8 @@ export function usageSentence({ bytes: size, objects, quota }) {
   const limits = [
     quota.bytes === null ? [] : bytes(quota.bytes),
     quota.objects === null ? [] : `${quota.objects} versions`,
+    quota.requests_per_s ? `${quota.requests_per_s} requests/s` : [],
+    quota.bytes_per_s ? `${bytes(quota.bytes_per_s)}/s` : [],
   ];
   return `${bytes(size)} in ${objects} object versions. Quota: ${limits.flat().join(" and ") || "none"}.`;
 }

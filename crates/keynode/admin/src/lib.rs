@@ -17,12 +17,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use keyfall_member::Member;
 use keyfall_net::Net;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use api::bodies;
@@ -46,6 +48,8 @@ struct Node {
     /// Set once the node has started.
     member: OnceLock<Member>,
     is_stopping: AtomicBool,
+    /// When `/readyz` last answered that the node is ready.
+    said_ready: Mutex<Option<Instant>>,
     s3_certificate_expires: OnceLock<Box<dyn Fn() -> SystemTime + Send + Sync>>,
 }
 
@@ -77,6 +81,7 @@ impl Admin {
             tokens: tokens.clone(),
             member,
             is_stopping,
+            said_ready: Mutex::default(),
             s3_certificate_expires,
         });
         let mut router = probes::routes(node.clone());
@@ -100,6 +105,13 @@ impl Admin {
     /// From now on the node is not ready, so that load balancers send it nothing new.
     pub fn report_stopping(&self) {
         self.node.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a load balancer may believe that the node is ready.
+    pub fn is_readiness_checked(&self) -> bool {
+        /// Longer than any balancer's usual time between checks.
+        const BELIEVED_FOR: Duration = Duration::from_secs(90);
+        self.node.said_ready.lock().is_some_and(|at| at.elapsed() < BELIEVED_FOR)
     }
 
     /// Says that every part of the node has started. It is then ready whenever it has a lease.

@@ -25,7 +25,8 @@ use crate::Node;
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 /// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 8] = [
+const ALERTED_PROBLEMS: [&str; 9] = [
+    "node-limping",
     "no-quorum",
     "names-withheld",
     "repair-waits",
@@ -95,6 +96,7 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         calls.get_or_create(&[("method", method)]).inc_by(count);
     }
     registry.register("peer_calls", "Made to other nodes", calls);
+    node.net.stages().register(registry);
 }
 
 fn describe_troubles(registry: &mut Registry, troubles: &BTreeMap<Work, String>) {
@@ -142,6 +144,10 @@ async fn describe_problems(registry: &mut Registry, member: &Member) {
     else {
         return;
     };
+    for (kind, p99_us) in [("read", status.read_p99_us), ("write", status.write_p99_us)] {
+        let (name, p99) = (format!("cluster_{kind}_p99_seconds"), f64::from(p99_us) / 1e6);
+        registry.register(name, "Of all nodes' clients, over ten seconds", ConstGauge::new(p99));
+    }
     let family = Family::<[(&str, String); 1], Gauge>::default();
     for kind in ALERTED_PROBLEMS {
         family.get_or_create(&[("kind", kind.into())]).set(0);

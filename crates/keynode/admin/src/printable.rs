@@ -1,6 +1,6 @@
 //! A certificate of destruction for people to read: as a few lines of text, or as a page to print.
 
-use keyfall_proto::certificate::Certificate;
+use keyfall_proto::certificate::{Certificate, WriteOffRecord};
 use keyfall_types::Timestamp;
 use serde::Deserialize;
 
@@ -25,6 +25,10 @@ fn statement(certificate: &Certificate) -> String {
     };
     let rest = match certificate.active_version.0 {
         0 => "the tenant is deleted, with all its objects",
+        _ if !certificate.written_off.is_empty() => {
+            "every chunk that the tenant's objects refer to was found under other keys, except \
+             those that were lost and are listed as written off"
+        }
         _ => "every chunk that the tenant's objects refer to was found under other keys",
     };
     format!(
@@ -49,7 +53,8 @@ fn timeline(c: &Certificate) -> Section {
     let after = |time: Timestamp| {
         format!("{time} (after {})", humantime::format_duration(time.since(began)))
     };
-    let mut steps = Vec::new();
+    let mut steps = Vec::from_iter(c.reason.clone().map(|reason| ("Reason given", reason)));
+    steps.extend(c.leaked_at.map(|time| ("Leak, as reported", time.to_string())));
     for v in &c.versions {
         steps.push((
             "Revoked",
@@ -102,7 +107,21 @@ fn totals(c: &Certificate) -> Section {
     ];
     facts(
         "Findings",
-        found.into_iter().chain(outstanding.into_iter().map(|disk| ("Disks outstanding", disk))),
+        found
+            .into_iter()
+            .chain(outstanding.into_iter().map(|disk| ("Disks outstanding", disk)))
+            .chain(c.written_off.iter().map(|order| ("Written off", write_off(order)))),
+    )
+}
+
+fn write_off(order: &WriteOffRecord) -> String {
+    let WriteOffRecord { chunks, ordered_at, ordered_by, disks_outstanding } = order;
+    let disks =
+        disks_outstanding.iter().map(|it| format!("; {} may have a copy: {}", it.node, it.reason));
+    format!(
+        "chunks {}, by {ordered_by} at {ordered_at}{}",
+        chunks.join(", "),
+        String::from_iter(disks)
     )
 }
 

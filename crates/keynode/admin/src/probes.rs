@@ -127,6 +127,8 @@ impl Node {
             Err("no lease: control cannot be reached".into())
         } else if member.is_denied_keys() {
             Err("evicted: see `keyfall node list`".into())
+        } else if let Some(limp) = member.view().condition(member.me()).limp {
+            Err(format!("limping: {}", limp.symptom.cause()))
         } else {
             Ok(())
         }
@@ -152,6 +154,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     match node.trouble().await {
         None => {
+            *node.said_ready.lock() = Some(tokio::time::Instant::now());
             let troubles = node.member.get().into_iter().flat_map(|member| member.troubles());
             let lines = troubles.map(|(work, why)| format!("{}: {why}\n", work.name()));
             (StatusCode::OK, format!("ready\n{}", lines.collect::<String>()))
@@ -183,8 +186,10 @@ mod tests {
             let net = network.join(me, Role::Key);
             net.handle(move |_, WhyNoVote| std::future::ready(wait.clone()));
             let member = Member::fake(me, view.clone()).0.into();
-            let (name, tokens, is_stopping, s3_certificate_expires) = Default::default();
-            let node = Node { name, net, tokens, member, is_stopping, s3_certificate_expires };
+            let (name, tokens, is_stopping, said_ready, s3_certificate_expires) =
+                Default::default();
+            let node =
+                Node { name, net, tokens, member, is_stopping, said_ready, s3_certificate_expires };
             assert_eq!(node.readiness(), Ok(()));
             assert_eq!(readiness(State(node.into())).await.0, status);
         }

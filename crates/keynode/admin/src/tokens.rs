@@ -11,10 +11,12 @@ use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::bodies::Grant;
+
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token, or nothing
-/// once that is withdrawn.
+/// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token with any
+/// [limits](Grant), or nothing once that is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Admins(BTreeMap<String, String>);
@@ -39,11 +41,15 @@ impl Admins {
 
     /// Makes a token for `name`, unless that name has one. Only its hash is kept.
     pub fn add(&mut self, name: &str) -> Option<String> {
+        self.add_with(name, Grant::default())
+    }
+
+    pub fn add_with(&mut self, name: &str, grant: Grant) -> Option<String> {
         if self.0.contains_key(name) {
             return None;
         }
         let token = format!("kfa_{}", hex::encode(rand::random::<[u8; 24]>()));
-        self.0.insert(name.to_owned(), hash(&token));
+        self.0.insert(name.to_owned(), grant.entry(&hash(&token)));
         Some(token)
     }
 
@@ -86,7 +92,21 @@ impl Admins {
     /// Hashes are compared, so timing says nothing about a token.
     pub fn holder(&self, token: &str) -> Option<&str> {
         let offered = hash(token);
-        self.0.iter().find(|(_, known)| **known == offered).map(|(name, _)| name.as_str())
+        let is_it = |entry| Grant::of_entry(entry).is_some_and(|(known, _)| known == offered);
+        self.0.iter().find(|(_, entry)| is_it(entry)).map(|(name, _)| name.as_str())
+    }
+
+    pub fn grant_of(&self, name: &str) -> Option<Grant> {
+        Some(Grant::of_entry(self.hash_of(name)?)?.1)
+    }
+
+    /// Somebody must always be able to add tokens.
+    pub fn check_removal(&self, name: &str) -> Result<(), String> {
+        let is_full = |other| other != name && self.grant_of(other) == Some(Grant::default());
+        if self.names().any(is_full) {
+            return Ok(());
+        }
+        Err(format!("{name} has the only token of an admin that never expires; add another first"))
     }
 }
 
@@ -119,6 +139,25 @@ pub(crate) async fn keep_file_current(path: PathBuf, member: Member) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::bodies::Role;
+
+    #[test]
+    fn a_limited_token_gains_nothing_from_a_file_that_lacks_or_garbles_its_limits() {
+        let (mut file, viewer) =
+            (Admins::default(), Grant { role: Role::Viewer, ..Grant::default() });
+        let token = file.add_with("dana", viewer).unwrap();
+        let entry = file.hash_of("dana").unwrap().to_owned();
+        assert_ne!(entry, hash(&token), "the previous release would take it for an admin's");
+        let with_entry = |entry| Admins([("dana".into(), entry)].into());
+        assert_eq!(with_entry(format!("{entry} from=10.0.0.1")).holder(&token), None);
+
+        let (mut running, mut restored) = (ClusterView::default(), ClusterView::default());
+        running.admins.insert("dana".into(), Some(entry.clone()));
+        restored.restoration.later_admins.insert("dana".into(), entry);
+        assert_eq!(with_entry(hash(&token)).under(&running).grant_of("dana"), Some(viewer));
+        assert_eq!(with_entry(hash(&token)).under(&restored).holder(&token), None);
+        assert_eq!(file.under(&restored).grant_of("dana"), Some(viewer));
+    }
 
     #[test]
     fn after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name() {

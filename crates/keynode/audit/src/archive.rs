@@ -14,6 +14,7 @@ use keyfall_types::TenantId;
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::library::FOLDER;
 use crate::list;
+use crate::listed::Listings;
 use crate::verify::check_against;
 
 pub struct Archive {
@@ -66,10 +67,10 @@ impl Archive {
         names: &Names,
         tenant: Option<TenantId>,
     ) -> impl Iterator<Item = io::Result<Vec<AuditLine>>> {
-        let mut next = Some(AuditCursor::default());
+        let (mut next, listings) = (Some(AuditCursor::default()), Listings::default());
         std::iter::from_fn(move || {
             let asked = ListAudit { tenant, cursor: next.take()?, limit: u32::MAX };
-            Some(list::page(&self.copies, names, asked).map(|page| {
+            Some(list::page(&self.copies, names, asked, &listings).map(|page| {
                 next = page.next;
                 page.lines
             }))

@@ -15,15 +15,16 @@ use keyfall_proto::audit::{
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Names;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::NodeId;
+use keyfall_types::{KeyVersion, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::author::Author;
-use crate::entry::{Counted, Filed, Release, file_action, own_action};
+use crate::entry::{Counted, Filed, Release, Share, file_action, own_action};
 use crate::library::{FOLDER, Library};
+use crate::listed::Listings;
 use crate::peers::{AllTips, Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
 use crate::{heads, list};
 
@@ -41,6 +42,7 @@ struct Inner {
     library: Library,
     author: Arc<Author>,
     counts: Mutex<BTreeMap<Counted, u64>>,
+    listings: Arc<Listings>,
     refused: Notify,
     stopped: CancellationToken,
 }
@@ -53,6 +55,7 @@ impl Audit {
             author: Arc::new(Author::new(net.clone(), member.clone())),
             library: Library::open(net, member, disk).await?,
             counts: Mutex::default(),
+            listings: Arc::default(),
             refused: Notify::new(),
             stopped: CancellationToken::new(),
         }));
@@ -79,6 +82,14 @@ impl Audit {
         let entries: Vec<_> =
             releases.into_iter().map(|release| release.file(custodian, purpose)).collect();
         self.0.author.commit(entries).await
+    }
+
+    /// The shares may leave only after this returns `Ok`. It waits for no other node.
+    pub async fn record_shares(
+        &self,
+        shares: Vec<((TenantId, KeyVersion), Share)>,
+    ) -> Result<(), KeyError> {
+        self.0.author.keep(shares).await
     }
 
     pub async fn record_actions(&self, actions: Vec<OperatorAction>) -> Result<(), KeyError> {
@@ -193,7 +204,9 @@ impl Audit {
         // For each page, since another voter may have given the one before.
         let library = self.fetch_all_committed().await?;
         let (copies, names) = (library.copies(), Names::of(&library.member.view()));
-        let page = library.disk.run(Queue::Reads, move || list::page(&copies, &names, asked));
+        let listings = self.0.listings.clone();
+        let page =
+            library.disk.run(Queue::Reads, move || list::page(&copies, &names, asked, &listings));
         page.await.map_err(|error| error.to_string())
     }
 

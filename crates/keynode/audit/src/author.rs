@@ -2,6 +2,9 @@
 //!
 //! One task for each holder sends whatever has queued since its last call. An entry is committed
 //! once a majority of the voters has synced it.
+//!
+//! A share of a key waits only for this node's own disk, since a majority's shares make the key.
+//! The other holders get such entries a little later, many at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,14 +15,14 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::{Backoff, KeyVersion, NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::copy::CANNOT_GROW;
-use crate::entry::{Filed, own_action};
+use crate::entry::{Entry, Event, Filed, Share, own_action};
 use crate::frame::{PIECE_BYTES, Tip};
 use crate::peers::{Append, ask};
 
@@ -29,6 +32,10 @@ const BACKOFF: Backoff = Backoff::between(Duration::from_millis(20), Duration::f
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
 /// Committed bytes kept for slower holders. One that is further behind fetches from a peer's disk.
 const KEPT_BYTES: u64 = 2 << 20;
+const COPY_SHARES_EVERY: Duration = Duration::from_millis(100);
+/// A page of a listing cannot end within an entry.
+pub(crate) const SHARES_PER_ENTRY: usize = 64;
+const NOT_SYNCED: &str = "the audit cannot be synced on a majority of the voting key nodes";
 
 /// The nodes that are sent every entry, and how many of them must have it.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -60,8 +67,11 @@ pub(crate) struct Author {
     member: Member,
     tail: Mutex<Tail>,
     written: watch::Sender<()>,
+    shared: watch::Sender<()>,
     /// How many of all the entries that were ever queued.
     committed: watch::Sender<u64>,
+    /// How many of them are committed, or are synced on this node.
+    kept: watch::Sender<u64>,
 }
 
 struct Tail {
@@ -76,6 +86,10 @@ struct Tail {
     uncommitted: VecDeque<(u64, Filed)>,
     /// How many entries were ever queued.
     queued: u64,
+    /// The next entry, which takes more shares until it is sent.
+    open: Option<Filed>,
+    /// Up to here, the chain is sent to every holder without delay.
+    urgent_bytes: u64,
 }
 
 impl Tail {
@@ -91,6 +105,8 @@ impl Tail {
             committed_bytes,
             uncommitted,
             queued,
+            open: None,
+            urgent_bytes: 0,
         }
     }
 
@@ -104,9 +120,60 @@ impl Tail {
         self.queued += 1;
     }
 
+    fn push_open(&mut self) {
+        if let Some(entry) = self.open.take() {
+            self.push(entry);
+        }
+    }
+
+    fn push_urgent(&mut self, entries: impl IntoIterator<Item = Filed>) {
+        self.push_open();
+        entries.into_iter().for_each(|entry| self.push(entry));
+        self.urgent_bytes = self.tip.bytes;
+    }
+
+    fn add_share(&mut self, (tenant, version): (TenantId, KeyVersion), share: Share) {
+        let key = (Some(tenant), Some(version));
+        if let Some((tenant, Entry { version, count, event: Event::Shares(shares), .. })) =
+            &mut self.open
+            && (*tenant, *version) == key
+            && shares.len() < SHARES_PER_ENTRY
+        {
+            *count += 1;
+            return shares.push(share);
+        }
+        self.push_open();
+        let event = Event::Shares(vec![share]);
+        self.open =
+            Some((key.0, Entry { time: Timestamp::now(), version: key.1, count: 1, event }));
+    }
+
+    fn check_backlog(&self) -> Result<(), KeyError> {
+        if self.tip.bytes - self.committed_bytes > MAX_UNCOMMITTED_BYTES {
+            return Err(KeyError::unavailable("too many audit entries are waiting to be synced"));
+        }
+        Ok(())
+    }
+
+    fn synced_on(&self, holder: NodeId) -> u64 {
+        self.synced.get(&holder).copied().unwrap_or(0)
+    }
+
+    /// How many entries are committed, or synced on `holder`.
+    fn kept_by(&self, holder: NodeId) -> u64 {
+        let synced = self.uncommitted.partition_point(|(end, _)| *end <= self.synced_on(holder));
+        self.queued - (self.uncommitted.len() - synced) as u64
+    }
+
+    fn is_urgent_for(&self, holder: NodeId) -> bool {
+        self.synced_on(holder)
+            < self.urgent_bytes.max(self.tip.bytes.saturating_sub(PIECE_BYTES as u64))
+    }
+
     /// `None` if the holder has everything.
-    fn next_append(&self, holder: NodeId) -> Option<Append> {
-        let offset = self.synced.get(&holder).copied().unwrap_or(0).max(self.start());
+    fn next_append(&mut self, holder: NodeId) -> Option<Append> {
+        self.push_open();
+        let offset = self.synced_on(holder).max(self.start());
         let rest = &self.bytes[(offset - self.start()) as usize..];
         let piece = Bytes::copy_from_slice(&rest[..rest.len().min(PIECE_BYTES)]);
         (!piece.is_empty()).then(|| Append { chain: self.chain.clone(), offset, piece })
@@ -128,28 +195,42 @@ impl Tail {
 
 impl Author {
     pub fn new(net: Net, member: Member) -> Self {
-        let (written, committed) = Default::default();
-        Self { net, tail: Mutex::new(Tail::new(&member, 0)), member, written, committed }
+        let (written, shared, committed, kept) = Default::default();
+        Self {
+            net,
+            tail: Mutex::new(Tail::new(&member, 0)),
+            member,
+            written,
+            shared,
+            committed,
+            kept,
+        }
     }
 
     /// Queues the entries, and returns how many have then been queued in all.
     pub fn write(&self, entries: Vec<Filed>) -> Result<u64, KeyError> {
         let mut tail = self.tail.lock();
-        if tail.tip.bytes - tail.committed_bytes > MAX_UNCOMMITTED_BYTES {
-            return Err(KeyError::unavailable("too many audit entries are waiting to be synced"));
-        }
-        entries.into_iter().for_each(|entry| tail.push(entry));
+        tail.check_backlog()?;
+        tail.push_urgent(entries);
         self.written.send_replace(());
         Ok(tail.queued)
     }
 
     /// Returns once these entries, and all before them, are synced on a majority of the voters.
     pub async fn commit(&self, entries: Vec<Filed>) -> Result<(), KeyError> {
-        let queued = self.write(entries)?;
-        let mut committed = self.committed.subscribe();
-        let synced = timeout(COMMIT_TIMEOUT, committed.wait_for(|done| *done >= queued)).await;
-        let why = "the audit cannot be synced on a majority of the voting key nodes";
-        synced.map(drop).map_err(|_| KeyError::unavailable(why))
+        wait_for(&self.committed, self.write(entries)?).await
+    }
+
+    /// Returns once these are synced on this node, or on a majority of the voters.
+    pub async fn keep(&self, shares: Vec<((TenantId, KeyVersion), Share)>) -> Result<(), KeyError> {
+        let queued = {
+            let mut tail = self.tail.lock();
+            tail.check_backlog()?;
+            shares.into_iter().for_each(|(key, share)| tail.add_share(key, share));
+            tail.queued + u64::from(tail.open.is_some())
+        };
+        self.shared.send_replace(());
+        wait_for(&self.kept, queued).await
     }
 
     pub fn chain(&self) -> String {
@@ -161,10 +242,12 @@ impl Author {
     pub fn close(&self, chain: &str, why: &str) {
         let mut tail = self.tail.lock();
         if tail.chain == chain {
+            tail.push_open();
             let fresh = Tail::new(&self.member, tail.queued - tail.uncommitted.len() as u64);
             let old = std::mem::replace(&mut *tail, fresh);
-            old.uncommitted.into_iter().for_each(|(_, entry)| tail.push(entry));
-            tail.push(own_action(&self.member, "audit-new-chain", format!("after {chain}: {why}")));
+            let notice =
+                own_action(&self.member, "audit-new-chain", format!("after {chain}: {why}"));
+            tail.push_urgent(old.uncommitted.into_iter().map(|(_, entry)| entry).chain([notice]));
             self.written.send_replace(());
         }
     }
@@ -188,11 +271,20 @@ impl Author {
     }
 
     async fn keep_sending(self: Arc<Self>, holders: Arc<Holders>, holder: NodeId) {
-        let mut written = self.written.subscribe();
+        let (mut written, mut shared) = (self.written.subscribe(), self.shared.subscribe());
         let (mut backoff, mut has_warned) = (BACKOFF, false);
         loop {
+            written.mark_unchanged();
+            if holder != self.net.me() && !self.tail.lock().is_urgent_for(holder) {
+                _ = timeout(COPY_SHARES_EVERY, written.changed()).await;
+            }
+            shared.mark_unchanged();
             let Some(append) = self.tail.lock().next_append(holder) else {
-                _ = written.changed().await;
+                tokio::select! {
+                    biased;
+                    _ = written.changed() => {}
+                    _ = shared.changed() => {}
+                }
                 continue;
             };
             let (chain, offset) = (append.chain.clone(), append.offset);
@@ -222,8 +314,17 @@ impl Author {
         let mut tail = self.tail.lock();
         if tail.chain == chain {
             let committed = tail.handle_synced(holders, holder, length);
-            self.committed
-                .send_if_modified(|known| std::mem::replace(known, committed) < committed);
+            for (count, now) in
+                [(&self.committed, committed), (&self.kept, tail.kept_by(self.net.me()))]
+            {
+                count.send_if_modified(|known| std::mem::replace(known, now) < now);
+            }
         }
     }
+}
+
+async fn wait_for(count: &watch::Sender<u64>, queued: u64) -> Result<(), KeyError> {
+    let mut count = count.subscribe();
+    let synced = timeout(COMMIT_TIMEOUT, count.wait_for(|done| *done >= queued)).await;
+    synced.map(drop).map_err(|_| KeyError::unavailable(NOT_SYNCED))
 }

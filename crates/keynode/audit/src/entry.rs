@@ -1,9 +1,11 @@
 //! What an entry says. These types are the disk format: add variants only at the end.
 
+use std::collections::BTreeMap;
+
 use keyfall_member::Member;
 use keyfall_net::Peer;
 use keyfall_proto::audit::{AuditLine, OperatorAction};
-use keyfall_proto::keys::Purpose;
+use keyfall_proto::keys::{Purpose, ReadId};
 use keyfall_proto::operator::Names;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId, Timestamp};
@@ -21,11 +23,37 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Event {
-    Read { custodian: NodeId, chunks: Vec<ChunkId> },
-    Batch { custodian: NodeId, purpose: Purpose, digest: Digest },
-    Refusal { caller: Peer, reason: String },
-    RoutineUnwraps { key_node: NodeId },
-    Action { actor: String, action: String, detail: String },
+    Read {
+        custodian: NodeId,
+        chunks: Vec<ChunkId>,
+    },
+    Batch {
+        custodian: NodeId,
+        purpose: Purpose,
+        digest: Digest,
+    },
+    Refusal {
+        caller: Peer,
+        reason: String,
+    },
+    RoutineUnwraps {
+        key_node: NodeId,
+    },
+    Action {
+        actor: String,
+        action: String,
+        detail: String,
+    },
+    /// From format 5. The chains of other voters have the same reads, each in entries of its own.
+    Shares(Vec<Share>),
+}
+
+/// A voter's share of the key for one read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub custodian: NodeId,
+    pub chunk: ChunkId,
+    pub read: ReadId,
 }
 
 /// Data keys of one revoked version that are about to leave a key node.
@@ -101,8 +129,12 @@ pub(crate) fn node_name(view: &ClusterView, node: NodeId) -> String {
 }
 
 impl Entry {
-    /// The line, but for its tenant and its place in a chain.
-    pub fn describe(self, names: &Names) -> AuditLine {
+    pub fn shares(&self) -> &[Share] {
+        if let Event::Shares(shares) = &self.event { shares } else { &[] }
+    }
+
+    /// Its lines, but for their tenant and their place in a chain. Shares make one for each custodian.
+    pub fn describe(self, names: &Names) -> Vec<AuditLine> {
         let Self { time, version, count, event } = self;
         let by = |role: &str, node| match names.nodes.get(&node) {
             Some(name) => format!("{role}:{name}"),
@@ -120,11 +152,20 @@ impl Entry {
             purpose: Some(purpose),
             ..line(by("custodian", custodian), "custodian-unwrap")
         };
-        match event {
-            Event::Read { custodian, chunks } => AuditLine {
-                chunks: chunks.iter().map(ChunkId::to_string).collect(),
-                ..release(custodian, Purpose::Read)
-            },
+        let read = |(custodian, chunks): (NodeId, Vec<ChunkId>)| AuditLine {
+            count: chunks.len() as u64,
+            chunks: chunks.iter().map(ChunkId::to_string).collect(),
+            ..release(custodian, Purpose::Read)
+        };
+        let only = match event {
+            Event::Shares(shares) => {
+                let mut by_custodian = BTreeMap::<_, Vec<_>>::new();
+                for Share { custodian, chunk, .. } in shares {
+                    by_custodian.entry(custodian).or_default().push(chunk);
+                }
+                return by_custodian.into_iter().map(read).collect();
+            }
+            Event::Read { custodian, chunks } => read((custodian, chunks)),
             Event::Batch { custodian, purpose, digest } => {
                 AuditLine { digest: Some(digest.to_string()), ..release(custodian, purpose) }
             }
@@ -133,6 +174,7 @@ impl Entry {
             }
             Event::RoutineUnwraps { key_node } => line(by("key", key_node), "routine-unwrap"),
             Event::Action { actor, action, detail } => AuditLine { detail, ..line(actor, &action) },
-        }
+        };
+        vec![only]
     }
 }

@@ -15,12 +15,16 @@ mod frame;
 mod heads;
 mod library;
 mod list;
+mod listed;
 mod peers;
+pub mod receipt;
 mod reserve;
+mod unlabelled;
 mod verify;
 
 pub use archive::Archive;
 pub use audit::Audit;
 pub use backup::{Copied, copy_chains, update_chains, wait_for_heads};
-pub use entry::{Counted, Release};
+pub use entry::{Counted, Release, Share};
 pub use reserve::Reserve;
+pub use unlabelled::refuse_other_clusters_audit;

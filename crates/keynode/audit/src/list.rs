@@ -1,34 +1,67 @@
 //! One page of a listing: every chain's entries for a tenant, merged by time. Blocks.
+//!
+//! A read whose key was shared is in the chains of several voters, and is shown once.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
+use keyfall_proto::audit::{AuditCursor, AuditLine, AuditPage, ListAudit, NewestAudit};
 use keyfall_proto::operator::Names;
-use keyfall_types::TenantId;
+use keyfall_types::{TenantId, Timestamp};
 
+use crate::author::SHARES_PER_ENTRY;
 use crate::copy::ChainCopy;
-use crate::frame::Walk;
+use crate::entry::{Entry, Event, Share};
+use crate::frame::{Label, Walk};
+use crate::listed::{ListedReads, Listings};
 
 const MAX_LINES: usize = 10_000;
 const MAX_NEWEST: usize = 500;
 /// With this many chunk ids a page is full, however few lines it has.
 const MAX_CHUNKS: usize = 50_000;
+/// About as many reads as a listing remembers.
+const RECALLED_BYTES: u64 = 48 << 20;
+
+/// An entry, and its place.
+#[derive(Clone)]
+struct Found<'a> {
+    chain: &'a str,
+    label: Label,
+    entry: Entry,
+}
+
+impl<'a> Found<'a> {
+    /// As [`AuditLine::rank`].
+    fn rank(&self) -> (Timestamp, u64, &'a str) {
+        (self.entry.time, self.label.number, self.chain)
+    }
+
+    fn lines(mut self, names: &Names, shows: impl FnMut(&Share) -> bool) -> Vec<AuditLine> {
+        if let Event::Shares(shares) = &mut self.entry.event {
+            shares.retain(shows);
+        }
+        let name = |id| names.tenants.get(&id).map_or_else(|| format!("{id}"), String::clone);
+        let place = |line| AuditLine {
+            tenant: self.label.tenant.map(name),
+            chain: self.chain.into(),
+            entry: self.label.number,
+            ..line
+        };
+        self.entry.describe(names).into_iter().map(place).collect()
+    }
+}
 
 struct Source<'a> {
     copy: &'a ChainCopy,
-    /// Where the line that was read last begins, or where the search for one ended.
+    /// Where the entry that was read last begins, or where the search for one ended.
     offset: u64,
     walk: Option<Walk>,
 }
 
-impl Source<'_> {
-    fn next_line(
-        &mut self,
-        tenant: Option<TenantId>,
-        names: &Names,
-    ) -> io::Result<Option<AuditLine>> {
+impl<'a> Source<'a> {
+    fn next(&mut self, tenant: Option<TenantId>) -> io::Result<Option<Found<'a>>> {
         let chain = &self.copy.name;
         let damaged =
             || io::Error::other(format!("chain {chain} is damaged; run `keyfall audit verify`"));
@@ -47,13 +80,7 @@ impl Source<'_> {
             match walk.next().map_err(|_| damaged())? {
                 None => self.walk = None,
                 Some(frame) if tenant.is_none() || frame.label.tenant == tenant => {
-                    let name = |id| names.tenants.get(&id).map_or(format!("{id}"), String::clone);
-                    return Ok(Some(AuditLine {
-                        tenant: frame.label.tenant.map(name),
-                        chain: chain.clone(),
-                        entry: frame.label.number,
-                        ..frame.entry()?.describe(names)
-                    }));
+                    return Ok(Some(Found { chain, label: frame.label, entry: frame.entry()? }));
                 }
                 Some(_) => {}
             }
@@ -61,60 +88,154 @@ impl Source<'_> {
     }
 }
 
+fn read_stretch(
+    copy: &ChainCopy,
+    tenant: Option<TenantId>,
+    (start, end): (u64, u64),
+) -> io::Result<Vec<Found<'_>>> {
+    let (mut source, mut all) = (Source { copy, offset: start, walk: None }, Vec::new());
+    while let Some(found) = source.next(tenant)?.filter(|_| source.offset < end) {
+        all.push(found);
+    }
+    Ok(all)
+}
+
+fn offset_in(cursor: &AuditCursor, copy: &ChainCopy) -> u64 {
+    cursor.0.get(&copy.name).copied().unwrap_or(0)
+}
+
+/// The reads of the last pages before `cursor`, from the chains themselves.
+fn recall(
+    copies: &[Arc<ChainCopy>],
+    tenant: Option<TenantId>,
+    cursor: &AuditCursor,
+) -> io::Result<ListedReads> {
+    let passed = |copy: &Arc<ChainCopy>| {
+        let offset = offset_in(cursor, copy);
+        let stretches = copy.stretches(tenant).into_iter().filter(|(start, _)| *start < offset);
+        Vec::from_iter(stretches.map(|(start, end)| (start, end.min(offset))))
+    };
+    let (mut unread, mut reads) = (Vec::from_iter(copies.iter().map(passed)), HashSet::new());
+    // Each chain's last stretch comes first, and is free. Then the latest of those before is next.
+    let mut next = BinaryHeap::from_iter((0..copies.len()).map(|place| (true, None, place)));
+    let mut bytes = 0;
+    while let Some((is_last, _, place)) = next.pop().filter(|_| bytes < RECALLED_BYTES) {
+        let Some((start, end)) = unread[place].pop() else { continue };
+        let all = read_stretch(&copies[place], tenant, (start, end))?;
+        reads.extend(all.iter().flat_map(|found| found.entry.shares()).map(Share::read_key));
+        next.push((false, all.first().map(|found| found.entry.time), place));
+        bytes += if is_last { 0 } else { end - start };
+    }
+    Ok(ListedReads::after(reads))
+}
+
+/// A read is shown where it is first found.
 pub(crate) fn page(
     copies: &[Arc<ChainCopy>],
     names: &Names,
     asked: ListAudit,
+    listings: &Listings,
 ) -> io::Result<AuditPage> {
     let ListAudit { tenant, mut cursor, limit } = asked;
-    let offset = |copy: &ChainCopy| cursor.0.get(&copy.name).copied().unwrap_or(0);
-    let mut sources: Vec<_> =
-        copies.iter().map(|copy| Source { copy, offset: offset(copy), walk: None }).collect();
-    let mut upcoming = BTreeMap::new();
+    let mut listed = listings.take(&(tenant, cursor.clone()));
+    let sources =
+        copies.iter().map(|copy| Source { copy, offset: offset_in(&cursor, copy), walk: None });
+    let (mut sources, mut upcoming) = (Vec::from_iter(sources), BTreeMap::new());
     for (place, source) in sources.iter_mut().enumerate() {
-        upcoming.extend(source.next_line(tenant, names)?.map(|line| ((line.time, place), line)));
+        upcoming.extend(source.next(tenant)?.map(|it| ((it.entry.time, place), it)));
     }
-    let (mut lines, mut chunks) = (Vec::new(), 0);
-    while lines.len() < (limit as usize).clamp(1, MAX_LINES)
-        && chunks < MAX_CHUNKS
-        && let Some(((_, place), line)) = upcoming.pop_first()
+    let (mut lines, mut chunks, limit) = (Vec::new(), 0, (limit as usize).min(MAX_LINES));
+    while chunks < MAX_CHUNKS
+        && let Some(first) = upcoming.first_entry()
+        && (lines.is_empty() || lines.len() + first.get().entry.shares().len().max(1) <= limit)
     {
-        chunks += line.chunks.len();
-        lines.push(line);
-        upcoming.extend(
-            sources[place].next_line(tenant, names)?.map(|line| ((line.time, place), line)),
-        );
+        let ((_, place), found) = first.remove_entry();
+        if listed.is_none() && !found.entry.shares().is_empty() {
+            listed = Some(recall(copies, tenant, &cursor)?);
+        }
+        let new = found.lines(names, |share| listed.as_mut().is_none_or(|it| it.insert(share)));
+        chunks += new.iter().map(|line| line.chunks.len()).sum::<usize>();
+        lines.extend(new);
+        upcoming.extend(sources[place].next(tenant)?.map(|it| ((it.entry.time, place), it)));
+    }
+    if upcoming.is_empty() {
+        return Ok(AuditPage { lines, next: None });
     }
     let moved = sources.iter().filter(|source| source.offset > 0);
     cursor.0.extend(moved.map(|source| (source.copy.name.clone(), source.offset)));
-    Ok(AuditPage { lines, next: (!upcoming.is_empty()).then_some(cursor) })
+    if let Some(listed) = listed {
+        listings.keep((tenant, cursor.clone()), listed);
+    }
+    Ok(AuditPage { lines, next: Some(cursor) })
 }
 
+/// The reads that the pages before this one have shown, as far as they are near it.
+fn newer_reads(copies: &[Arc<ChainCopy>], asked: &NewestAudit) -> io::Result<Vec<ListedReads>> {
+    let Some((time, entry, chain)) = &asked.filter.before else { return Ok(Vec::new()) };
+    let of_chain = |copy: &Arc<ChainCopy>| {
+        let mut reads = ListedReads::default();
+        for stretch in copy.stretches(asked.tenant).into_iter().rev() {
+            let all = read_stretch(copy, asked.tenant, stretch)?;
+            let is_newer = |found: &&Found| found.rank() >= (*time, *entry, chain);
+            let newer = all.iter().rev().filter(is_newer);
+            newer.clone().flat_map(|it| it.entry.shares()).for_each(|it| _ = reads.insert(it));
+            if newer.count() < all.len() {
+                break;
+            }
+        }
+        Ok(reads)
+    };
+    copies.iter().filter(|_| !asked.filter.orders_only).map(of_chain).collect()
+}
+
+/// A read is shown where it is last found. The last entry is whole, even if that passes the limit.
 pub(crate) fn newest(
     copies: &[Arc<ChainCopy>],
     names: &Names,
     asked: &NewestAudit,
 ) -> io::Result<Vec<AuditLine>> {
-    let limit = (asked.limit as usize).clamp(1, MAX_NEWEST);
-    let mut lines: Vec<AuditLine> = Vec::new();
+    let (limit, shown) = ((asked.limit as usize).clamp(1, MAX_NEWEST), newer_reads(copies, asked)?);
+    let lines_of = |found: Found, listed: &mut ListedReads| {
+        let is_new = |share: &Share| {
+            !asked.filter.orders_only
+                && !shown.iter().any(|it| it.has(share))
+                && listed.insert(share)
+        };
+        let mut lines = found.lines(names, is_new);
+        lines.retain(|line| asked.filter.passes(line));
+        lines
+    };
+    let mut candidates = Vec::new();
     for copy in copies {
-        let mut found = 0;
-        for (start, end) in copy.stretches(asked.tenant).into_iter().rev() {
-            let mut source = Source { copy, offset: start, walk: None };
-            while let Some(line) =
-                source.next_line(asked.tenant, names)?.filter(|_| source.offset < end)
-            {
-                if asked.filter.passes(&line) {
-                    found += 1;
-                    lines.push(line);
-                }
+        let mut wanted = limit * SHARES_PER_ENTRY;
+        for stretch in copy.stretches(asked.tenant).into_iter().rev() {
+            for found in read_stretch(copy, asked.tenant, stretch)? {
+                let lines = lines_of(found.clone(), &mut ListedReads::default());
+                // In another chain, as many reads as fit in an entry may make a single line.
+                let weight = |line: &AuditLine| match found.entry.event {
+                    Event::Shares(_) => line.chunks.len(),
+                    _ => SHARES_PER_ENTRY,
+                };
+                wanted = wanted.saturating_sub(lines.iter().map(weight).sum());
+                candidates.extend((!lines.is_empty()).then_some(found));
             }
-            if found >= limit {
+            if wanted == 0 {
                 break;
             }
         }
-        lines.sort_by_cached_key(|line| std::cmp::Reverse(line.rank()));
-        lines.truncate(limit);
+        candidates.sort_by_key(|found| Reverse(found.rank()));
+        // Nothing is shown after as many entries as the limit, of those that each make a line.
+        let mut plain =
+            candidates.iter().enumerate().filter(|(_, it)| it.entry.shares().is_empty());
+        let end = plain.nth(limit).map_or(candidates.len(), |(at, _)| at);
+        candidates.truncate(end);
+    }
+    let (mut lines, mut listed) = (Vec::new(), ListedReads::default());
+    for found in candidates {
+        lines.extend(lines_of(found, &mut listed));
+        if lines.len() >= limit {
+            break;
+        }
     }
     Ok(lines)
 }

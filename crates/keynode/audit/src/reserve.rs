@@ -1,107 +1,74 @@
-//! Keeps space on a key node's disk for control's log, key files and the lease counter.
-//!
-//! A ballast file holds space, and gives it up as the disk fills, so that audited reads go on while
-//! the operator frees space. The audit is the only thing that grows without end, and it leaves the
-//! last of the disk to the rest.
+//! A key node's reserve of space, in which audited reads go on while the operator frees some more.
+//! The audit leaves the last of it to control's log, key files and the lease counter.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use keyfall_disk::{Access, Disk, Queue, Space};
+use keyfall_disk::{Balance, Ballast, Class, Disk, Earmark, Queue, Space};
 use keyfall_member::Member;
-use tokio::sync::watch;
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-const BALLAST: &str = "ballast";
-const MAX_FLOOR_BYTES: u64 = 16 << 20;
-const BALLAST_FLOORS: u64 = 4;
-const NO_SPACE: Space = Space { total_bytes: 0, free_bytes: 0 };
-const TEND_EVERY: Duration = Duration::from_millis(250);
-
-/// What the audit leaves free.
-fn floor_bytes(space: Space) -> u64 {
-    (space.total_bytes / 64).min(MAX_FLOOR_BYTES)
-}
+/// Of what the audit leaves free.
+const EARMARKED_MULTIPLE: u64 = 4;
 
 /// Blocks.
 pub(crate) fn check_space(disk: &dyn Disk) -> io::Result<()> {
-    let space = disk.space()?;
     let why = "the disk is full; free some space, or run `keyfall audit archive`";
-    let has_space = space.free_bytes >= floor_bytes(space);
-    if has_space { Ok(()) } else { Err(io::Error::new(io::ErrorKind::StorageFull, why)) }
-}
-
-/// Sizes the ballast so that twice the floor is free, if it can be. Counts as free only what lies
-/// beyond the ballast and that: nothing while the reserve is being used.
-fn tend(disk: &dyn Disk) -> io::Result<Space> {
-    let file = match disk.open(BALLAST, Access::Cached) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            disk.create(BALLAST, Access::Cached)
-        }
-        opened => opened,
-    }?;
-    let (space, size) = (disk.space()?, file.size()?);
-    let floor = floor_bytes(space).max(1);
-    let spare = (space.free_bytes.saturating_add(size)).saturating_sub(2 * floor);
-    let wanted = (spare / floor).min(BALLAST_FLOORS) * floor;
-    if wanted < size {
-        file.truncate(wanted)?;
-    } else if wanted > size {
-        file.allocate(wanted)?;
+    let balance = disk.balance()?;
+    if !balance.allows(Class::Audit, 0) {
+        return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
-    Ok(Space { free_bytes: spare.saturating_sub(BALLAST_FLOORS * floor), ..space })
+    // The size of the write is not known yet.
+    let may_need_ballast = balance.space.free_bytes < balance.kept_from(Class::Audit);
+    if may_need_ballast { disk.release_ballast() } else { Ok(()) }
 }
 
-/// Tends the ballast until it is dropped.
+fn earmarked_bytes(balance: Balance) -> u64 {
+    EARMARKED_MULTIPLE * balance.kept_from(Class::Audit)
+}
+
+/// Nothing counts as free once the audit is about to use the reserve.
+fn beyond_reserve(balance: Balance) -> Space {
+    let reserve = balance.earmarked_bytes + balance.kept_from(Class::Audit);
+    Space { free_bytes: balance.bytes_for(Class::Audit).saturating_sub(reserve), ..balance.space }
+}
+
 pub struct Reserve {
-    space: watch::Receiver<Space>,
-    tasks: Vec<AbortOnDropHandle<()>>,
+    ballast: Arc<Ballast>,
+    earmark: Earmark,
+    at_start: Space,
 }
 
 impl Reserve {
-    /// Call this before anything else writes to the data directory.
-    pub async fn start(data: Arc<dyn Disk>) -> Self {
-        let tend_once = move || {
-            let disk = data.clone();
-            data.run(Queue::Reads, move || tend(&*disk).unwrap_or(NO_SPACE))
-        };
-        let (sender, space) = watch::channel(tend_once().await);
-        let tending = tokio::spawn(async move {
-            loop {
-                sleep(TEND_EVERY).await;
-                sender.send_replace(tend_once().await);
-            }
-        });
-        Self { space, tasks: vec![AbortOnDropHandle::new(tending)] }
-    }
-
-    /// A ballast that was copied may have its size and no blocks. Call this only once the disk is
-    /// known to be the node's own, since another's must not change.
-    pub async fn renew_ballast(data: &Arc<dyn Disk>) {
+    /// Call this before anything else writes to the data directory. It changes only a full disk.
+    pub async fn open(data: &Arc<dyn Disk>) -> io::Result<Self> {
         let disk = data.clone();
-        let renew = move || {
-            disk.open(BALLAST, Access::Cached)?.truncate(0)?;
-            tend(&*disk)
+        let open = move || {
+            let (ballast, earmark) = (Ballast::open(&disk)?, disk.ledger().earmark());
+            earmark.set(earmarked_bytes(disk.balance()?));
+            Ok(Self { ballast, earmark, at_start: beyond_reserve(disk.balance()?) })
         };
-        _ = data.run(Queue::Reads, renew).await;
+        data.run(Queue::Writes, open).await
     }
 
-    /// Puts the free space in the node's renewals and metrics.
-    pub fn report_to(&mut self, member: Member) {
-        let mut space = self.space.clone();
-        self.tasks.push(AbortOnDropHandle::new(tokio::spawn(async move {
-            loop {
-                let Space { total_bytes, free_bytes } = *space.borrow_and_update();
-                member.update_load(|load| {
-                    (load.stored_bytes, load.free_bytes) =
-                        (total_bytes.saturating_sub(free_bytes), free_bytes)
-                });
-                if space.changed().await.is_err() {
-                    return;
-                }
-            }
-        })));
+    /// Tends the ballast until the handle is dropped. Call this only once the disk is known to be the
+    /// node's own, since another's must not change.
+    pub fn keep(self, report: impl Fn(Space) + Send + 'static) -> AbortOnDropHandle<()> {
+        let Self { ballast, earmark, at_start } = self;
+        report(at_start);
+        AbortOnDropHandle::new(tokio::spawn(ballast.keep(move |balance| {
+            let balance = balance.inspect(|it| earmark.set(earmarked_bytes(*it)));
+            report(balance.map_or(Space { total_bytes: 0, free_bytes: 0 }, beyond_reserve));
+        })))
+    }
+
+    /// The same, and puts the free space in the node's renewals and metrics.
+    pub fn keep_for(self, member: Member) -> AbortOnDropHandle<()> {
+        self.keep(move |Space { total_bytes, free_bytes }| {
+            let stored_bytes = total_bytes.saturating_sub(free_bytes);
+            member.update_load(|load| {
+                (load.stored_bytes, load.free_bytes) = (stored_bytes, free_bytes)
+            });
+        })
     }
 }

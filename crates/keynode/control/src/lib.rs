@@ -7,6 +7,7 @@
 //!
 //! The first three have no sockets and no clock.
 
+pub mod client_waits;
 mod driver;
 mod losses;
 pub mod overrides;

@@ -11,8 +11,8 @@ use crate::state::State;
 const CONTROL_RISK: &str = "Control: if other voting key nodes have restarted, and their disks forgot \
     synced writes or were put back from a snapshot, the latest orders, keys and audit entries. \
     Control takes revocations back from the storage nodes, but data under a lost key cannot be read, \
-    so keep these nodes' disks. If a change of voters was forgotten too, and a voter that it added does not \
-    answer, that one may lead a second control: first stop every key node that you cannot reach.";
+    so keep these nodes' disks. Voters that were added meanwhile are waited for if any running node \
+    remembers them, so first start the storage nodes that you can.";
 const CATALOG_RISK: &str = "The catalog: if other storage nodes have restarted, and their disks forgot \
     synced writes or were put back from a snapshot, the last seconds' writes, deletes and locks.";
 const COPIES_RISK: &str = "Objects: any chunk whose only good copies are on these nodes. It is not \

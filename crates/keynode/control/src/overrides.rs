@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyfall_member::VoterRoll;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
     Abandon, AbandonedNodes, Abandonment, Administer, Administration, Blocker, Order,
@@ -99,6 +100,22 @@ fn check_token(logged: &State, order: &Order) -> Result<(), OverrideError> {
 pub fn judge_skip(logged: &State, order: Order, node: String) -> Result<bool, OverrideError> {
     check_token(logged, &order)?;
     Ok(!logged.has_obeyed(&Command::Administer(skip_record(logged, order, node))))
+}
+
+/// Voters that were added after the end of the longest log may be leading without the others.
+pub fn check_no_voter_is_forgotten(
+    logged: &State,
+    roll: &VoterRoll,
+    running: &BTreeSet<NodeId>,
+) -> ControlResult<()> {
+    let advice = "Other nodes remember this voting key node, but the running voters have lost the \
+                  part of their log that added it. Start it, or mend its network. If it is gone for \
+                  good, run `keyfall node skip-recovery` for each voter that waits.";
+    let is_forgotten = |id| !logged.view.nodes.contains_key(id) && !running.contains(id);
+    let forgotten = roll.voters.iter().filter(|(id, _)| is_forgotten(*id));
+    let blockers: Vec<_> =
+        forgotten.map(|(_, it)| Blocker::new("voter-forgotten", advice).on(&it.name)).collect();
+    if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
 }
 
 /// Returns the key voters to give up, if any, and the report. `running` are the key nodes that answer.

@@ -13,6 +13,7 @@ mod root;
 mod roster;
 mod service;
 mod tending;
+mod unlabelled;
 mod upkeep;
 
 pub use backup::{KeyPlace, Restored, back_up_keys, erase_from_backup, restore_keys};
@@ -24,3 +25,4 @@ pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};
 pub use roster::{KeyName, live_keys};
 pub use service::KeyService;
+pub use unlabelled::refuse_other_clusters_keys;

@@ -8,9 +8,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keyfall_crypto::{TenantKey, fingerprint};
-use keyfall_member::{VolumeKind, Volumes};
+use keyfall_member::Volumes;
 use keyfall_net::Net;
-use keyfall_proto::control::KeyReport;
+use keyfall_proto::control::{KeyReport, RootAtUpgrade};
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Start};
@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::files::{Contents, Failures, FileName, KeyFiles, Reading, RootId};
 use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::{KeyName, Roster};
+use crate::unlabelled::adopt_volume;
 
 /// How many files are written under one hold of the root keys.
 const FILES_PER_TURN: usize = 256;
@@ -59,6 +60,7 @@ pub(crate) struct Inner {
     pub changed: Notify,
     pub report: watch::Sender<KeyReport>,
     pub trouble: watch::Sender<Option<String>>,
+    pub root_at_upgrade: Option<RootAtUpgrade>,
     may_vote: AtomicBool,
     stopped: CancellationToken,
 }
@@ -115,29 +117,13 @@ impl State {
     }
 }
 
-/// A volume with no superblock shows its owner by the root key that sealed its files.
-async fn refuse_strangers_files(
-    volumes: &Volumes,
-    files: &KeyFiles,
-    roots: &RootKeys,
-) -> io::Result<()> {
-    if !volumes.run(|it| it.is_unlabelled(VolumeKind::Keys)).await {
-        return Ok(());
-    }
-    let (own, listed) = (Vec::from_iter(roots.all().iter().map(RootId::of)), files.list().await?);
-    if listed.is_empty() || listed.iter().any(|file| own.contains(&file.root)) {
-        return Ok(());
-    }
-    Err(volumes.refuse_unlabelled(VolumeKind::Keys, "keys that another node's root key has sealed"))
-}
-
 impl KeyRing {
     /// The ring keeps its files in the data directory's folder `keys`.
     pub async fn open(net: Net, volumes: Volumes, root_key: RootKeyFile) -> io::Result<Self> {
         let files = KeyFiles::of_node(volumes.clone()).await?;
         let roots = Arc::new(root_key.clone().run(move || root_key.load()).await?);
-        refuse_strangers_files(&volumes, &files, &roots).await?;
-        let roster = Arc::new(files.load_roster().await?);
+        let (roster, root_at_upgrade) = adopt_volume(&volumes, &files, &roots).await?;
+        let roster = Arc::new(roster);
         let mut state = State { roster: roster.clone(), ..State::default() };
         if let Ok(found) =
             timeout(READ_AT_START, files.read_all(roots.clone(), Reading::Cached)).await
@@ -157,6 +143,7 @@ impl KeyRing {
             files,
             roots: roots.into(),
             upkeep: Default::default(),
+            root_at_upgrade,
             may_vote: AtomicBool::new(false),
             state: RwLock::new(state),
             changed: Notify::new(),

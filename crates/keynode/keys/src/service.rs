@@ -11,19 +11,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use keyfall_audit::{Audit, Counted, Release};
-use keyfall_crypto::{derive_secret, node_sealing_key};
+use keyfall_audit::{Audit, Counted, Release, Share};
+use keyfall_crypto::{SharedRead, derive_secret, node_sealing_key};
 use keyfall_member::{FenceKeeper, Member};
 use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
-    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, RotateRootKey, Secret,
-    Unwrap, UnwrapPath, UnwrapReply,
+    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, Purpose, RotateRootKey,
+    Secret, ShareKeys, Sharers, SharesReply, Unwrap, UnwrapPath, UnwrapReply,
 };
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, Revision, TenantId};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
@@ -52,6 +53,7 @@ struct Inner {
     audit: Audit,
     /// Large calls get at most half of the runtime's threads.
     large_calls: Semaphore,
+    sharers: Mutex<(Option<Revision>, Option<Arc<Sharers>>)>,
     metrics: Metrics,
 }
 
@@ -61,6 +63,7 @@ struct Metrics {
     minted: Counter,
     unwrapped: Counter,
     released: Counter,
+    shared: Counter,
 }
 
 impl KeyService {
@@ -71,6 +74,7 @@ impl KeyService {
             ("keys_minted", "Data keys minted", &metrics.minted),
             ("routine_unwraps", "Data keys unwrapped under unrevoked versions", &metrics.unwrapped),
             ("custodian_unwraps", "Data keys released under revoked versions", &metrics.released),
+            ("key_shares", "Shares of data keys given under revoked versions", &metrics.shared),
         ] {
             member.metrics().lock().register(name, help, counter.clone());
         }
@@ -82,7 +86,8 @@ impl KeyService {
         member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let large_calls = Semaphore::new(threads.div_ceil(2));
-        let service = Self(Arc::new(Inner { member, ring, audit, large_calls, metrics }));
+        let sharers = Mutex::default();
+        let service = Self(Arc::new(Inner { member, ring, audit, large_calls, sharers, metrics }));
         service.serve(&net);
         service
     }
@@ -107,6 +112,7 @@ impl KeyService {
         self.on(net, async |keys, caller, Bulk(CustodianUnwrap { unwrap, purpose })| {
             keys.unwrap(caller, unwrap, Custodian(purpose)).await
         });
+        self.on(net, async |keys, caller, asked: ShareKeys| keys.share(caller, asked).await);
         self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
         // An evicted node needs it too, until it has offered its copies and erased its disk.
         let keys = self.clone();
@@ -174,8 +180,13 @@ impl KeyService {
         Ok(Keys { keys, revision: view.revision })
     }
 
-    async fn unwrap(&self, caller: Peer, asked: Unwrap, path: UnwrapPath) -> UnwrapReply {
-        let Unwrap { envelopes, revision } = asked;
+    /// As new as the caller's, if the answer depends on that.
+    async fn view_for(
+        &self,
+        asked: &Unwrap,
+        path: UnwrapPath,
+    ) -> Result<Arc<ClusterView>, KeyError> {
+        let (envelopes, revision) = (&asked.envelopes, asked.revision);
         let mut view = self.leased_view()?;
         let may_be_behind = |envelope: &Envelope| {
             let verdict = path.admits(view.key_state(envelope.tenant, envelope.version));
@@ -189,10 +200,64 @@ impl KeyService {
                 return Err(behind());
             }
         }
-        let mut keys = self.open_all(&view, &envelopes, path).await?;
+        Ok(view)
+    }
+
+    async fn unwrap(&self, caller: Peer, asked: Unwrap, path: UnwrapPath) -> UnwrapReply {
+        let (view, envelopes) = (self.view_for(&asked, path).await?, asked.envelopes);
+        let keys = self.open_all(&view, &envelopes, path, |_, _, key| key).await?;
+        let mut given = &self.0.metrics.unwrapped;
         if let UnwrapPath::Custodian(purpose) = path {
             self.0.audit.record_releases(caller.node, purpose, releases(&envelopes, &keys)).await?;
+            given = &self.0.metrics.released;
         }
+        self.hand_out(caller, path, &envelopes, keys, given)
+    }
+
+    /// A majority's shares make a key, so the key leaves only once a majority has audited its read.
+    async fn share(&self, caller: Peer, ShareKeys { unwrap, nonce }: ShareKeys) -> SharesReply {
+        let (path, custodian) = (UnwrapPath::Custodian(Purpose::Read), caller.node);
+        let (view, envelopes) = (self.view_for(&unwrap, path).await?, unwrap.envelopes);
+        let sharers = self.sharers(&view);
+        let place = sharers.as_ref().and_then(|sharers| sharers.place_of(self.0.member.me()));
+        let Some((voters, place)) = sharers.as_deref().zip(place) else {
+            return Err(self.cannot("gives no shares of keys"));
+        };
+        let share = |held: &HeldKey, index: usize, key| {
+            let (envelope, index) = (&envelopes[index], index as u32);
+            let read = SharedRead { sharers: voters, custodian, nonce, index, envelope };
+            held.cipher().share(key, read, place)
+        };
+        let shares = self.open_all(&view, &envelopes, path, share).await?;
+        let entries = envelopes.iter().zip(&shares).filter_map(|(envelope, share)| {
+            let Envelope { tenant, version, chunk, .. } = *envelope;
+            Some(((tenant, version), Share { custodian, chunk, read: share.as_ref().ok()?.read }))
+        });
+        self.0.audit.record_shares(entries.collect()).await?;
+        if self.sharers(&self.0.member.view()) != sharers {
+            return Err(KeyError::unavailable("the voters have just changed"));
+        }
+        self.hand_out(caller, path, &envelopes, shares, &self.0.metrics.shared)
+    }
+
+    /// Finding them takes a walk over all nodes.
+    fn sharers(&self, view: &ClusterView) -> Option<Arc<Sharers>> {
+        let mut known = self.0.sharers.lock();
+        if known.0.replace(view.revision) != Some(view.revision) {
+            known.1 = Sharers::of(view).map(Arc::new);
+        }
+        known.1.clone()
+    }
+
+    /// Takes back whatever the present view forbids, and counts the rest as `given`.
+    fn hand_out<T: Clone>(
+        &self,
+        caller: Peer,
+        path: UnwrapPath,
+        envelopes: &[Envelope],
+        mut keys: Vec<Result<T, KeyError>>,
+        given: &Counter,
+    ) -> Result<Keys<Result<T, KeyError>>, KeyError> {
         let view = self.leased_view()?;
         let mut rest = &mut keys[..];
         for run in envelopes.chunk_by(same_key) {
@@ -200,17 +265,19 @@ impl KeyService {
             if let Err(refusal) = path.admits(view.key_state(run[0].tenant, run[0].version)) {
                 outcomes.fill(Err(refusal));
             }
-            self.count(caller, path, &run[0], outcomes);
+            given.inc_by(self.count(caller, path, &run[0], outcomes));
         }
         Ok(Keys { keys, revision: view.revision })
     }
 
-    async fn open_all(
+    /// `finish` gets each data key, with its place among the envelopes.
+    async fn open_all<T>(
         &self,
         view: &ClusterView,
         envelopes: &[Envelope],
         path: UnwrapPath,
-    ) -> Result<Unwrapped, KeyError> {
+        finish: impl Fn(&HeldKey, usize, DataKey) -> T,
+    ) -> Result<Vec<Result<T, KeyError>>, KeyError> {
         let turn = self.wait_turn(envelopes.len()).await?;
         let mut keys = Vec::with_capacity(envelopes.len());
         for slice in envelopes.chunks(SLICE) {
@@ -225,12 +292,12 @@ impl KeyService {
                     Ok(name) => Ok(self.key(name).await?),
                     Err(refusal) => Err(refusal),
                 };
-                keys.extend(run.iter().map(|envelope| {
-                    held.as_ref()
-                        .map_err(Clone::clone)?
-                        .cipher()
-                        .unwrap(envelope.chunk, &envelope.wrapped)
-                }));
+                for envelope in run {
+                    keys.push(held.as_ref().map_err(Clone::clone).and_then(|held| {
+                        let key = held.cipher().unwrap(envelope.chunk, &envelope.wrapped)?;
+                        Ok(finish(held, keys.len(), key))
+                    }));
+                }
             }
             pause_if(&turn).await;
         }
@@ -277,26 +344,24 @@ impl KeyService {
         Ok(if keys > SLICE { self.0.large_calls.acquire().await.ok() } else { None })
     }
 
-    /// `outcomes` are all under the version of `first`.
-    fn count(
+    /// `outcomes` are all under the version of `first`. Returns how many are given.
+    fn count<T>(
         &self,
         caller: Peer,
         path: UnwrapPath,
         first: &Envelope,
-        outcomes: &[Result<DataKey, KeyError>],
-    ) {
-        let (Inner { audit, metrics, .. }, Envelope { tenant, version, .. }) = (&*self.0, *first);
+        outcomes: &[Result<T, KeyError>],
+    ) -> u64 {
+        let (audit, Envelope { tenant, version, .. }) = (&self.0.audit, *first);
         let given = outcomes.iter().flatten().count() as u64;
-        if path != UnwrapPath::Routine {
-            metrics.released.inc_by(given);
-        } else if given > 0 {
-            metrics.unwrapped.inc_by(given);
+        if path == UnwrapPath::Routine && given > 0 {
             audit.count(Counted::RoutineUnwraps { tenant, version }, given);
         }
         if let Some(refusal) = outcomes.iter().find_map(|outcome| outcome.as_ref().err()) {
             let (key, reason) = (Some((tenant, version)), refusal.to_string());
             audit.count(Counted::Refusal { caller, key, reason }, outcomes.len() as u64 - given);
         }
+        given
     }
 }
 

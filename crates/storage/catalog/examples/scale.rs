@@ -133,8 +133,13 @@ async fn put(catalog: &Catalog, number: u64) {
     let (ticket, digest) = (catalog.begin_write(), Digest(rand::random()));
     let chunks = vec![ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len: 1024 }];
     let written = Written { write: ticket.id(), chunks };
-    let body =
-        Body { written, md5: rand::random(), checksum: None, key_versions: Default::default() };
+    let body = Body {
+        written,
+        md5: rand::random(),
+        checksum: None,
+        second_checksum: None,
+        key_versions: Default::default(),
+    };
     let (attributes, commit) = Default::default();
     let command = Command::Object(name(number), ObjectChange::Put { body, attributes, commit });
     catalog.write(command).await.unwrap().unwrap();

@@ -20,7 +20,7 @@ mod server;
 pub mod store;
 pub mod wire;
 
-pub use client::{Catalog, CatalogError, WriteTicket};
+pub use client::{Catalog, CatalogError, WriteTicket, proven_outcomes};
 pub use leader::{find_lacking, higher_floors};
 pub use server::Ranges;
 pub use wire::Warrant;

@@ -55,9 +55,9 @@ impl Task for Prefetch {
             // An open segment has no footer to list it, and most of its keys came with their writes.
             let info = store.segment(segment).filter(|info| info.phase == Phase::Sealed);
             let name = info.map(|info| info.name).filter(|name| !store.fenced()(name.key));
-            let Some(name) = name.filter(|_| store.has_space_for_data_keys()) else { continue };
+            let Some(name) = name.filter(|_| store.wants_data_keys_of(segment)) else { continue };
             let mut listing = store.listing(name).await?;
-            listing.copies.retain(|copy| store.data_key(copy.entry.place()).is_none());
+            listing.copies.retain(|copy| !store.has_data_key(copy.entry.place()));
             let unwrapped = keys.unwrap_many(envelopes_of(&listing).collect(), None).await?;
             let mut placed = Vec::with_capacity(unwrapped.len());
             let offsets = listing.copies.iter().map(|copy| copy.entry.offset);

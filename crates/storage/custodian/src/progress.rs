@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_proto::view::{ClusterView, Condition};
-use keyfall_sched::{Class, Position};
+use keyfall_proto::control::SweepMeter;
+use keyfall_proto::view::{ClusterView, Steering};
+use keyfall_sched::Class;
 use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -52,7 +53,7 @@ impl ProgressReports {
     }
 
     pub async fn keep_publishing(&self, member: &Member) {
-        let mut samples = VecDeque::new();
+        let (began, mut samples) = (Instant::now(), VecDeque::new());
         loop {
             let (now, swept) = (Instant::now(), self.swept_bytes.get());
             let works = |sweep: &Weak<Sweep>| {
@@ -66,7 +67,10 @@ impl ProgressReports {
             let (since, before) = samples[0];
             let bytes_per_s =
                 (swept - before) as f64 / (now - since).max(PUBLISH_EVERY).as_secs_f64();
-            if self.publish(member, bytes_per_s as u64) {
+            let bytes_read = member.scheduler().bytes_served(Class::Sweep);
+            let meter =
+                SweepMeter { at: now - began, bytes_done: swept, bytes_read, bytes_left: 0 };
+            if self.publish(member, bytes_per_s as u64, meter) {
                 sleep(PUBLISH_AT_MOST_EVERY).await;
                 timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();
             } else {
@@ -77,7 +81,7 @@ impl ProgressReports {
     }
 
     /// Returns whether any sweep is unfinished.
-    fn publish(&self, member: &Member, bytes_per_s: u64) -> bool {
+    fn publish(&self, member: &Member, bytes_per_s: u64, mut meter: SweepMeter) -> bool {
         let unfinished = self.unfinished.lock();
         let now = member.control_clock().unwrap_or_else(Timestamp::now);
         let view = member.view();
@@ -94,6 +98,11 @@ impl ProgressReports {
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);
                 need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }
+            let is_held_up =
+                progress.trouble.is_some() || progress.lacks_keys || !progress.stuck.is_empty();
+            if *sweep.steered.steering.borrow() == Steering::default() && !is_held_up {
+                meter.bytes_left += progress.bytes_left;
+            }
             sweeps.push((sweep.tenant, progress));
         }
         member.scheduler().set_need(Class::Sweep, need);
@@ -102,15 +111,11 @@ impl ProgressReports {
         });
         sweeps.truncate(MAX_SWEEPS_SHOWN);
         let is_busy = !sweeps.is_empty();
-        let position = match view.condition(member.me()) {
-            Condition { ahead: true, .. } if is_busy => Position::Ahead,
-            Condition { behind: true, .. } if is_busy => Position::Behind,
-            _ => Position::Level,
-        };
-        member.scheduler().set_position(position, shares_machine(&view, member.me()));
+        let is_behind = is_busy && view.condition(member.me()).behind;
+        member.scheduler().set_position(is_behind, shares_machine(&view, member.me()));
         member.update_load(|load| {
             load.sweep_bytes_per_s = if is_busy { bytes_per_s } else { 0 };
-            load.sweeps = sweeps;
+            (load.sweeps, load.meter) = (sweeps, meter);
         });
         is_busy
     }

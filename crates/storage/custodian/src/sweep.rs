@@ -49,6 +49,7 @@ const ORDER_HOLDS_FOR: Duration = Duration::from_secs(2);
 const FAILURE_LAPSES: Duration = Duration::from_secs(15);
 /// Longer than the pauses and the key call of the next try.
 const LACK_LAPSES: Duration = Duration::from_secs(25);
+const COUNT_GROUPS_EVERY: Duration = Duration::from_millis(250);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -336,7 +337,12 @@ impl Sweep {
             *self.pass.lock() = Pass::default();
             let is_limited = self.steered.begin_pass();
             let workers = if is_limited { 1 } else { LARGE_RUNS_AT_ONCE };
-            join_all((0..workers).map(|_| self.work(is_limited))).await;
+            tokio::select! {
+                biased;
+                _ = join_all((0..workers).map(|_| self.work(is_limited))) => {}
+                // The runs have listed their copies, and would go on to rewrite the dropped ones.
+                () = self.many_groups_dropped() => continue,
+            }
             if self.steered.is_paused() || !self.steered.is_pass_ended() {
                 break;
             }
@@ -363,6 +369,21 @@ impl Sweep {
         damaged.truncate(MAX_STUCK_SHOWN);
         self.show_stuck(damaged).await;
         self.give_up_if_all_is_rewritten(&unread).await;
+    }
+
+    /// Returns once a quarter of the groups that are on this disk now have been handed over.
+    async fn many_groups_dropped(&self) {
+        let before = self.store().groups();
+        loop {
+            sleep(COUNT_GROUPS_EVERY).await;
+            let (member, stored) = (&self.opener().member, self.store().groups());
+            let view = member.view();
+            let is_kept = |id| view.groups.get(id).is_some_and(|it| it.is_kept_on(member.me()));
+            let dropped = before.iter().filter(|id| !is_kept(*id) && !stored.contains(id));
+            if dropped.count() * 4 > before.len() {
+                return;
+            }
+        }
     }
 
     /// Nobody knows which chunks these segments hold, but the catalog knows all that matter. It

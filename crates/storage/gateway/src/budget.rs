@@ -36,6 +36,7 @@ struct Accounts {
     capacity: u64,
     used: u64,
     held: BTreeMap<TenantId, u64>,
+    caps: BTreeMap<TenantId, u64>,
     /// No queue is empty. The limit on connections bounds them.
     waiting: BTreeMap<TenantId, VecDeque<Waiter>>,
 }
@@ -54,9 +55,16 @@ impl Budget {
         amount + amount.div_ceil(HELD_PER_FREE)
     }
 
-    /// What is held beyond a smaller capacity stays held.
-    pub fn resize(&self, capacity: u64) {
-        self.update(|accounts| std::mem::replace(&mut accounts.capacity, capacity) < capacity);
+    /// Also sets the most that `tenant` may hold. What is held beyond either stays held.
+    pub fn resize(&self, capacity: u64, tenant: TenantId, cap: Option<u64>) {
+        self.update(|accounts| {
+            let old_cap = match cap {
+                Some(cap) => accounts.caps.insert(tenant, cap),
+                None => accounts.caps.remove(&tenant),
+            };
+            std::mem::replace(&mut accounts.capacity, capacity) < capacity
+                || old_cap.unwrap_or(u64::MAX) < cap.unwrap_or(u64::MAX)
+        });
     }
 
     /// A share that is to [grow](Share::try_resize).
@@ -71,6 +79,11 @@ impl Budget {
             && accounts.used + amount <= accounts.capacity / 4
             && accounts.try_take(tenant, amount);
         is_taken.then(|| Share { budget: self.clone(), tenant, amount })
+    }
+
+    pub fn is_half_used(&self) -> bool {
+        let accounts = self.0.lock();
+        accounts.used > accounts.capacity / 2
     }
 
     /// Waits briefly, then gives `SlowDown`.
@@ -174,6 +187,9 @@ impl Accounts {
 
     fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {
         let held = self.held(tenant);
+        if self.caps.get(&tenant).is_some_and(|cap| held + amount > *cap) {
+            return false;
+        }
         let is_fair = |left: &u64| held == 0 || held + amount <= left.saturating_mul(HELD_PER_FREE);
         let Some(left) = self.capacity.checked_sub(self.used + amount).filter(is_fair) else {
             return false;

@@ -110,10 +110,8 @@ impl Hasher {
 
 /// The checksum of an object made of `parts`. `None` if one of them lacks that algorithm's.
 pub(crate) fn combine(kind: ChecksumKind, parts: &[&Part]) -> Option<Checksum> {
-    let mut values = parts.iter().map(|part| {
-        let checksum = part.checksum.as_ref().filter(|own| own.kind.algorithm == kind.algorithm);
-        checksum.map(|checksum| (&checksum.value, part.size))
-    });
+    let mut values =
+        parts.iter().map(|part| Some((&part.checksum_in(kind.algorithm)?.value, part.size)));
     let value = match (kind.composite, family(kind.algorithm)) {
         (true, _) => {
             let mut hasher = Hasher::new(kind.algorithm);
@@ -257,7 +255,9 @@ mod tests {
         ) {
             let algorithm = NAMES[index].0;
             let write = WriteId { node: Default::default(), start: Default::default(), sequence: 0 };
-            let part = |body: &Vec<u8>| Part { key_versions: Default::default(),
+            let part = |body: &Vec<u8>| Part {
+                key_versions: Default::default(),
+                second_checksum: None,
                 number: 1,
                 write,
                 size: body.len() as u64,

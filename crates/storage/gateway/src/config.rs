@@ -1,6 +1,7 @@
 //! What an operator can set, and the limits that are fixed.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +37,9 @@ pub struct GatewayConfig {
     /// Reported to clients. A request signed for any region is accepted.
     pub region: String,
     pub limits: Limits,
+    pub trusted_proxies: Vec<AddressRange>,
+    /// The length of a day in new lifecycle rules.
+    pub lifecycle_day: Duration,
     /// Where a body is cut. At most `MAX_CHUNK_BYTES`.
     pub chunk_bytes: usize,
 }
@@ -57,6 +61,9 @@ pub struct Limits {
     /// that one would now and then send a request on a connection that is closing.
     #[serde(with = "keyfall_types::duration", skip_serializing_if = "is_default_idle")]
     pub idle_timeout: Duration,
+    /// How long a stopping node still takes requests, if something checks its readiness.
+    #[serde(with = "keyfall_types::duration", skip_serializing_if = "is_default_delay")]
+    pub stop_delay: Duration,
     /// How long a stop waits for running requests.
     #[serde(with = "keyfall_types::duration", skip_serializing_if = "is_default_stop")]
     pub stop_timeout: Duration,
@@ -64,6 +71,10 @@ pub struct Limits {
 
 fn is_default_idle(timeout: &Duration) -> bool {
     *timeout == Limits::default().idle_timeout
+}
+
+fn is_default_delay(delay: &Duration) -> bool {
+    *delay == Limits::default().stop_delay
 }
 
 fn is_default_stop(timeout: &Duration) -> bool {
@@ -78,6 +89,7 @@ impl Default for Limits {
             buffer_memory: ByteSize::mib(192),
             client_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(620),
+            stop_delay: Duration::from_secs(10),
             stop_timeout: Duration::from_mins(5),
         }
     }
@@ -104,5 +116,44 @@ impl Limits {
             return Ok(());
         };
         Err(io::Error::new(io::ErrorKind::InvalidInput, format!("in the S3 limits, {complaint}")))
+    }
+}
+
+/// An address, or a network such as `10.0.0.0/24`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct AddressRange {
+    first: IpAddr,
+    fixed_bits: u32,
+}
+
+impl AddressRange {
+    pub(crate) fn contains(self, address: IpAddr) -> bool {
+        let same_bits = match (self.first, address) {
+            (IpAddr::V4(a), IpAddr::V4(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
+            (IpAddr::V6(a), IpAddr::V6(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
+            _ => return false,
+        };
+        same_bits >= self.fixed_bits
+    }
+}
+
+impl TryFrom<String> for AddressRange {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let (first, bits) = text.split_once('/').map_or((&*text, None), |it| (it.0, Some(it.1)));
+        let range = first.parse().ok().and_then(|first: IpAddr| {
+            let all = if first.is_ipv4() { 32 } else { 128 };
+            let fixed_bits = bits.map_or(Some(all), |bits| bits.parse().ok())?;
+            (fixed_bits <= all).then_some(Self { first, fixed_bits })
+        });
+        range.ok_or_else(|| format!("{text:?} is no IP address, nor a network such as 10.0.0.0/24"))
+    }
+}
+
+impl From<AddressRange> for String {
+    fn from(range: AddressRange) -> Self {
+        format!("{}/{}", range.first, range.fixed_bits)
     }
 }

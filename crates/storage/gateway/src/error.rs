@@ -11,9 +11,9 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
     let code = match refusal {
         Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
-        Refusal::BucketChanging => S3ErrorCode::OperationAborted,
+        Refusal::BucketChanging | Refusal::VersioningChanged => S3ErrorCode::OperationAborted,
         Refusal::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
-        Refusal::LockNotEnabled => S3ErrorCode::InvalidRequest,
+        Refusal::LockNotEnabled | Refusal::IdTaken => S3ErrorCode::InvalidRequest,
         Refusal::Locked => S3ErrorCode::AccessDenied,
         Refusal::NoSuchKey | Refusal::ChunksGone => S3ErrorCode::NoSuchKey,
         Refusal::NoSuchVersion => S3ErrorCode::NoSuchVersion,
@@ -65,4 +65,8 @@ pub(crate) fn sha256_mismatch() -> S3Error {
 
 pub(crate) fn unknown_key() -> S3Error {
     s3_error!(InvalidAccessKeyId, "The access key does not exist, or has been revoked.")
+}
+
+pub(crate) fn bug() -> S3Error {
+    s3_error!(InternalError, "This request met a bug. The node's log says where.")
 }

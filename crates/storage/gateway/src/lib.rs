@@ -14,16 +14,18 @@ mod dates;
 mod error;
 mod front;
 mod panics;
+mod rates;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use http::Request;
 use hyper::body::Body;
+use keyfall_access_log::Recorder;
 use keyfall_catalog::Catalog;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
@@ -33,11 +35,9 @@ use keyfall_proto::operator::EmptyTenant;
 use keyfall_replicas::Replicas;
 use rustix::process::{Resource, getrlimit};
 use s3s::HttpResponse;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use config::{GatewayConfig, Limits, TlsSource};
+pub use config::{AddressRange, GatewayConfig, Limits, TlsSource};
 pub use panics::abort_on_panics_outside_requests;
 
 #[derive(Clone)]
@@ -47,18 +47,9 @@ pub struct Gateway {
 
 /// Serves connections until it is stopped or dropped.
 pub struct Listener {
-    stop_timeout: Duration,
-    stopping: CancellationToken,
+    limits: Limits,
+    stop: front::Stop,
     server: AbortOnDropHandle<()>,
-}
-
-/// With the usual backlog of 128, a burst of clients loses some for the second that TCP takes to
-/// try again.
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(4096)
 }
 
 impl Gateway {
@@ -68,6 +59,7 @@ impl Gateway {
         keys: KeyClient,
         catalog: Catalog,
         replicas: Replicas,
+        recorder: Arc<Recorder>,
     ) -> io::Result<Self> {
         config.limits.check()?;
         let backend = Arc::new(data::Backend {
@@ -77,13 +69,16 @@ impl Gateway {
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
             region: config.region.clone(),
             chunk_bytes: config.chunk_bytes,
+            key_uses: Default::default(),
+            lifecycles: data::Lifecycles::new(config.lifecycle_day)?,
         });
-        let front = front::Front::new(&config, member, keys, backend)?;
+        let front = front::Front::new(&config, member, keys, backend, recorder)?;
         Ok(Self { front: Arc::new(front) })
     }
 
-    /// Serves control's calls.
+    /// Serves the calls of control and of other gateways.
     pub fn serve(&self, net: &Net) {
+        self.front.rates.clone().serve(net);
         let backend = self.front.backend.clone();
         net.handle(move |_, EmptyTenant(tenant)| {
             let backend = backend.clone();
@@ -111,31 +106,39 @@ impl Gateway {
 
     /// With no `tls` it serves plain HTTP.
     pub fn listen(&self, address: SocketAddr, tls: Option<TlsSource>) -> io::Result<Listener> {
-        let listener = listen(address).map_err(|error| {
+        let listener = keyfall_net::listen_on(address).map_err(|error| {
             let advice = "free that address, or change the S3 listener in the node's config";
             let text = format!("cannot listen for S3 on {address}: {error}; {advice}");
             io::Error::new(error.kind(), text)
         })?;
-        let (front, stopping) = (self.front.clone(), CancellationToken::new());
+        let (front, stop) = (self.front.clone(), front::Stop::default());
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let connections = front.limits.connections_within(open_files);
         if connections < front.limits.connections {
             tracing::warn!(open_files, connections, "fewer S3 connections fit; raise `ulimit -Hn`");
         }
-        let server = front::serve(listener, tls, connections, front, stopping.clone());
+        let server = front::serve(listener, tls, connections, front, stop.clone());
         Ok(Listener {
-            stop_timeout: self.front.limits.stop_timeout,
-            stopping,
+            limits: self.front.limits.clone(),
+            stop,
             server: AbortOnDropHandle::new(tokio::spawn(server)),
         })
     }
 }
 
 impl Listener {
+    /// Serves on for `stop_delay`, in which a load balancer notices that the node is unready.
+    pub async fn announce_stop(&self) {
+        self.stop.announced.store(true, Ordering::Relaxed);
+        let delay = self.limits.stop_delay;
+        tracing::info!(?delay, "serving on until load balancers have noticed the stop");
+        tokio::time::sleep(delay).await;
+    }
+
     /// Takes no new requests, and waits up to `stop_timeout` for running ones.
     pub async fn stop(self) {
-        self.stopping.cancel();
-        if tokio::time::timeout(self.stop_timeout, self.server).await.is_err() {
+        self.stop.begun.cancel();
+        if tokio::time::timeout(self.limits.stop_timeout, self.server).await.is_err() {
             tracing::warn!("stopped with S3 requests still running");
         }
     }

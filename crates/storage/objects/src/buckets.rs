@@ -4,12 +4,13 @@
 //! on the bucket's ranges, one after another, and reports back. Every step can be repeated, so any
 //! gateway can finish what another left. Writes consult only their own range's copy.
 
+use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 
 use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{
-    BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Phase, Refusal,
-    Reply, Rows, RowsMut, Table, Versioning, uploads,
+    BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle, Phase,
+    Refusal, Reply, Rows, RowsMut, Table, Versioning, settings, uploads,
 };
 
 pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
@@ -24,6 +25,15 @@ pub fn unfinished_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
     names.map(|home| BucketName { tenant: home.tenant, name: home.key }).collect()
 }
 
+/// The buckets in `bounds` that have lifecycle rules, each with their epoch.
+pub fn buckets_with_lifecycle(rows: &dyn Rows, bounds: &Span) -> Vec<(BucketName, u64)> {
+    let with_rules = |(key, state): (Bytes, Bytes)| {
+        let state = Some(decode::<BucketState>(&state)).filter(|it| it.phase == Phase::Open)?;
+        state.config.lifecycle.map(|epoch| (BucketName::of(&name_of(&key).0), epoch))
+    };
+    scan_span(rows, Table::Buckets, bounds).filter_map(with_rules).collect()
+}
+
 pub(crate) fn change_home(
     rows: &mut dyn RowsMut,
     clock: Clock,
@@ -32,11 +42,22 @@ pub(crate) fn change_home(
 ) -> Reply {
     let key = bucket.home().0.to_vec();
     let home = match (load(rows, Table::Homes, &key), change) {
-        (Some(home), change) => next_home(home, change)?,
+        (Some(home), change) => {
+            let home = next_home(home, &change)?;
+            match change {
+                HomeChange::SetLifecycle(new) => {
+                    let new = home.state.config.lifecycle.map(|epoch| Lifecycle { epoch, ..new });
+                    settings::set(rows, bucket, &new.unwrap_or_default());
+                }
+                HomeChange::SetCors(rules) => settings::set(rows, bucket, &rules),
+                _ => {}
+            }
+            home
+        }
         (None, HomeChange::Create { object_lock }) => {
             let epoch = load::<u64>(rows, Table::FormerHomes, &key).unwrap_or(0) + 1;
             let versioning = if object_lock { Versioning::Enabled } else { Versioning::Never };
-            let config = BucketConfig { versioning, object_lock, default_retention: None };
+            let config = BucketConfig { versioning, object_lock, ..BucketConfig::default() };
             let state = BucketState { epoch, phase: Phase::Open, config };
             Home { state, installed: false, created: clock.now, tags: Vec::new() }
         }
@@ -44,6 +65,7 @@ pub(crate) fn change_home(
     };
     if home.installed && home.state.phase == Phase::Gone {
         rows.delete(Table::Homes, &key);
+        settings::clear(rows, bucket);
         store(rows, Table::FormerHomes, key, &home.state.epoch);
     } else {
         store(rows, Table::Homes, key, &home);
@@ -51,9 +73,9 @@ pub(crate) fn change_home(
     Ok(home.into())
 }
 
-fn next_home(mut home: Home, change: HomeChange) -> Result<Home, Refusal> {
+fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
     let BucketState { epoch: current, mut phase, mut config } = home.state;
-    match change {
+    match *change {
         HomeChange::Installed { epoch } if epoch == current => match phase {
             Phase::Closed => phase = Phase::Gone,
             Phase::Open | Phase::Gone => home.installed = true,
@@ -70,7 +92,11 @@ fn next_home(mut home: Home, change: HomeChange) -> Result<Home, Refusal> {
             config.object_lock = true;
             config.default_retention = default;
         }
-        HomeChange::SetTags(tags) => home.tags = tags,
+        HomeChange::SetTags(ref tags) => home.tags.clone_from(tags),
+        HomeChange::SetLifecycle(ref new) => {
+            config.lifecycle = (!new.rules.is_empty()).then_some(current + 1)
+        }
+        HomeChange::SetCors(_) => {}
         HomeChange::Delete => phase = Phase::Closed,
     }
     if config.object_lock && config.versioning != Versioning::Enabled {

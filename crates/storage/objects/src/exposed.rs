@@ -7,7 +7,7 @@ use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::SurveyCounts;
 use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure, exposed_digest};
-use keyfall_types::{JobId, Revision, TenantId, VersionId, to_marked};
+use keyfall_types::{JobId, Revision, TenantId, to_marked};
 
 use crate::history::history_key;
 use crate::rows::{decode, name_of, scan_span, store};
@@ -47,11 +47,12 @@ impl ObjectChange {
     /// Has a change that may remove a version name `exposure`, unless it names one as recent. Returns
     /// whether that altered it.
     pub fn note_exposure(&mut self, exposure: Option<&Exposure>) -> bool {
-        let (Self::Put { commit, .. }
-        | Self::Delete { commit, .. }
-        | Self::CompleteUpload { commit, .. }) = self
-        else {
-            return false;
+        let commit = match self {
+            Self::Put { commit, .. }
+            | Self::Delete { commit, .. }
+            | Self::CompleteUpload { commit, .. } => commit,
+            Self::Expire(expiry) => &mut expiry.commit,
+            _ => return false,
         };
         let is_newer =
             exposure.map(Exposure::recency) > commit.exposure.as_ref().map(Exposure::recency);
@@ -73,7 +74,12 @@ pub(crate) fn remember(
     let key = [history_key(at, version.sequence), to_marked(&object.layout)].concat();
     let object =
         Some(Object { attributes: Attributes::default(), checksum: None, ..object.clone() });
-    store(rows, Table::Exposed, key, &(exposure.job, Version { object, ..*version }));
+    store(
+        rows,
+        Table::Exposed,
+        key,
+        &(exposure.job, Version { object, imported_id: version.imported_id.clone(), ..*version }),
+    );
 }
 
 /// Forgets a removed version, if it belongs to a job before `newest`.
@@ -154,11 +160,10 @@ pub(crate) fn page(
     let describe = |one: &Placed| {
         let (object, ObjectName { bucket, key, .. }) =
             (one.exposed_object(exposure)?, name_of(&one.place).0);
-        let id = one.version.id;
         Some(ExposedVersion {
             bucket,
             key,
-            version_id: if id == VersionId::NULL { "null".into() } else { id.to_string() },
+            version_id: one.version.shown_id(),
             size: object.size,
             held: object.attributes.lock.protects(clock, false),
             modified: one.version.modified,

@@ -2,7 +2,7 @@
 
 use keyfall_proto::catalog::Span;
 
-use crate::{Amendment, Command, HomeChange, ObjectChange, Rows, Versioning, buckets};
+use crate::{Amendment, Command, Expiring, HomeChange, ObjectChange, Rows, Versioning, buckets};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Growth {
@@ -20,6 +20,7 @@ pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
         {
             Growth::Data
         }
+        Command::Home(_, HomeChange::SetCors(rules)) if !rules.is_empty() => Growth::Data,
         Command::Home(_, HomeChange::Create { .. })
         | Command::Object(
             _,
@@ -27,12 +28,23 @@ pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
             | ObjectChange::PutPart { .. }
             | ObjectChange::StartUpload { .. },
         ) => Growth::Data,
-        Command::Object(name, ObjectChange::Delete { version: None, .. })
-            if buckets::config_for_read(rows, bounds, name)
-                .is_ok_and(|config| config.versioning != Versioning::Never) =>
+        Command::Object(name, change)
+            if deletes_latest(change)
+                && buckets::config_for_read(rows, bounds, name)
+                    .is_ok_and(|config| config.versioning != Versioning::Never) =>
         {
             Growth::DeleteMarker
         }
         _ => Growth::None,
+    }
+}
+
+fn deletes_latest(change: &ObjectChange) -> bool {
+    match change {
+        ObjectChange::Delete { version, .. } => version.is_none(),
+        ObjectChange::Expire(expiry) => {
+            matches!(expiry.target, Expiring::Version { successor: None, .. })
+        }
+        _ => false,
     }
 }

@@ -2,16 +2,25 @@
 //!
 //! The newest is in `Current` unless it is a delete marker, so a listing of objects walks past
 //! neither old versions nor deleted keys. All others are in `History`. A version's id starts with
-//! its sequence number, which is its place there.
+//! its sequence number, which is its place there. An id that was *chosen* before the commit cannot,
+//! so `Sequences` has its number.
 
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_types::VersionId;
 
 use crate::rows::{decode, load, row_key, scan_span, store};
-use crate::{Refusal, Rows, RowsMut, Table, Version};
+use crate::{Refusal, Rows, RowsMut, Scan, Table, Version};
 
 pub(crate) fn version_id(sequence: u64, nonce: u64) -> VersionId {
     VersionId((u128::from(sequence) << 64 | u128::from(nonce)).to_be_bytes())
+}
+
+fn start_of(id: VersionId) -> u64 {
+    (u128::from_be_bytes(id.0) >> 64) as u64
+}
+
+pub(crate) fn has_chosen_id(version: &Version) -> bool {
+    version.id != VersionId::NULL && start_of(version.id) != version.sequence
 }
 
 pub(crate) fn history_key(at: &Position, sequence: u64) -> Vec<u8> {
@@ -24,9 +33,35 @@ pub(crate) fn current(rows: &dyn Rows, at: &Position) -> Option<Version> {
 
 /// Starts below the rows of deleted versions, which a database has to step over one by one.
 fn newest_in_history(rows: &dyn Rows, at: &Position, at_most: u64) -> Option<Version> {
+    in_history(rows, at, at_most).next()
+}
+
+/// Newest first.
+pub(crate) fn older_than<'a>(
+    rows: &'a dyn Rows,
+    at: &Position,
+    sequence: u64,
+) -> impl Iterator<Item = Version> + use<'a> {
+    in_history(rows, at, sequence.saturating_sub(1))
+}
+
+/// The rows of `Current` and `History` in one order: by key, and then newest first.
+pub(crate) fn merged<'a>(current: Scan<'a>, older: Scan<'a>) -> Scan<'a> {
+    let (mut current, mut older) = (current.peekable(), older.peekable());
+    Box::new(std::iter::from_fn(move || {
+        let is_next = |(key, _): &(_, _)| older.peek().is_none_or(|(older_key, _)| key < older_key);
+        current.next_if(is_next).or_else(|| older.next())
+    }))
+}
+
+fn in_history<'a>(
+    rows: &'a dyn Rows,
+    at: &Position,
+    at_most: u64,
+) -> impl Iterator<Item = Version> + use<'a> {
     let mut span = Span::starting_with(at.0.to_vec());
     span.start = Position(history_key(at, at_most).into());
-    scan_span(rows, Table::History, &span).next().map(|(_, value)| decode(&value))
+    scan_span(rows, Table::History, &span).map(|(_, value)| decode(&value))
 }
 
 /// No version is above this, while `Current` has none.
@@ -44,10 +79,10 @@ pub(crate) fn latest(rows: &dyn Rows, at: &Position) -> Option<Version> {
     current(rows, at).or_else(|| newest_in_history(rows, at, top(rows, at)))
 }
 
-/// Known even for a version that is gone, unless it was the null version.
+/// Known even for a version that is gone, unless its id was null or chosen.
 pub(crate) fn sequence_of(rows: &dyn Rows, at: &Position, id: VersionId) -> Option<u64> {
     if id != VersionId::NULL {
-        return Some((u128::from_be_bytes(id.0) >> 64) as u64);
+        return load(rows, Table::Sequences, &row_key(at, &id.0)).or(Some(start_of(id)));
     }
     let in_current = current(rows, at).filter(|version| version.id == id);
     in_current.map(|version| version.sequence).or_else(|| load(rows, Table::Nulls, &at.0))
@@ -93,6 +128,9 @@ pub(crate) fn push(rows: &mut dyn RowsMut, at: &Position, kept: Option<&Version>
         None if new.sequence > 1 => forget_top(rows, at),
         None => {}
     }
+    if has_chosen_id(new) {
+        store(rows, Table::Sequences, row_key(at, &new.id.0), &new.sequence);
+    }
     if new.object.is_some() {
         store(rows, Table::Current, at.0.to_vec(), new);
     } else {
@@ -112,6 +150,9 @@ pub(crate) fn update(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
 
 /// Removes a version. If it was the latest, the one before it takes its place.
 pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version, notes_top: bool) {
+    if has_chosen_id(version) {
+        rows.delete(Table::Sequences, &row_key(at, &version.id.0));
+    }
     let heir = match current(rows, at) {
         Some(current) if current.sequence != version.sequence => {
             return take_from_history(rows, at, version);

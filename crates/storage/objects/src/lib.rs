@@ -7,6 +7,7 @@
 //! `tests/model/formats.rs` pins both.
 
 mod buckets;
+mod expiry;
 pub mod exposed;
 pub mod extents;
 mod growth;
@@ -17,10 +18,12 @@ mod memory;
 mod model;
 mod reads;
 mod rows;
+mod settings;
 mod uploads;
 mod writes;
 
-pub use buckets::{finish_merge, prepare_split, unfinished_buckets};
+pub use buckets::{buckets_with_lifecycle, finish_merge, prepare_split, unfinished_buckets};
+pub use expiry::ExpirySearch;
 pub use growth::{Growth, growth};
 #[cfg(feature = "memory")]
 pub use memory::MemoryRows;
@@ -59,6 +62,8 @@ pub fn apply(
 pub fn query(rows: &dyn Rows, bounds: &Span, query: Query) -> Reply {
     match query {
         Query::Home(bucket) => Ok(buckets::home(rows, &bucket)?.into()),
+        Query::Lifecycle(bucket) => Ok(settings::get::<Lifecycle>(rows, &bucket)?.into()),
+        Query::Cors(bucket) => Ok(settings::get::<Vec<CorsRule>>(rows, &bucket)?.into()),
         Query::Buckets { tenant, from, limit } => {
             Ok(listing::buckets(rows, bounds, tenant, &from, limit).into())
         }

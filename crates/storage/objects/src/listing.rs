@@ -122,9 +122,9 @@ fn versions<'a>(rows: &'a dyn Rows, span: &Span, after: Option<VersionId>) -> En
         .and_then(|marker| history::latest(rows, at).filter(|latest| latest.sequence >= marker));
     let listed_key = listed_latest.map(|_| at.0.to_vec());
     let mut previous_name = listed_key.as_ref().map(|key| name_of(key).0.key);
-    let mut current = scan_after(rows, Table::Current, span, listed_key).peekable();
+    let current = scan_after(rows, Table::Current, span, listed_key);
     let history_marker = marker.map(|marker| history::history_key(at, marker));
-    let mut older = scan_after(rows, Table::History, span, history_marker).peekable();
+    let older = scan_after(rows, Table::History, span, history_marker);
     // A null version that was deleted and written again may have a place after its own marker.
     let is_null_marker = after.zip(marker).is_some_and(|(id, at)| id == history::version_id(at, 0));
     let listed_null = is_null_marker.then(|| name_of(&at.0).0.key);
@@ -132,26 +132,28 @@ fn versions<'a>(rows: &'a dyn Rows, span: &Span, after: Option<VersionId>) -> En
         !matches!(entry.item, Item::Version { id: VersionId::NULL, .. })
             || listed_null.as_ref() != Some(&entry.name)
     };
-    let entries = std::iter::from_fn(move || {
-        let (key, value) = current
-            .next_if(|(key, _)| older.peek().is_none_or(|(older_key, _)| key < older_key))
-            .or_else(|| older.next())?;
+    let entries = history::merged(current, older).map(move |(key, value)| {
         let name = name_of(&key).0.key;
         let latest = previous_name.replace(name.clone()).is_none_or(|previous| previous != name);
-        Some(version_entry(name, &value, latest))
+        version_entry(name, &value, latest)
     });
     Box::new(entries.filter(is_new))
 }
 
 fn version_entry(name: String, row: &[u8], latest: bool) -> Entry {
-    let Version { id, modified, object, sequence } = decode(row);
-    let marker = (id == VersionId::NULL).then(|| history::version_id(sequence, 0));
+    let version: Version = decode(row);
+    let has_chosen_id = history::has_chosen_id(&version);
+    let Version { id, modified, object, sequence, imported_id, .. } = version;
+    let marker = match id {
+        VersionId::NULL => Some(history::version_id(sequence, 0)),
+        _ => has_chosen_id.then(|| history::version_id(sequence, 1)),
+    };
     let object = object.map(|object| Summary {
         size: object.size,
         etag: object.etag,
         checksum: object.checksum.map(|checksum| checksum.kind),
     });
-    Entry { name, item: Item::Version { id, latest, modified, object, marker } }
+    Entry { name, item: Item::Version { id, latest, modified, object, marker, imported_id } }
 }
 
 fn upload_entry((key, value): (Bytes, Bytes)) -> Entry {

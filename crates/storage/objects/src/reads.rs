@@ -46,7 +46,8 @@ pub(crate) fn version(
         }
     }
     let versioned = bucket.versioning != Versioning::Never;
-    Ok(Found { version, versioned, object_lock: bucket.object_lock, selected, manifest })
+    let BucketConfig { object_lock, lifecycle, .. } = *bucket;
+    Ok(Found { version, versioned, object_lock, selected, manifest, lifecycle })
 }
 
 /// `None` if the object has no such bytes.

@@ -39,10 +39,14 @@ pub enum Table {
     Tops,
     /// The inverted sequence number and the layout; a job, and a removed `Version` that it exposed.
     Exposed,
+    /// The id of a version that does not start with its sequence number; that number.
+    Sequences,
+    /// A byte that names the setting; a bucket's lifecycle or CORS rules, beside its home.
+    Settings,
 }
 
 impl Table {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Homes,
         Self::FormerHomes,
         Self::Buckets,
@@ -56,6 +60,8 @@ impl Table {
         Self::Garbage,
         Self::Tops,
         Self::Exposed,
+        Self::Sequences,
+        Self::Settings,
     ];
 }
 

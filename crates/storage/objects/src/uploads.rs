@@ -64,7 +64,7 @@ pub(crate) fn put_part(
     if let Some(replaced) = load::<Part>(rows, Table::Parts, &key) {
         extents::release(rows, at, replaced.write, clock.release_time());
     }
-    let Body { written, md5, checksum, key_versions } = body;
+    let Body { written, md5, checksum, key_versions, second_checksum } = body;
     extents::adopt(rows, at, &written);
     let part = Part {
         number,
@@ -74,6 +74,7 @@ pub(crate) fn put_part(
         checksum,
         modified: clock.now,
         key_versions,
+        second_checksum,
     };
     store(rows, Table::Parts, key, &part);
     Ok(())

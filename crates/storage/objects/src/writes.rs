@@ -5,8 +5,8 @@ use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
 use crate::{
     Amendment, Assembly, Attributes, Body, BucketConfig, Changed, Clock, Commit, Condition, Etag,
-    Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table, Upload, Version,
-    Versioning, exposed, extents, history, uploads,
+    Expiring, Expiry, Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table, Upload,
+    Version, Versioning, expiry, exposed, extents, history, uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -14,6 +14,7 @@ pub(crate) struct Writer<'a> {
     clock: Clock,
     surveyed: Revision,
     bucket: &'a BucketConfig,
+    name: &'a ObjectName,
     at: Position,
 }
 
@@ -23,9 +24,9 @@ impl<'a> Writer<'a> {
         clock: Clock,
         surveyed: Revision,
         bucket: &'a BucketConfig,
-        name: &ObjectName,
+        name: &'a ObjectName,
     ) -> Self {
-        Self { rows, clock, surveyed, bucket, at: name.position() }
+        Self { rows, clock, surveyed, bucket, name, at: name.position() }
     }
 
     pub fn apply(mut self, change: ObjectChange) -> Reply {
@@ -39,9 +40,10 @@ impl<'a> Writer<'a> {
                 self.delete_version(id, bypass_governance, &commit)?
             }
             ObjectChange::Amend { version, amendment } => self.amend(version, amendment)?,
-            ObjectChange::StartUpload { upload, checksum, attributes } => {
+            ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time } => {
                 self.check_lockable(attributes.lock)?;
-                let row = Upload { started: now, checksum, attributes };
+                let steady_time = self.clock.steady.filter(|_| keeps_steady_time);
+                let row = Upload { started: now, checksum, attributes, steady_time };
                 uploads::start(self.rows, &self.at, upload, &row);
                 self.report(None)
             }
@@ -52,11 +54,8 @@ impl<'a> Writer<'a> {
             ObjectChange::CompleteUpload { upload, assembly, commit } => {
                 self.complete(upload, assembly, &commit)?
             }
-            ObjectChange::AbortUpload(upload) => {
-                uploads::find(self.rows, &self.at, upload)?;
-                uploads::close(self.rows, &self.at, upload, &[], self.clock.release_time());
-                self.report(None)
-            }
+            ObjectChange::AbortUpload(upload) => self.abort(upload)?,
+            ObjectChange::Expire(expiry) => self.expire(&expiry)?,
         };
         Ok(changed.into())
     }
@@ -96,7 +95,28 @@ impl<'a> Writer<'a> {
         Ok(self.push(current, Some(object), commit))
     }
 
+    fn abort(&mut self, upload: UploadId) -> Outcome {
+        uploads::find(self.rows, &self.at, upload)?;
+        uploads::close(self.rows, &self.at, upload, &[], self.clock.release_time());
+        Ok(self.report(None))
+    }
+
+    fn expire(&mut self, expiry: &Expiry) -> Outcome {
+        if self.bucket.lifecycle != Some(expiry.epoch)
+            || !expiry::is_due(self.rows, self.clock, self.name, expiry)
+        {
+            return Err(Refusal::PreconditionFailed);
+        }
+        let is_current = |id| history::current(self.rows, &self.at).is_some_and(|it| it.id == id);
+        match expiry.target {
+            Expiring::Upload(id) => self.abort(id),
+            Expiring::Version { id, .. } if is_current(id) => self.delete_key(&expiry.commit),
+            Expiring::Version { id, .. } => self.delete_version(id, false, &expiry.commit),
+        }
+    }
+
     fn delete_key(&mut self, commit: &Commit) -> Outcome {
+        self.check_chosen_id(commit)?;
         let current = history::current(self.rows, &self.at);
         if self.bucket.versioning != Versioning::Never {
             if !commit.conditions.is_empty() {
@@ -107,7 +127,9 @@ impl<'a> Writer<'a> {
             }
             return Ok(self.push(current, None, commit));
         }
-        if let Some(only) = current {
+        if commit.origin.is_some() {
+            return Err(Refusal::VersioningChanged);
+        } else if let Some(only) = current {
             check_conditions(&commit.conditions, &only)?;
             self.rows.delete(Table::Current, &self.at.0);
             self.release(&only, commit);
@@ -153,8 +175,36 @@ impl<'a> Writer<'a> {
         allowed.then_some(()).ok_or(Refusal::LockNotEnabled)
     }
 
+    fn check_chosen_id(&self, commit: &Commit) -> Result<(), Refusal> {
+        let (Some(id), versioning) = (commit.chosen_id, self.bucket.versioning) else {
+            return Ok(());
+        };
+        let Some(origin) = &commit.origin else {
+            return (versioning == Versioning::Enabled)
+                .then_some(())
+                .ok_or(Refusal::VersioningChanged);
+        };
+        let is_replaceable = |old: &Version| {
+            id == VersionId::NULL
+                && old.imported_id.is_some()
+                && !lock_of(old).protects(self.clock, false)
+        };
+        if versioning == Versioning::Never && id != VersionId::NULL {
+            Err(Refusal::VersioningChanged)
+        } else if history::latest(self.rows, &self.at).map(|latest| latest.id) != origin.after {
+            Err(Refusal::PreconditionFailed)
+        } else if history::find(self.rows, &self.at, Some(id))
+            .is_ok_and(|old| !is_replaceable(&old))
+        {
+            Err(Refusal::IdTaken)
+        } else {
+            Ok(())
+        }
+    }
+
     /// The current version, if the conditions let a write follow it.
     fn current_for_write(&self, commit: &Commit) -> Result<Option<Version>, Refusal> {
+        self.check_chosen_id(commit)?;
         let current = history::current(self.rows, &self.at);
         for condition in &commit.conditions {
             if let Condition::VersionUnchanged((id, read)) = condition {
@@ -191,30 +241,39 @@ impl<'a> Writer<'a> {
             None if versioning == Versioning::Never => 0,
             None => history::latest(self.rows, &self.at).map_or(0, |marker| marker.sequence),
         };
-        let id = if versioning == Versioning::Enabled {
-            history::version_id(sequence, commit.nonce)
+        let id = if commit
+            .chosen_id
+            .map_or(versioning == Versioning::Enabled, |id| id != VersionId::NULL)
+        {
+            commit.chosen_id.unwrap_or(history::version_id(sequence, commit.nonce))
         } else {
             self.drop_null_version(&mut current, commit);
             VersionId::NULL
         };
-        if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
+        if let (Some(object), Some(origin)) = (&mut object, &commit.origin) {
+            object.etag = origin.etag.unwrap_or(object.etag);
+        } else if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
             let start = Clock { now: self.clock.now.max(commit.sent), ..self.clock };
             object.attributes.lock.retention.get_or_insert(default.starting(start));
         }
         if let (Some(object), Some(exposure)) = (&mut object, &commit.exposure) {
             exposed::mark(object, exposure, self.surveyed);
         }
-        let version = Version { sequence, id, modified: self.clock.now, object };
+        let steady_time =
+            self.clock.steady.filter(|_| commit.keeps_steady_time && commit.origin.is_none());
+        let modified = commit.origin.as_ref().map_or(self.clock.now, |origin| origin.modified);
+        let imported_id = commit.origin.as_ref().map(|origin| origin.id.clone());
+        let version = Version { sequence, id, modified, object, steady_time, imported_id };
         history::push(self.rows, &self.at, current.as_ref(), &version);
         // S3 names no version when it stores an object under the null id.
         self.report(Some(&version).filter(|_| id != VersionId::NULL || version.object.is_none()))
     }
 
-    /// No lock is in the way: a bucket with Object Lock always has versioning enabled.
+    /// No lock is in the way: a bucket with Object Lock always has versioning enabled, and an import has looked.
     fn drop_null_version(&mut self, current: &mut Option<Version>, commit: &Commit) {
         if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
             self.release(&null, commit);
-        } else if self.bucket.versioning == Versioning::Suspended
+        } else if self.bucket.versioning != Versioning::Never
             && let Ok(null) = history::find(self.rows, &self.at, Some(VersionId::NULL))
         {
             history::take_from_history(self.rows, &self.at, &null);
@@ -240,6 +299,8 @@ impl<'a> Writer<'a> {
             version: version.filter(|_| versioned).map(|version| version.id),
             delete_marker: version.is_some_and(|version| version.object.is_none()),
             modified: self.clock.now,
+            lifecycle: self.bucket.lifecycle,
+            imported_id: version.and_then(|version| version.imported_id.clone()),
         }
     }
 }

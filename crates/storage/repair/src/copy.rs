@@ -14,7 +14,10 @@ use tokio::time::Instant;
 use crate::wire::{Content, FetchCopies};
 use crate::{Repair, RepairError, SLOW_CALL};
 
-const CHUNKS_PER_FETCH: usize = 256;
+/// The source gets the keys for a fetch's revoked copies in one call.
+pub const CHUNKS_PER_FETCH: usize = 1024;
+/// A reply ends with the record that takes it past this.
+pub const BYTES_PER_FETCH: usize = 2 << 20;
 
 /// How many chunks a fetch asks for. A reply that a slow link or disk cannot deliver in time would
 /// otherwise be asked for again and again.

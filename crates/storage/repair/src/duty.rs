@@ -36,15 +36,29 @@ pub fn covers_every_write(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
     group.witnesses().filter(|node| nodes.contains(node)).count() >= needed
 }
 
+/// Whether `nodes` cover every write even if a disk among those of `restarted` went back (rule 11).
+///
+/// A short rollback leaves no trace, so such a member counts only together with all other witnesses.
+pub fn covers_a_rollback(
+    group: &Group,
+    nodes: &BTreeSet<NodeId>,
+    restarted: &BTreeSet<NodeId>,
+) -> bool {
+    covers_every_write(group, &(nodes - restarted))
+        || group.witnesses().all(|node| nodes.contains(&node))
+}
+
 /// Whom a fill has heard from.
 #[derive(Default)]
 pub struct Sources {
-    /// The members that were asked: those that are up.
+    /// The members that were asked. See [`ClusterView::is_source`].
     pub asked: BTreeSet<NodeId>,
     /// Those that gave all that they could read.
     pub copied: BTreeSet<NodeId>,
     /// Those of them that have nothing, readable or not, that the fill still lacks.
     pub exhausted: BTreeSet<NodeId>,
+    /// Those that have not compared the group with all other witnesses since they started.
+    pub restarted: BTreeSet<NodeId>,
     /// The group is moving off a lost member, and does not wait for others that are down.
     pub are_all_that_is_left: bool,
 }
@@ -52,7 +66,8 @@ pub struct Sources {
 impl Sources {
     /// Before any has answered.
     pub fn of(me: NodeId, group: &Group, view: &ClusterView) -> Self {
-        let asked = group.nodes().filter(|node| *node != me && view.is_up(*node)).collect();
+        let asked =
+            group.nodes().filter(|node| *node != me && view.is_source(group, *node)).collect();
         let step = group.moving.filter(|step| step.to == me);
         let are_all_that_is_left = step.is_some_and(|it| view.may_replace_in_doubt(group, it.from));
         Self { asked, are_all_that_is_left, ..Self::default() }
@@ -68,10 +83,12 @@ pub enum Fill {
     Unfinished,
 }
 
-/// A source is no witness of a write that it cannot read.
+/// A source is no witness of a write that it cannot read, or may have forgotten.
 pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     // With fewer witnesses, a write may have been only on the disks that went.
-    if group.witnesses().count() >= MAJORITY && covers_every_write(group, &sources.exhausted) {
+    if group.witnesses().count() >= MAJORITY
+        && covers_a_rollback(group, &sources.exhausted, &sources.restarted)
+    {
         Fill::Complete
     } else if covers_every_write(group, &sources.exhausted)
         || (covers_every_write(group, &sources.copied) || sources.are_all_that_is_left)
@@ -168,11 +185,29 @@ mod tests {
     fn rule_10_the_last_source_ends_a_move_off_a_lost_member_only_in_doubt() {
         let judge = |copied: BTreeSet<_>| {
             let (asked, exhausted) = (nodes([1]), copied.clone());
-            let sources = Sources { asked, copied, exhausted, are_all_that_is_left: true };
+            let sources = Sources {
+                asked,
+                copied,
+                exhausted,
+                are_all_that_is_left: true,
+                ..Sources::default()
+            };
             judge_fill(&group([true; 3]), &sources)
         };
         assert_eq!(judge(nodes([1])), Fill::InDoubt);
         assert_eq!(judge(nodes([])), Fill::Unfinished);
+    }
+
+    #[test]
+    fn rule_10_a_restarted_source_counts_only_with_both_others() {
+        let judge = |exhausted: BTreeSet<_>, restarted| {
+            let (asked, copied) = (nodes([0, 1, 2]), exhausted.clone());
+            let sources = Sources { asked, copied, exhausted, restarted, ..Sources::default() };
+            judge_fill(&group([true; 3]), &sources)
+        };
+        assert_eq!(judge(nodes([1, 2]), nodes([1])), Fill::InDoubt);
+        assert_eq!(judge(nodes([1, 2]), nodes([0])), Fill::Complete);
+        assert_eq!(judge(nodes([0, 1, 2]), nodes([0, 1, 2])), Fill::Complete);
     }
 
     #[test]

@@ -8,14 +8,15 @@ use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::{ClusterView, Group, Membership};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
-use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
+use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
+use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
-    Duty, Fill, Sources, awaits_unread_segments, covers_every_write, duty, judge_fill, may_drop,
+    Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill, may_drop,
 };
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
@@ -190,9 +191,21 @@ impl Repair {
         peers.rotate_left(spread);
         let mut withheld = BTreeMap::new();
         let mut failure = RepairError::TooFewWitnesses;
+        for (failed, error) in self.copy_bulk(id, group.epoch, &peers).await {
+            peers.retain(|peer| *peer != failed);
+            failure = error;
+        }
+        let view = self.member.view();
+        let may_hang = |peer| view.condition(peer).sick || view.condition(peer).limp.is_some();
+        peers.sort_by_key(|peer| may_hang(*peer));
         for peer in peers {
+            // Each group would otherwise wait out a timeout for a member that has nothing to add.
+            if may_hang(peer) && judge_fill(group, &sources) == Fill::Complete {
+                break;
+            }
             let pulled = async {
                 let comparison = self.compare_with(peer, id, group.epoch).await?;
+                sources.restarted.extend((!comparison.has_recovered).then_some(peer));
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
                 // A source that has restarted may not have found all that it had before.
                 let after = self.compare_with(peer, id, group.epoch).await?;
@@ -209,9 +222,11 @@ impl Repair {
                 Ok(()) => drop(sources.copied.insert(peer)),
                 Err(error) => failure = error,
             }
+            let given = withheld
+                .iter()
+                .filter(|(_, chunks)| chunks.iter().all(|it| self.store.has(id, *it)));
+            sources.exhausted = given.map(|(peer, _)| *peer).collect();
         }
-        withheld.retain(|_, chunks| chunks.iter().all(|chunk| self.store.has(id, *chunk)));
-        sources.exhausted = withheld.into_keys().collect();
         let in_doubt = match judge_fill(group, &sources) {
             Fill::Unfinished => return Err(failure),
             fill => fill == Fill::InDoubt,
@@ -222,6 +237,23 @@ impl Repair {
             .member
             .call_control(GroupFilled { group: id, epoch, incarnation, in_doubt })
             .await?)
+    }
+
+    /// Leaves out the slow ones among `peers`. Returns those that failed.
+    async fn copy_bulk(
+        &self,
+        id: GroupId,
+        epoch: GroupEpoch,
+        peers: &[NodeId],
+    ) -> Vec<(NodeId, RepairError)> {
+        let (view, bulk) = (self.member.view(), &BulkCopy::new(self, id));
+        if view.format < FormatVersion::V5 {
+            return Vec::new();
+        }
+        let quick = peers.iter().copied().filter(|peer| view.is_quick_source(*peer));
+        let copies =
+            quick.map(|peer| async move { Some((peer, bulk.take_from(peer, epoch).await.err()?)) });
+        join_all(copies).await.into_iter().flatten().collect()
     }
 
     /// Returns whether this node is known to have every acknowledged write.
@@ -260,7 +292,11 @@ impl Repair {
         }
         missing.extend(self.damaged_in(id));
         missing.retain(|chunk| !self.store.has(id, *chunk));
-        let is_known = covers_every_write(group, &heard);
+        let restarted = BTreeSet::from_iter((!self.has_recovered(id)).then(|| self.net.me()));
+        let is_known = covers_a_rollback(group, &heard, &restarted);
+        if is_known && missing.is_empty() {
+            self.recovering.lock().remove(&id);
+        }
         if is_known {
             self.member.report_comparison(id, began, missing.len() as u64);
         } else {

@@ -2,9 +2,11 @@
 //!
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
-//! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
+//! disks and anti-entropy, and `bulk` speeds up the first two.
+//! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage.
 
+mod bulk;
 mod compare;
 mod copy;
 mod damage;
@@ -16,6 +18,7 @@ mod serve;
 mod unused;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +30,8 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::store::StoreError;
 use keyfall_store::Store;
-use keyfall_types::{ChunkId, NodeId};
+use keyfall_types::{ChunkId, GroupId, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 /// For calls that are answered from memory.
@@ -72,14 +76,20 @@ pub struct Repair {
     catalog: Catalog,
     fetches: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
+    /// The groups that this node had as it started, and has not compared with all their witnesses
+    /// since. Its disk may have forgotten writes to them (rule 11).
+    recovering: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
 impl Repair {
     /// Starts answering peers. The node's own repairs need [`Repair::run`] as well.
     pub fn new(net: Net, member: Member, store: Store, opener: Opener, catalog: Catalog) -> Self {
         let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
-        let repair =
-            Self { net, member, store, opener, catalog, fetches, fetch_size: Arc::default() };
+        let view = member.view();
+        let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
+        let recovering = Arc::new(Mutex::new(kept.map(|(id, _)| *id).collect()));
+        let fetch_size = Arc::default();
+        let repair = Self { net, member, store, opener, catalog, fetches, fetch_size, recovering };
         repair.serve();
         repair
     }
@@ -94,6 +104,10 @@ impl Repair {
             scheduler.run(scrub::Scrub::new(self.clone())),
             self.drop_unused(take_unused)
         );
+    }
+
+    fn has_recovered(&self, group: GroupId) -> bool {
+        !self.recovering.lock().contains(&group)
     }
 
     /// Those of `nodes` that are worth a call.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::StoreError;
+use keyfall_proto::write_off::Found;
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::Admission;
 use keyfall_types::{Backoff, ChunkId, GroupId};
@@ -39,6 +40,7 @@ impl Task for Mend {
         for (group, chunks) in by_group(repair.store.damaged()) {
             lost.extend(repair.lost_among(group, &chunks).await.into_iter().map(|id| (group, id)));
         }
+        repair.drop_written_off(&lost).await;
         repair.store.set_lost(lost);
         repair.give_up_ownerless(ownerless, &mut self.ownerless_since).await;
         match repair.store.damaged().len() {
@@ -53,6 +55,21 @@ impl Task for Mend {
 }
 
 impl Repair {
+    /// A damaged record would keep its segment, and with it the revoked key.
+    async fn drop_written_off(&self, lost: &BTreeSet<(GroupId, ChunkId)>) {
+        if lost.is_empty() {
+            return;
+        }
+        let written_off = self.member.view().written_off_chunks();
+        for &(group, chunk) in lost.iter().filter(|(_, chunk)| written_off.contains(chunk)) {
+            // A disk that has come back since may have a sound record that it cannot read just now.
+            if self.store.search_for(&[chunk]).await == [Found::NoCopy] {
+                tracing::warn!(%group, %chunk, "dropping the damaged copy of a chunk that is written off");
+                self.store.drop_copies(&[(group, chunk)]).await;
+            }
+        }
+    }
+
     /// Tries each peer, and returns the chunks that none of them could supply with that digest.
     async fn mend(&self, group: GroupId, mut wanted: Vec<Content>) -> Vec<ChunkId> {
         let view = self.member.view();

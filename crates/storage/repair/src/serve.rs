@@ -8,15 +8,14 @@ use keyfall_proto::chunk::Record;
 use keyfall_proto::store::{MendCopies, StoreError};
 
 use crate::Repair;
+use crate::copy::BYTES_PER_FETCH;
 use crate::wire::{
     CompareCopies, Comparison, DescribeCopies, DropCondemned, FetchCopies, InspectCopies,
-    ListCopies, ListedCopy, OfferCopies,
+    ListCopies, ListedCopy, LocateCopies, LocatedCopy, OfferCopies,
 };
 
-/// A fetch is answered once its reply has grown past this.
-const FETCH_REPLY_BYTES: usize = 2 << 20;
-/// Even full chunks keep a step, and so a reply, well inside a frame.
-const EXPORT_STEP: usize = 16;
+/// Even if all such copies turn out to be full chunks, the reply stays well inside a frame.
+const ABSENT_COPY_BYTES: usize = BYTES_PER_FETCH / 16;
 
 impl Repair {
     pub(crate) fn serve(&self) {
@@ -27,6 +26,7 @@ impl Repair {
             let entries = slices.into_iter().flat_map(|slice| this.store.entries(group, slice));
             entries.map(|e| ListedCopy { content: e.into(), is_damaged: e.is_damaged() }).collect()
         });
+        self.answer(|this, _, request: LocateCopies| async move { this.locate(request) });
         self.answer(|this, _, InspectCopies { group, chunks }| async move {
             stream::iter(chunks).then(|chunk| this.condition(group, chunk)).collect().await
         });
@@ -61,6 +61,7 @@ impl Repair {
 
     async fn differing_slices(&self, request: CompareCopies) -> Result<Comparison, StoreError> {
         self.store.drain_writes(request.group, request.epoch).await?;
+        let has_recovered = self.has_recovered(request.group);
         // The summary leaves damage out, which may be found or mended while it is taken.
         let has_unread_segments = self.store.has_unread_segments();
         let mut damaged = self.damaged_in(request.group);
@@ -73,23 +74,31 @@ impl Repair {
         let mut slices: BTreeSet<_> = (0..=u8::MAX).filter(differs).collect();
         slices.extend(damaged.iter().map(|chunk| chunk.0[0]));
         let (slices, start) = (slices.into_iter().collect(), Some(self.member.start()));
-        Ok(Comparison { slices, has_unread_segments, start })
+        Ok(Comparison { slices, has_unread_segments, start, has_recovered })
     }
 
     async fn export(
         &self,
         FetchCopies { group, chunks }: FetchCopies,
     ) -> Vec<Result<Record, StoreError>> {
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        for step in chunks.chunks(EXPORT_STEP) {
-            let exported =
-                self.opener.export(step.iter().map(|chunk| (group, *chunk)).collect()).await;
-            bytes += exported.iter().flatten().map(|record| record.ciphertext.len()).sum::<usize>();
-            records.extend(exported);
-            if bytes >= FETCH_REPLY_BYTES {
-                break;
-            }
-        }
-        records
+        let mut bytes = 0;
+        let fitting = chunks.into_iter().take_while(|chunk| {
+            let fits = bytes < BYTES_PER_FETCH;
+            // A copy that is absent now may arrive before it is read.
+            bytes += self.store.entry(group, *chunk).map_or(ABSENT_COPY_BYTES, |it| it.bytes());
+            fits
+        });
+        self.opener.export(fitting.map(|chunk| (group, chunk)).collect()).await
+    }
+
+    fn locate(&self, LocateCopies { group, slices }: LocateCopies) -> Vec<LocatedCopy> {
+        let is_fenced = self.store.fenced();
+        let entries = slices.into_iter().flat_map(|slice| self.store.entries(group, slice));
+        let located = entries.filter(|entry| !entry.is_damaged()).filter_map(|entry| {
+            let (place, bytes) = (entry.place(), entry.bytes());
+            let is_revoked = is_fenced(self.store.segment(place.segment)?.name.key);
+            Some(LocatedCopy { content: entry.into(), place, bytes, is_revoked })
+        });
+        located.collect()
     }
 }

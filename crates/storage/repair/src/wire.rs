@@ -3,6 +3,7 @@
 use keyfall_net::requests;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::store::StoreError;
+use keyfall_store::Place;
 use keyfall_store::format::footer::{Entry, ShortDigest};
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, Start};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,9 @@ pub struct Comparison {
     pub has_unread_segments: bool,
     /// The peer's. That it has no unread segments holds only until it starts again.
     pub start: Option<Start>,
+    /// The peer has got back whatever its disk may have forgotten before this start.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub has_recovered: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +61,21 @@ pub struct ListedCopy {
 pub struct ListCopies {
     pub group: GroupId,
     pub slices: Vec<u8>,
+}
+
+/// Lists only sound copies. Needs format 5.
+#[derive(Serialize, Deserialize)]
+pub struct LocateCopies {
+    pub group: GroupId,
+    pub slices: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LocatedCopy {
+    pub content: Content,
+    pub place: Place,
+    pub bytes: usize,
+    pub is_revoked: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +115,7 @@ pub struct OfferCopies {
 requests! {
     CompareCopies => Result<Comparison, StoreError>, "repair.compare", Background, [Storage];
     ListCopies => Vec<ListedCopy>, "repair.list", Background, [Storage];
+    LocateCopies => Vec<LocatedCopy>, "repair.locate", Background, [Storage];
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
     InspectCopies => Vec<Condition>, "repair.inspect", Background, [Storage];
     DropCondemned => (), "repair.drop", Background, [Storage];

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
-use keyfall_member::Member;
-use keyfall_net::{Lane, Net, Score};
+use keyfall_member::{Member, SquareCache};
+use keyfall_net::{Lane, Net, Rank, Score, Stages};
 use keyfall_proto::chunk::{ChunkRef, Owner, RecordHeader};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{NodeId, TenantId};
@@ -44,6 +44,7 @@ struct Inner {
     keys: KeyClient,
     cache: cache::ChunkCache,
     locality: locality::Locality,
+    square: SquareCache,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
@@ -61,6 +62,7 @@ impl Replicas {
         net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));
         let inner = Arc::new(Inner {
             locality: locality::Locality::new(net.me()),
+            square: SquareCache::default(),
             net,
             member,
             keys,
@@ -71,6 +73,10 @@ impl Replicas {
         relay::serve(&inner);
         inner.member.add_fence_keeper(inner.cache.keeper(inner.member.me()));
         Self(inner)
+    }
+
+    pub fn stages(&self) -> &Stages {
+        self.0.net.stages()
     }
 
     /// To be told of each client's write that reaches this node's store, and of its gateway.
@@ -94,8 +100,12 @@ impl Inner {
     }
 
     fn score(&self, view: &ClusterView, node: NodeId) -> Score {
+        self.rank(view, node).score
+    }
+
+    fn rank(&self, view: &ClusterView, node: NodeId) -> Rank {
         let serves = view.is_up(node) && !view.is_denied_keys(node);
-        if serves { self.net.score(node) } else { Score::Silent }
+        if serves { self.net.rank(node) } else { Rank::last_of(Score::Silent) }
     }
 }
 

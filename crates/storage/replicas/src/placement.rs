@@ -1,6 +1,6 @@
 //! Which group takes a new chunk, and which holder is asked first for an old one.
 
-use keyfall_net::Score;
+use keyfall_net::{Rank, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, Group, GroupMember, MAJORITY};
 use keyfall_types::{GroupId, NodeId};
@@ -49,21 +49,21 @@ pub fn choose_group<'a>(
     best.map(|(_, id, group)| (id, group))
 }
 
-/// Witnesses by their scores, and this node first among equals. Otherwise the chunk's id decides,
-/// so that all gateways ask the same holder, which then has the data key and the pages at hand.
+/// Witnesses by their ranks. Among equals the chunk's id decides,
+/// so that gateways ask the same holder, which then has the data key and the pages at hand.
 /// But all three share the readers of a chunk that is costly to send.
 pub fn read_order(
     group: &Group,
     chunk: &ChunkRef,
     me: NodeId,
-    score: impl Fn(NodeId) -> Score,
+    rank: impl Fn(NodeId) -> Rank,
 ) -> [NodeId; COPIES] {
     let mut members = group.members;
     let reader = if chunk.len >= COSTLY_BYTES { me.0 as usize } else { 0 };
     members.rotate_left((usize::from(chunk.id.0[1]) + reader) % COPIES);
     members.sort_by_cached_key(|&GroupMember { node, filled }| {
-        let score = score(node);
-        (score == Score::Silent, !filled, score, node != me)
+        let rank = rank(node);
+        (rank.score == Score::Silent, !filled, rank)
     });
     members.map(|member| member.node)
 }
@@ -108,6 +108,12 @@ mod tests {
         assert_eq!(chosen(&view(closed.into_iter().chain([group([1, 2, 3])])), 0), Some(101));
     }
 
+    fn ranks(me: u32, odd: u32, score: Score) -> impl Fn(NodeId) -> Rank {
+        let net = keyfall_net::memory::Network::new(1).join(NodeId(me), keyfall_net::Role::Storage);
+        net.mark(NodeId(odd), score);
+        move |node| net.rank(node)
+    }
+
     #[test]
     fn reads_start_here_unless_this_node_is_being_refilled() {
         let chunk = ChunkRef {
@@ -118,13 +124,13 @@ mod tests {
         };
         let mut group = group([1, 2, 3]);
         let order = |group: &Group| {
-            read_order(group, &chunk, NodeId(3), scores(1, Score::Silent)).map(|node| node.0)
+            read_order(group, &chunk, NodeId(3), ranks(3, 1, Score::Silent)).map(|node| node.0)
         };
         assert_eq!(order(&group), [3, 2, 1]);
         group.members[2].filled = false;
         assert_eq!(order(&group), [2, 3, 1]);
         for score in [Score::Slow, Score::Avoided] {
-            let order = read_order(&group, &chunk, NodeId(9), scores(1, score));
+            let order = read_order(&group, &chunk, NodeId(9), ranks(9, 1, score));
             assert_eq!(order.map(|node| node.0), [2, 1, 3]);
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use keyfall_net::{Ask, Lane, Miss};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, StoreError};
-use keyfall_types::TenantId;
+use keyfall_types::{GroupEpoch, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -24,8 +24,23 @@ const READ: Ask = Ask {
     retries: true,
     limit: GIVE_UP_AFTER,
 };
-/// All members may lack a chunk for a moment, to a gateway whose view of the group is behind.
+/// All members may lack a chunk for a moment, to a gateway whose view of the group is behind, or
+/// while repair fetches it from a member that has just left.
 const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
+
+/// The nodes that have told one read that they lack its chunk, in one epoch of the group.
+struct Lacking {
+    epoch: Option<GroupEpoch>,
+    /// When the read first saw that epoch.
+    since: Instant,
+    nodes: Vec<NodeId>,
+}
+
+impl Lacking {
+    fn new(epoch: Option<GroupEpoch>) -> Self {
+        Self { epoch, since: Instant::now(), nodes: Vec::new() }
+    }
+}
 
 impl Replicas {
     /// Notes a download, and says whether one of the same `subject` came lately. The subject must
@@ -52,20 +67,24 @@ impl Replicas {
 
 impl Inner {
     pub async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
-        let (began, lacking) = (Instant::now(), Mutex::new(Vec::new()));
+        let (began, lacking) = (Instant::now(), Mutex::new(Lacking::new(None)));
         let holders = || {
             let view = self.member.view();
             let Some(group) = view.groups.get(&chunk.group) else {
                 // A group that is newer than the view may be anywhere, and this node is as good a guess.
                 return vec![self.net.me()];
             };
-            if began.elapsed() >= MISSING_FOR_SURE
-                && group.nodes().all(|node| lacking.lock().contains(&node))
+            let mut lacking = lacking.lock();
+            if lacking.epoch != Some(group.epoch) {
+                *lacking = Lacking::new(Some(group.epoch));
+            }
+            if lacking.since.elapsed() >= MISSING_FOR_SURE
+                && group.nodes().all(|node| lacking.nodes.contains(&node))
             {
                 return Vec::new();
             }
             let me = self.net.me();
-            let mut holders = read_order(group, chunk, me, |node| self.score(&view, node)).to_vec();
+            let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node)).to_vec();
             // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
             if !group.has_member(me) && group.nodes().any(|node| view.is_denied_keys(node)) {
                 holders.push(me);
@@ -73,7 +92,8 @@ impl Inner {
             holders
         };
         let ask = async |node, left: Duration| {
-            lacking.lock().retain(|other| *other != node);
+            let asked_in = lacking.lock().epoch;
+            lacking.lock().nodes.retain(|other| *other != node);
             let request = ReadChunk { tenant, chunk: *chunk };
             match self.net.call(node, request, left.min(CALL_TIMEOUT)).await {
                 Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => {
@@ -86,7 +106,10 @@ impl Inner {
                 Ok(Err(error)) => return Err(Miss::Refused(unavailable(error))),
                 Err(error) => return Err(Miss::Elsewhere(unavailable(error))),
             }
-            lacking.lock().push(node);
+            let mut lacking = lacking.lock();
+            if lacking.epoch == asked_in {
+                lacking.nodes.push(node);
+            }
             Err(Miss::Elsewhere(ReplicaError::Missing))
         };
         self.net.ask(&READ, holders, ask).await.map_err(|cause| match cause {

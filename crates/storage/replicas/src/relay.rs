@@ -1,7 +1,7 @@
 //! Spreads the readers of a popular chunk, which would otherwise all ask its holders at once.
 //!
-//! The N storage nodes form √N teams, and one member fetches the chunk for its team. No node then
-//! sends it more than about √N times.
+//! One node in each row of the [`keyfall_member::Square`] fetches the chunk for that row.
+//! No node then sends it more than about √N times.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +10,16 @@ use bytes::Bytes;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
-use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, TenantId};
 
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
 
 /// For a smaller chunk, the further step would cost more than the holders' queue.
 pub const COSTLY_BYTES: u32 = 256 << 10;
-const SMALLEST_TEAM: usize = 5;
+/// Unless there are so many gateways that a call from each costs a holder this much.
+const COSTLY_FOR_ALL_BYTES: usize = 32 << 20;
+/// A call costs about as much CPU as sending this.
+const CALL_AS_BYTES: usize = 40 << 10;
 
 const RELAY: Ask = Ask {
     name: "relayed chunk read",
@@ -45,17 +47,15 @@ impl Inner {
     /// `None` if this node had better ask a holder, or is one.
     pub fn relay_for(&self, chunk: &ChunkRef) -> Option<NodeId> {
         let (view, me) = (self.member.view(), self.net.me());
-        if chunk.len < COSTLY_BYTES || view.groups.get(&chunk.group)?.has_member(me) {
+        let square = self.square.get(&view, me)?;
+        let cost_to_holder = (chunk.len as usize + CALL_AS_BYTES) * square.node_count();
+        let is_costly = chunk.len >= COSTLY_BYTES || cost_to_holder >= COSTLY_FOR_ALL_BYTES;
+        if !is_costly || view.groups.get(&chunk.group)?.has_member(me) {
             return None;
         }
-        let gateways =
-            view.nodes.iter().filter(|(_, node)| node.up && node.kind == NodeKind::Storage);
-        let gateways: Vec<_> = gateways.map(|(id, _)| *id).collect();
-        let size = Some(gateways.len().isqrt()).filter(|size| *size >= SMALLEST_TEAM)?;
-        let team = gateways.chunks(size).find(|team| team.contains(&me))?;
-        let in_turn = team.iter().cycle().skip(usize::from(chunk.id.0[2])).take(team.len());
-        in_turn
-            .copied()
+        let lot = u16::from_le_bytes([chunk.id.0[2], chunk.id.0[3]]);
+        square
+            .relays(lot.into(), square.rows())
             .find(|node| self.score(&view, *node) <= Score::Slow)
             .filter(|node| *node != me)
     }

@@ -1,4 +1,4 @@
-//! A hundred gateways that all want one chunk, which three other nodes hold.
+//! Many gateways that all want one chunk, which three other nodes hold.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 const TENANT: TenantId = TenantId(1);
-const HOLDERS: [u32; 3] = [201, 202, 203];
+const HOLDERS: [u32; 3] = [2001, 2002, 2003];
 
 #[derive(Clone, Copy)]
 enum Relays {
@@ -28,13 +28,20 @@ enum Relays {
     Frozen,
 }
 
-/// Checks that each gateway gets the content. Returns how often each holder sent it.
 async fn sent_by_holders(demand: Demand, relays: Relays) -> [u32; 3] {
-    let (network, content) = (Network::new(1), Bytes::from(vec![7; 256 << 10]));
+    sent_to(100, 256 << 10, demand, relays).await
+}
+
+/// Checks that each gateway gets the content. Returns how often each holder sent it.
+async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) -> [u32; 3] {
+    let (network, content) = (Network::new(1), Bytes::from(vec![7; bytes]));
     network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
-    let mut view = FakeKeyService::view(&[NodeId(200)], TENANT, 1);
-    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(200)].clone() };
-    view.nodes.extend((1..=100).chain(HOLDERS).map(|id| (NodeId(id), storage.clone())));
+    let mut view = FakeKeyService::view(&[NodeId(2000)], TENANT, 1);
+    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(2000)].clone() };
+    view.nodes.extend((1..=gateways).map(|id| (NodeId(id), storage.clone())));
+    // These stand-ins cannot relay, so they are of a kind that has no place in the square.
+    let holder = view.nodes[&NodeId(2000)].clone();
+    view.nodes.extend(HOLDERS.map(|id| (NodeId(id), holder.clone())));
     let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
     view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
     let holders = HOLDERS.map(|id| {
@@ -46,7 +53,7 @@ async fn sent_by_holders(demand: Demand, relays: Relays) -> [u32; 3] {
         });
         (net, sent)
     });
-    let gateways = (1..=100).map(NodeId).map(|id| {
+    let gateways = (1..=gateways).map(NodeId).map(|id| {
         let (net, (member, handle)) =
             (network.join(id, Role::Storage), Member::fake(id, view.clone()));
         let keys = KeyClient::new(net.clone(), member.clone());
@@ -84,5 +91,13 @@ async fn the_holders_share_the_readers_that_have_no_relay_or_a_bad_one() {
     ] {
         let sent = sent_by_holders(demand, relays).await;
         assert!(sent.iter().all(|sent| (33..=34).contains(sent)), "{sent:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_popular_chunk_has_relays_among_a_thousand_gateways_but_not_among_a_hundred() {
+    for (gateways, expected) in [(1000, 31), (100, 100)] {
+        let sent = sent_to(gateways, 1000, Demand::Repeated, Relays::Sound).await;
+        assert_eq!(sent.iter().sum::<u32>(), expected);
     }
 }

@@ -11,7 +11,7 @@ use crate::format::window::Window;
 use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::inventory::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
-use crate::{drops, fence, fence_file, health, space};
+use crate::{drops, fence, fence_file, health};
 
 /// Sole ownership of a segment, until it is dropped.
 pub struct Claim {
@@ -60,8 +60,13 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
         return Ok(Some(name.key));
     }
     let stem = file_name.strip_suffix(".draft").unwrap_or(file_name);
-    let own =
-        [fence::FILE_NAME, fence_file::RESERVE, drops::FILE_NAME, space::BALLAST, health::PROBE];
+    let own = [
+        fence::FILE_NAME,
+        fence_file::RESERVE,
+        drops::FILE_NAME,
+        keyfall_disk::BALLAST,
+        health::PROBE,
+    ];
     if own.contains(&stem) || stem == keyfall_member::SUPERBLOCK_FILE {
         return Ok(None);
     }

@@ -1,7 +1,7 @@
 //! Keeps the data keys of unrevoked copies in memory, so that a read seldom needs a key node.
 //!
 //! They go with their segment, and before their fence counts as stored. Nothing vouches for them: one
-//! that does not open its copy is only a miss.
+//! that does not open its copy is only a miss. Once memory is full, seldom read segments give up theirs.
 
 use std::collections::BTreeMap;
 
@@ -30,74 +30,101 @@ impl Kept {
 
 /// Six million keys. The gateway's cache of chunks gives up as much as they take.
 const MAX_BYTES: usize = 208 << 20;
+/// A victim is the least read of so many segments, which take turns.
+const SEGMENTS_COMPARED: usize = 8;
+/// Beyond twice the victim's, so that chance alone fetches nothing where all are read alike.
+const READS_TO_DISPLACE: u32 = 8;
+/// About five minutes of a node's reference load.
+const HALVE_AFTER_READS: u32 = 1 << 16;
+
+pub struct DataKeys {
+    cache: Mutex<Cache>,
+    bytes: watch::Sender<usize>,
+}
 
 #[derive(Default)]
-pub struct DataKeys {
+struct Cache {
     /// Each segment's in order of offset.
-    by_segment: Mutex<BTreeMap<SegmentId, (SegmentKey, Vec<Kept>)>>,
-    bytes: watch::Sender<usize>,
+    by_segment: BTreeMap<SegmentId, (SegmentKey, Vec<Kept>)>,
+    bytes: usize,
+    max_bytes: usize,
+    /// Recent ones, whether or not they found a key.
+    reads: BTreeMap<SegmentId, u32>,
+    reads_since_halving: u32,
+    /// Where the next search for a victim begins.
+    hand: u64,
 }
 
 fn bytes_of(keys: &Vec<Kept>) -> usize {
     keys.capacity() * size_of::<Kept>()
 }
 
-impl DataKeys {
-    fn count(&self, added_bytes: usize, freed_bytes: usize) {
-        self.bytes.send_if_modified(|bytes| {
-            let old = std::mem::replace(bytes, *bytes + added_bytes - freed_bytes);
-            old >> 20 != *bytes >> 20
-        });
+impl Cache {
+    fn find(&self, place: Place) -> Option<(SegmentKey, &Kept)> {
+        let (key, keys) = self.by_segment.get(&place.segment)?;
+        Some((*key, &keys[keys.binary_search_by_key(&place.offset, |kept| kept.0).ok()?]))
     }
 
-    pub fn forget(&self, segment: SegmentId) {
-        let forgotten = self.by_segment.lock().remove(&segment);
-        self.count(0, forgotten.map_or(0, |(_, keys)| bytes_of(&keys)));
+    fn count_read(&mut self, segment: SegmentId) {
+        *self.reads.entry(segment).or_default() += 1;
+        self.reads_since_halving = (self.reads_since_halving + 1) % HALVE_AFTER_READS;
+        if self.reads_since_halving == 0 {
+            self.reads.values_mut().for_each(|reads| *reads /= 2);
+            self.reads.retain(|_, reads| *reads > 0);
+        }
     }
 
-    /// One segment at a time, since wiping millions of keys takes a while.
-    pub fn forget_where(&self, picks: impl Fn(SegmentKey) -> bool) {
-        let by_segment = self.by_segment.lock();
-        let picked = by_segment.iter().filter(|(_, (key, _))| picks(*key));
-        let picked: Vec<_> = picked.map(|(segment, _)| *segment).collect();
-        drop(by_segment);
-        picked.into_iter().for_each(|segment| self.forget(segment));
-    }
-}
-
-impl Store {
-    /// Follows the memory that the keys take, and wakes for each MiB.
-    pub fn data_key_bytes(&self) -> watch::Receiver<usize> {
-        self.0.data_keys.bytes.subscribe()
+    fn reads_of(&self, segment: SegmentId) -> u32 {
+        self.reads.get(&segment).copied().unwrap_or(0)
     }
 
-    pub fn has_space_for_data_keys(&self) -> bool {
-        *self.0.data_keys.bytes.borrow() < MAX_BYTES
+    fn is_full(&self) -> bool {
+        self.bytes >= self.max_bytes
     }
 
-    pub fn data_key(&self, place: Place) -> Option<DataKey> {
-        // Without a lease the view may lack a fence that the operator was told holds.
-        let is_fenced = self.0.member.has_lease().then(|| self.fenced())?;
-        let by_segment = self.0.data_keys.by_segment.lock();
-        let (_, keys) = by_segment.get(&place.segment).filter(|(key, _)| !is_fenced(*key))?;
-        let at = keys.binary_search_by_key(&place.offset, |kept| kept.0).ok()?;
-        Some(DataKey((&keys[at].1).into()))
+    /// The next victim, if its reads are `few` enough. The hand stays until one is refused or evicted.
+    fn victim(&mut self, except: SegmentId, few: impl Fn(u32) -> bool) -> Option<SegmentId> {
+        let hand = SegmentId(self.hand);
+        let all = self.by_segment.range(hand..).chain(self.by_segment.range(..hand));
+        let compared = all.map(|(id, _)| *id).filter(|id| *id != except).take(SEGMENTS_COMPARED);
+        let victim = compared.clone().min_by_key(|id| self.reads_of(*id));
+        let victim = victim.filter(|id| few(self.reads_of(*id)));
+        self.hand = victim.map_or(compared.last()?.0 + 1, |victim| victim.0);
+        victim
     }
 
-    /// In place of any that the same records had. Ignores those of a segment that is fenced or gone.
-    pub fn keep_data_keys(&self, segment: SegmentId, new: &[PlacedKey]) {
-        // Under this lock, so that a fence or an unlink either is seen here or finds the keys.
-        let mut by_segment = self.0.data_keys.by_segment.lock();
-        let key = self.0.inventory.lock().segment(segment).map(|info| info.name.key);
-        let may_keep = |key: &SegmentKey| !self.fenced()(*key) && !self.0.member.is_denied_keys();
-        let Some(key) = key.filter(may_keep) else { return };
-        let (_, keys) = by_segment.entry(segment).or_insert((key, Vec::new()));
-        if keys.len() + new.len() > keys.capacity() && self.has_space_for_data_keys() {
+    fn wants(&mut self, segment: SegmentId) -> bool {
+        let reads = self.reads_of(segment);
+        !self.is_full() || self.victim(segment, |its| displaces(reads, its)).is_some()
+    }
+
+    fn forget(&mut self, segment: SegmentId) {
+        self.bytes -= self.by_segment.remove(&segment).map_or(0, |(_, keys)| bytes_of(&keys));
+    }
+
+    /// Keys that are at hand, as after a write, also displace those that nobody has read.
+    fn evict_for(&mut self, segment: SegmentId) {
+        let reads = self.reads_of(segment);
+        while self.is_full()
+            && let Some(victim) = self.victim(segment, |its| its == 0 || displaces(reads, its))
+        {
+            self.forget(victim);
+        }
+    }
+
+    fn keep(&mut self, segment: SegmentId, key: SegmentKey, new: &[PlacedKey]) {
+        self.evict_for(segment);
+        let is_full = self.is_full();
+        if is_full && !self.by_segment.contains_key(&segment) {
+            return;
+        }
+        let (_, keys) = self.by_segment.entry(segment).or_insert((key, Vec::new()));
+        if keys.len() + new.len() > keys.capacity() && !is_full {
             // A vector that grew by itself would leave its keys behind in freed memory.
             let mut larger = Vec::with_capacity(keys.len() + new.len().max(keys.len() / 8));
             larger.resize(keys.len(), Kept::default());
             larger.iter_mut().zip(&*keys).for_each(|(new, old)| new.set(old.0, &old.1));
-            self.0.data_keys.count(bytes_of(&larger), bytes_of(keys));
+            self.bytes += bytes_of(&larger) - bytes_of(keys);
             *keys = larger;
         }
         for (offset, key) in new {
@@ -110,5 +137,152 @@ impl Store {
                 Err(_) => {}
             }
         }
+    }
+}
+
+fn displaces(reads: u32, victims_reads: u32) -> bool {
+    reads >= victims_reads * 2 + READS_TO_DISPLACE
+}
+
+impl Default for DataKeys {
+    fn default() -> Self {
+        let cache = Mutex::new(Cache { max_bytes: MAX_BYTES, ..Cache::default() });
+        Self { cache, bytes: watch::Sender::default() }
+    }
+}
+
+impl DataKeys {
+    fn change(&self, change: impl FnOnce(&mut Cache)) {
+        let mut cache = self.cache.lock();
+        change(&mut cache);
+        self.bytes.send_if_modified(|bytes| {
+            std::mem::replace(bytes, cache.bytes) >> 20 != cache.bytes >> 20
+        });
+    }
+
+    pub fn forget(&self, segment: SegmentId) {
+        self.change(|cache| cache.forget(segment));
+    }
+
+    /// One segment at a time, since wiping millions of keys takes a while.
+    pub fn forget_where(&self, picks: impl Fn(SegmentKey) -> bool) {
+        let cache = self.cache.lock();
+        let picked = cache.by_segment.iter().filter(|(_, (key, _))| picks(*key));
+        let picked: Vec<_> = picked.map(|(segment, _)| *segment).collect();
+        drop(cache);
+        picked.into_iter().for_each(|segment| self.forget(segment));
+    }
+}
+
+impl Store {
+    /// Follows the memory that the keys take, and wakes for each MiB.
+    pub fn data_key_bytes(&self) -> watch::Receiver<usize> {
+        self.0.data_keys.bytes.subscribe()
+    }
+
+    /// Whether it is worth asking a key node for all of them.
+    pub fn wants_data_keys_of(&self, segment: SegmentId) -> bool {
+        self.0.data_keys.cache.lock().wants(segment)
+    }
+
+    /// Unlike [`Self::data_key`], this does not count as a read.
+    pub fn has_data_key(&self, place: Place) -> bool {
+        self.0.data_keys.cache.lock().find(place).is_some()
+    }
+
+    pub fn data_key(&self, place: Place) -> Option<DataKey> {
+        // Without a lease the view may lack a fence that the operator was told holds.
+        let is_fenced = self.0.member.has_lease().then(|| self.fenced())?;
+        let mut cache = self.0.data_keys.cache.lock();
+        cache.count_read(place.segment);
+        let (_, kept) = cache.find(place).filter(|(key, _)| !is_fenced(*key))?;
+        Some(DataKey((&kept.1).into()))
+    }
+
+    /// In place of any that the same records had. Ignores those of a segment that is fenced or gone.
+    pub fn keep_data_keys(&self, segment: SegmentId, new: &[PlacedKey]) {
+        // Under its lock, so that a fence or an unlink either is seen here or finds the keys.
+        self.0.data_keys.change(|cache| {
+            let key = self.0.inventory.lock().segment(segment).map(|info| info.name.key);
+            let may_keep =
+                |key: &SegmentKey| !self.fenced()(*key) && !self.0.member.is_denied_keys();
+            if let Some(key) = key.filter(may_keep) {
+                cache.keep(segment, key, new);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use keyfall_types::{KeyVersion, TenantId};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const SEGMENTS: u64 = 8000;
+    const KEYS: u32 = 4;
+
+    fn keep(cache: &mut Cache, segment: u64) {
+        let keys = Vec::from_iter((0..KEYS).map(|offset| (offset, DataKey::default())));
+        cache.keep(
+            SegmentId(segment),
+            SegmentKey { tenant: TenantId(1), version: KeyVersion(1) },
+            &keys,
+        );
+        assert!(cache.bytes <= cache.max_bytes);
+    }
+
+    /// A tenth of the segments fit.
+    fn written() -> Cache {
+        let max_bytes = SEGMENTS as usize / 10 * KEYS as usize * size_of::<Kept>();
+        let mut cache = Cache { max_bytes, ..Cache::default() };
+        (0..SEGMENTS).for_each(|segment| keep(&mut cache, segment));
+        cache
+    }
+
+    fn has(cache: &Cache, segment: u64) -> bool {
+        cache.find(Place { segment: SegmentId(segment), offset: 0 }).is_some()
+    }
+
+    /// Returns how many of 200,000 reads missed, and how many segments were fetched.
+    fn read(cache: &mut Cache, segments: Range<u64>) -> (u32, u32) {
+        let (mut random, mut misses, mut fetches) = (StdRng::seed_from_u64(1), 0, 0);
+        for _ in 0..200_000 {
+            let segment = random.random_range(segments.clone());
+            cache.count_read(SegmentId(segment));
+            misses += u32::from(!has(cache, segment));
+            if !has(cache, segment) && cache.wants(SegmentId(segment)) {
+                keep(cache, segment);
+                assert!(has(cache, segment), "it was fetched in vain");
+                fetches += 1;
+            }
+        }
+        (misses, fetches)
+    }
+
+    #[test]
+    fn busy_segments_displace_idle_ones_and_outlast_a_flood_of_writes() {
+        let mut cache = written();
+        for busy in [3000..3400, 1000..1400, 5000..5400] {
+            let (misses, fetches) = read(&mut cache, busy);
+            assert!(misses < 60_000 && fetches <= 400, "{misses} misses, {fetches} fetches");
+        }
+        (SEGMENTS..SEGMENTS * 2).for_each(|segment| keep(&mut cache, segment));
+        assert_eq!(read(&mut cache, 5000..5400), (0, 0));
+    }
+
+    #[test]
+    fn a_new_write_displaces_keys_that_nobody_has_read() {
+        assert!(has(&written(), SEGMENTS - 1));
+    }
+
+    #[test]
+    fn reads_that_are_spread_evenly_fetch_few_segments() {
+        let (misses, fetches) = read(&mut written(), 0..SEGMENTS);
+        assert!(fetches * 50 < misses, "{misses} misses, {fetches} fetches");
     }
 }

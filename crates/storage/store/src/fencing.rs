@@ -53,13 +53,7 @@ impl Shared {
         let (is_fenced, is_denied) = (self.door.fenced(), self.member.is_denied_keys());
         self.data_keys.forget_where(|key| is_denied || is_fenced(key));
         let mut file = self.fence_file.lock();
-        match file.store(&*self.disk, fences, tenants) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.space.release_ballast()?;
-                file.store(&*self.disk, fences, tenants)
-            }
-            other => other,
-        }
+        self.disk.write_essential(|| file.store(&*self.disk, fences, tenants))
     }
 }
 

@@ -20,7 +20,6 @@ use crate::format::window::Window;
 use crate::format::{Hiding, Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::IndexBuilder;
 use crate::inventory::{Inventory, Phase};
-use crate::space::can_spare;
 use crate::store::hiding_of;
 
 /// More than there are threads, so that one long scan leaves none of them idle.
@@ -170,7 +169,9 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::R
     let records = scan::listing(&mut window)?;
     window.check_nothing_is_unknown()?;
     // A footer only speeds up the next start, and each power cut may tear one and ask for another.
-    if can_spare(disk, footer_len(records.len()) as u64)? {
+    // The ledger would offer the ballast, since nothing is earmarked yet.
+    let space = disk.space()?;
+    if space.free_bytes >= space.headroom_bytes() + footer_len(records.len()) as u64 {
         let cached = disk.open(&name.file_name(), Access::Cached)?;
         if let Err(error) = append_footer(&*cached, name, hiding, &records) {
             tracing::warn!(file = name.file_name(), %error, "no footer");

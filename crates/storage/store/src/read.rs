@@ -161,6 +161,25 @@ impl Store {
         self.read_placed(group, chunk, Reader::Repair).await.map(drop)
     }
 
+    /// Whether the record's bytes are wrong. Unlike [`Self::check`], it fails if the disk does not give them.
+    pub(crate) async fn is_ruined(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+    ) -> Result<bool, StoreError> {
+        loop {
+            let (entry, name, damage) = self.0.locate(group, chunk, Reader::Repair)?;
+            if name.is_foreign(&self.0.member.view()) {
+                return Err(StoreError::Key("control does not know the key of this copy".into()));
+            }
+            let read = self.0.read_direct(name, entry.offset, entry.bytes()).await;
+            if self.is_at(group, chunk, entry.place()) {
+                let record = parse(read.map_err(store_error)?, &entry, self.hiding(name));
+                return Ok(record.is_none() || damage == Some(Damage::DoesNotOpen));
+            }
+        }
+    }
+
     /// Those that can be read, of damaged copies too.
     pub async fn headers(&self, group: GroupId, chunks: &[ChunkId]) -> Vec<RecordHeader> {
         const READS_AT_ONCE: usize = 4;

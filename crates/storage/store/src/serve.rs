@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
 use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError, VersionsInUse};
+use keyfall_proto::write_off::SearchForCopies;
 use keyfall_types::NodeId;
 
 use crate::bulk::ENTRIES_PER_LOCK;
@@ -31,6 +32,11 @@ impl Store {
         });
         let store = self.clone();
         net.handle(move |_, call: ConfirmCopies| store.clone().witness(call));
+        let store = self.clone();
+        net.handle(move |_, SearchForCopies(chunks)| {
+            let store = store.clone();
+            async move { (store.0.member.incarnation(), store.search_for(&chunks).await) }
+        });
         let store = self.clone();
         net.handle(move |_, call: DropCopies| {
             let store = store.clone();

@@ -80,6 +80,9 @@ pub struct DataArgs {
     /// Requests at once while preloading and reading back
     #[arg(long, default_value_t = 32, value_parser = value_parser!(u64).range(1..=4096))]
     pub parallel: u64,
+    /// Carry on with a preload that was interrupted, and write no object twice
+    #[arg(long)]
+    pub resume: bool,
     #[command(flatten)]
     pub target: TargetArgs,
 }
@@ -202,6 +205,8 @@ pub enum Keys {
 pub enum WriteTo {
     /// Over preloaded objects, chosen as --keys says
     Existing,
+    /// The same, but all machines overwrite the 1,000 most popular objects
+    Shared,
     /// To new names, spread over the bucket
     New,
     /// To new names that rise with time, on all machines alike

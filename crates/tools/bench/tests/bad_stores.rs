@@ -17,6 +17,10 @@ enum Flaw {
     IgnoresOverwrites,
     LosesNewNames,
     CutsBodiesShort,
+    /// It never goes back to the preloaded content.
+    KeepsFirstOverwrite,
+    /// It refuses every new object once it has so many.
+    FullAt(usize),
 }
 
 #[derive(Parser)]
@@ -38,21 +42,31 @@ impl Jobs for NoJobs {
     }
 }
 
+/// Each object's content, and how often it was written.
+type Objects = Arc<Mutex<HashMap<Uri, (Bytes, usize)>>>;
+
 async fn bench(flaw: Flaw, options: &str) -> Result<(), String> {
-    let objects: Arc<Mutex<HashMap<Uri, Bytes>>> = Arc::default();
+    let run = format!("run --preload --objects 50 --size 5KB --duration 1s {options}");
+    bench_on(Objects::default(), flaw, &run).await
+}
+
+async fn bench_on(objects: Objects, flaw: Flaw, command: &str) -> Result<(), String> {
     let serve = async move |method: Method, uri: Uri, body: Bytes| {
         let mut objects = objects.lock();
-        if method == Method::GET {
-            return objects.get(&uri).cloned().ok_or(StatusCode::NOT_FOUND);
+        if method != Method::PUT {
+            return objects.get(&uri).map(|(body, _)| body.clone()).ok_or(StatusCode::NOT_FOUND);
         }
-        let is_overwrite = objects.contains_key(&uri);
+        let writes = objects.get(&uri).map_or(1, |(_, earlier)| earlier + 1);
         match flaw {
-            Flaw::IgnoresOverwrites if is_overwrite => None,
+            _ if body.is_empty() => None,
+            Flaw::IgnoresOverwrites if writes > 1 => None,
+            Flaw::KeepsFirstOverwrite if writes > 2 => None,
+            Flaw::FullAt(count) if objects.len() >= count => return Err(StatusCode::FORBIDDEN),
             Flaw::LosesNewNames if uri.path().contains("seq") => None,
-            Flaw::CutsBodiesShort if is_overwrite => {
-                objects.insert(uri, body.slice(..body.len() - 1))
+            Flaw::CutsBodiesShort if writes > 1 => {
+                objects.insert(uri, (body.slice(..body.len() - 1), writes))
             }
-            _ => objects.insert(uri, body),
+            _ => objects.insert(uri, (body, writes)),
         };
         Ok(Bytes::new())
     };
@@ -62,10 +76,8 @@ async fn bench(flaw: Flaw, options: &str) -> Result<(), String> {
 
     let credentials = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&credentials, format!("{KEYS}\n[{KEYS}, {KEYS}]")).unwrap();
-    let line = format!(
-        "bench run --endpoint http://{address} --preload --objects 50 --size 5KB --held 0 --duration 1s"
-    );
-    let words = line.split(' ').chain(options.split_whitespace());
+    let line = format!("bench {command} --endpoint http://{address} --held 0");
+    let words = line.split_whitespace();
     let line =
         Line::parse_from(words.chain(["--credentials", credentials.path().to_str().unwrap()]));
     keyfall_bench::run(line.args, &NoJobs).await.map_err(|error| error.to_string())
@@ -100,4 +112,22 @@ async fn a_job_that_fails_fails_the_run() {
             .unwrap_err()
             .contains("this store has no keys")
     );
+}
+
+#[tokio::test]
+async fn concurrent_overwrites_pass_unless_an_old_one_comes_back() {
+    let options = "--write-to shared --others 0 --closed 16 --threads 2";
+    let (honest, stale) =
+        tokio::join!(bench(Flaw::None, options), bench(Flaw::KeepsFirstOverwrite, options));
+    assert_eq!(honest, Ok(()));
+    assert!(stale.unwrap_err().contains("answers were wrong"));
+}
+
+#[tokio::test]
+async fn a_preload_that_is_resumed_writes_each_object_once() {
+    let (objects, preload) = (Objects::default(), "preload --objects 34000 --size 32 --resume");
+    bench_on(objects.clone(), Flaw::FullAt(20_000), preload).await.unwrap_err();
+    bench_on(objects.clone(), Flaw::None, preload).await.unwrap();
+    let objects = objects.lock();
+    assert!(objects.len() == 34_020 && objects.values().all(|(_, writes)| *writes == 1));
 }

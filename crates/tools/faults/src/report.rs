@@ -32,6 +32,8 @@ pub enum Problem {
     KeyWentBack,
     /// P5.
     RetentionEndedEarly,
+    /// A lifecycle rule removed a version early, or one that was held or current.
+    WronglyExpired,
     /// P1, P5: a bucket was deleted with an object in it, or has one that it should not.
     BucketRace,
     /// An access key worked after its revocation, or beyond its rights or its tenant.

@@ -52,6 +52,9 @@ pub struct Options {
     /// Key nodes without a vote
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=8))]
     pub key_learners: u16,
+    /// Deal the nodes out to this many zones, of three storage nodes or more [default: a zone for each node]
+    #[arg(long, value_parser = value_parser!(u16).range(3..), conflicts_with = "upgrade")]
+    pub zones: Option<u16>,
     /// Every second job is `reprotect --all`. That leaves no tenant for the checks of schedules and garbage
     #[arg(long)]
     pub reprotect_all: bool,
@@ -88,6 +91,7 @@ impl Options {
     pub fn kinds(&self) -> Vec<Kind> {
         let is_wanted = |kind: &Kind| match kind {
             _ if !self.families.is_empty() && !self.families.contains(&kind.family()) => false,
+            Kind::ZoneDown => self.zones.is_some(),
             Kind::WrongBinary => self.released.is_some(),
             // These need a tenant that no other job touches.
             Kind::Commands | Kind::FullDisks => !self.reprotect_all,
@@ -129,6 +133,10 @@ impl Round {
             self.isolated || !self.options.needs_root(),
             "these faults need namespaces; use `keyfall-faults run`"
         );
+        ensure!(
+            self.options.zones.is_none_or(|zones| self.options.nodes / zones >= 3),
+            "a drain needs three storage nodes in each zone; raise --nodes"
+        );
         fs::create_dir(&self.dir).with_context(|| {
             format!("cannot create {}; choose another --dir", self.dir.display())
         })?;
@@ -167,10 +175,11 @@ impl Round {
         cluster: &Cluster,
         interrupt: &CancellationToken,
     ) -> Result<(Report, Vec<Fault>)> {
-        let Options { nodes, key_nodes, key_learners, .. } = self.options;
+        let Options { nodes, key_nodes, key_learners, zones, .. } = self.options;
+        let zones = zones.map(|zones| format!(" --zones {zones}")).unwrap_or_default();
         cluster
             .up(&format!(
-                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}",
+                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}{zones}",
                 self.port
             ))
             .await?;

@@ -1,6 +1,7 @@
 //! Calls on buckets: creation, listing and bulk deletion.
 
 use http::Method;
+use percent_encoding::percent_decode_str;
 use roxmltree::Node;
 
 use crate::{Client, Error, Request, xml};
@@ -68,6 +69,7 @@ impl Client {
     ) -> Result<Page, Error> {
         let request = Request::new(Method::GET, bucket, "")
             .query("list-type", "2")
+            .query("encoding-type", "url")
             .query("prefix", prefix)
             .optional_query("continuation-token", from.map(|marker| marker.position.as_str()));
         xml::parse(&self.send(request).await?, |root| page(root, "NextContinuationToken"))
@@ -80,8 +82,21 @@ impl Client {
         prefix: &str,
         from: Option<&Marker>,
     ) -> Result<Page, Error> {
+        self.some_versions(bucket, prefix, from, 1000).await
+    }
+
+    /// The same, with at `most` so many entries.
+    pub async fn some_versions(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        from: Option<&Marker>,
+        most: usize,
+    ) -> Result<Page, Error> {
         let request = Request::new(Method::GET, bucket, "")
             .query("versions", "")
+            .query("encoding-type", "url")
+            .query("max-keys", &most.to_string())
             .query("prefix", prefix)
             .optional_query("key-marker", from.map(|marker| marker.position.as_str()))
             .optional_query(
@@ -128,13 +143,23 @@ impl Client {
 fn page(root: Node, position_field: &str) -> Result<Page, Error> {
     let is_entry =
         |node: &Node| matches!(node.tag_name().name(), "Contents" | "Version" | "DeleteMarker");
+    let is_encoded = xml::optional(root, "EncodingType").is_some_and(|it| it == "url");
+    let decoded = |key: String| if is_encoded { url_decoded(&key) } else { Ok(key) };
+    let entry = |node| entry(node).and_then(|it| Ok(Entry { key: decoded(it.key)?, ..it }));
     let entries = root.children().filter(is_entry).map(entry).collect::<Result<_, _>>()?;
     if !xml::is_true(root, "IsTruncated") {
         return Ok(Page { entries, next: None });
     }
-    let (position, version_id) =
-        (xml::required(root, position_field)?, xml::optional(root, "NextVersionIdMarker"));
+    let (position, version_id) = (
+        decoded(xml::required(root, position_field)?)?,
+        xml::optional(root, "NextVersionIdMarker"),
+    );
     Ok(Page { entries, next: Some(Marker { position, version_id }) })
+}
+
+fn url_decoded(key: &str) -> Result<String, Error> {
+    let decoded = percent_decode_str(&key.replace('+', " ")).decode_utf8().map(Into::into);
+    decoded.map_err(|_| Error::BadAnswer(format!("the key {key:?} is not UTF-8")))
 }
 
 fn entry(node: Node) -> Result<Entry, Error> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::HeaderMap;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout_at};
 
 use crate::endpoint::Connection;
@@ -85,14 +85,22 @@ impl Download {
         loop {
             let frame = timeout_at(self.started + self.timeout, self.body.frame()).await;
             let Some(frame) = frame.map_err(|_| Error::TimedOut(self.timeout))? else {
-                if let Some(connection) = self.connection.take() {
-                    self.endpoint.give_back(connection);
-                }
+                self.release_connection();
                 return Ok(None);
             };
             if let Ok(data) = frame?.into_data() {
+                // A reader that knows the length asks no further.
+                if self.body.is_end_stream() {
+                    self.release_connection();
+                }
                 return Ok(Some(data));
             }
+        }
+    }
+
+    fn release_connection(&mut self) {
+        if let Some(connection) = self.connection.take() {
+            self.endpoint.give_back(connection);
         }
     }
 

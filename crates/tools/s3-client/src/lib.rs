@@ -1,4 +1,4 @@
-//! A lean S3 client for load tools and tests: SigV4, path-style addressing, HTTP and HTTPS.
+//! A lean S3 client for the importer, load tools and tests: SigV4, path-style addressing, HTTP and HTTPS.
 //!
 //! It never repeats a request, so that one call is one operation in a history, and every [`Error`]
 //! says whether the request may have taken effect.
@@ -36,3 +36,4 @@ pub use multipart::Upload;
 pub use objects::{Meta, Object};
 pub use request::{Body, Request};
 pub use sign::Credentials;
+pub use xml::element;

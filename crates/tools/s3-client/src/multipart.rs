@@ -18,7 +18,17 @@ impl Upload {
         self.request(Method::PUT).query("partNumber", &number.to_string())
     }
 
-    fn request(&self, method: Method) -> Request {
+    /// The request that completes it from parts 1, 2, ... with these ETags.
+    pub fn completion(&self, part_etags: &[String]) -> Request {
+        let part = |(etag, number): (&String, usize)| {
+            format!("<Part><PartNumber>{number}</PartNumber>{}</Part>", xml::element("ETag", etag))
+        };
+        let parts: String = part_etags.iter().zip(1..).map(part).collect();
+        let body = format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>");
+        self.request(Method::POST).body(body.into())
+    }
+
+    pub fn request(&self, method: Method) -> Request {
         Request::new(method, &self.bucket, &self.key).query("uploadId", &self.id)
     }
 }
@@ -37,11 +47,6 @@ impl Client {
         upload: &Upload,
         part_etags: &[String],
     ) -> Result<Meta, Error> {
-        let part = |(etag, number): (&String, usize)| {
-            format!("<Part><PartNumber>{number}</PartNumber>{}</Part>", xml::element("ETag", etag))
-        };
-        let parts: String = part_etags.iter().zip(1..).map(part).collect();
-        let body = format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>");
-        self.send(upload.request(Method::POST).body(body.into())).await?.meta_with_xml_etag()
+        self.send(upload.completion(part_etags)).await?.meta_with_xml_etag()
     }
 }

@@ -42,6 +42,14 @@ impl Response {
         Meta::from(&self.headers)
     }
 
+    /// The text of each element of this name in an XML answer, at any depth.
+    pub fn texts(&self, name: &str) -> Result<Vec<String>, Error> {
+        xml::parse(self, |root| {
+            let found = root.descendants().filter(|node| node.has_tag_name(name));
+            Ok(found.map(|node| node.text().unwrap_or_default().to_owned()).collect())
+        })
+    }
+
     /// For copies and completions, which give the ETag in the body.
     pub(crate) fn meta_with_xml_etag(&self) -> Result<Meta, Error> {
         Ok(Meta { etag: xml::parse(self, |root| xml::required(root, "ETag"))?, ..self.meta() })

@@ -1,5 +1,6 @@
 //! A request before it is signed.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::ops::Range;
 
@@ -12,7 +13,7 @@ use hyper::body::Frame;
 use md5::{Digest, Md5};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::Content;
+use crate::{Content, Download};
 
 pub type Body = UnsyncBoxBody<Bytes, Infallible>;
 
@@ -26,7 +27,7 @@ pub struct Request {
     /// Percent-encoded, like the values in `query`.
     pub(crate) path: String,
     pub(crate) query: Vec<(&'static str, String)>,
-    pub(crate) headers: Vec<(&'static str, String)>,
+    pub(crate) headers: Vec<(Cow<'static, str>, String)>,
     pub(crate) body: Body,
     pub(crate) body_bytes: u64,
 }
@@ -64,8 +65,8 @@ impl Request {
     }
 
     /// Adds a signed header. `name` must be in lower case.
-    pub fn header(mut self, name: &'static str, value: impl Into<String>) -> Self {
-        self.headers.push((name, value.into()));
+    pub fn header(mut self, name: impl Into<Cow<'static, str>>, value: impl Into<String>) -> Self {
+        self.headers.push((name.into(), value.into()));
         self
     }
 
@@ -95,6 +96,16 @@ impl Request {
     pub fn checksummed_body(self, body: Bytes) -> Self {
         let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32IsoHdlc, &body) as u32;
         self.header("x-amz-checksum-crc32", BASE64_STANDARD.encode(crc.to_be_bytes())).body(body)
+    }
+
+    /// A body that is passed on while it arrives. If it breaks off, so does this request.
+    pub fn relayed_body(mut self, download: Download, bytes: u64) -> Self {
+        self.body_bytes = bytes;
+        let pieces = futures::stream::unfold(download, |mut download| async {
+            Some((Ok(Frame::data(download.next().await.ok()??)), download))
+        });
+        self.body = StreamBody::new(pieces).boxed_unsync();
+        self
     }
 
     /// A body that is generated while it is sent, so that its size costs no memory.

@@ -1,5 +1,6 @@
 //! Signature Version 4, with unsigned payloads.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub struct Credentials {
     access_key: Arc<str>,
     secret_key: Arc<str>,
     region: Arc<str>,
+    session_token: Option<Arc<str>>,
     day_key: Arc<Mutex<Option<Arc<DayKey>>>>,
 }
 
@@ -30,11 +32,22 @@ impl Credentials {
     /// Credentials for the region `us-east-1`.
     pub fn new(access_key: &str, secret_key: &str) -> Self {
         let (access_key, secret_key) = (access_key.into(), secret_key.into());
-        Self { access_key, secret_key, region: "us-east-1".into(), day_key: Arc::default() }
+        Self {
+            access_key,
+            secret_key,
+            region: "us-east-1".into(),
+            session_token: None,
+            day_key: Arc::default(),
+        }
     }
 
     pub fn in_region(self, region: &str) -> Self {
         Self { region: region.into(), day_key: Arc::default(), ..self }
+    }
+
+    /// For temporary credentials.
+    pub fn with_session_token(self, token: Option<&str>) -> Self {
+        Self { session_token: token.map(Into::into), ..self }
     }
 
     /// For callers that deliver the request themselves.
@@ -46,9 +59,12 @@ impl Credentials {
     ) -> Result<http::Request<Body>, Error> {
         let Request { method, path, mut query, mut headers, body, body_bytes } = request;
         let time = now.strftime("%Y%m%dT%H%M%SZ").to_string();
-        headers.extend([("host", host.to_owned()), ("x-amz-date", time.clone())]);
+        headers.extend([("host".into(), host.to_owned()), ("x-amz-date".into(), time.clone())]);
+        headers.extend(
+            self.session_token.as_deref().map(|it| ("x-amz-security-token".into(), it.into())),
+        );
         if !headers.iter().any(|(name, _)| *name == "x-amz-content-sha256") {
-            headers.push(("x-amz-content-sha256", UNSIGNED_PAYLOAD.to_owned()));
+            headers.push(("x-amz-content-sha256".into(), UNSIGNED_PAYLOAD.to_owned()));
         }
         headers.sort();
         query.sort();
@@ -69,7 +85,7 @@ impl Credentials {
             builder = builder.header("content-length", body_bytes);
         }
         for (name, value) in headers {
-            builder = builder.header(name, value);
+            builder = builder.header(&*name, value);
         }
         builder.body(body).map_err(|error| Error::Invalid(format!("malformed request: {error}")))
     }
@@ -78,17 +94,19 @@ impl Credentials {
     fn authorization(
         &self,
         mut canonical: String,
-        headers: &[(&str, String)],
+        headers: &[(Cow<str>, String)],
         time: &str,
     ) -> String {
         let mut payload = UNSIGNED_PAYLOAD;
         for (name, value) in headers {
-            canonical.extend([name, ":", value.trim(), "\n"]);
+            canonical.extend([&**name, ":"]);
+            canonical.extend(value.split_ascii_whitespace().flat_map(|word| [" ", word]).skip(1));
+            canonical.push('\n');
             if *name == "x-amz-content-sha256" {
                 payload = value;
             }
         }
-        let names = headers.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(";");
+        let names = headers.iter().map(|(name, _)| &**name).collect::<Vec<_>>().join(";");
         let _ = write!(canonical, "\n{names}\n{payload}");
         let DayKey { scope, key } = &*self.day_key(&time[..8]);
         let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));

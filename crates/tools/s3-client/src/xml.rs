@@ -40,7 +40,8 @@ pub(crate) fn is_true(node: Node, name: &str) -> bool {
     optional(node, name).is_some_and(|text| text == "true")
 }
 
-pub(crate) fn element(name: &str, text: &str) -> String {
+/// An XML element with this text.
+pub fn element(name: &str, text: &str) -> String {
     format!(
         "<{name}>{}</{name}>",
         text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")

@@ -286,6 +286,13 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
                 _ = destroy(&cluster, *id, Destruction::After(Wait { from, until })).await;
             }
         }
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+pub(crate) async fn resume_nodes(cluster: Arc<Cluster>) {
+    loop {
+        let view = cluster.control.view();
         for (id, node) in &view.nodes {
             if node.kind == NodeKind::Storage
                 && node.membership != keyfall_proto::view::Membership::Member

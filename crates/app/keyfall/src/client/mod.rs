@@ -58,6 +58,7 @@ pub struct Unreachable(String);
 
 pub struct Api {
     https: Https,
+    trust: Trust,
     authorization: header::HeaderValue,
     /// Each as `host:port`, in the order to try them.
     addresses: Mutex<Vec<String>>,
@@ -92,8 +93,10 @@ impl Api {
             path.display()
         );
         let authorization = format!("Bearer {}", config.token.trim()).try_into();
+        let trust = Trust::load(&path.with_file_name("").join(config.ca))?;
         Ok(Self {
-            https: Https::new(&Trust::load(&path.with_file_name("").join(config.ca))?)?,
+            https: Https::new(&trust)?,
+            trust,
             authorization: authorization
                 .with_context(|| format!("{}: `token` is damaged", path.display()))?,
             addresses: Mutex::new(addresses),
@@ -158,6 +161,10 @@ impl Api {
         let mut nodes: Vec<_> = addresses.into_iter().zip(healths).collect();
         nodes.sort_by(|a, b| a.0.cmp(&b.0));
         nodes
+    }
+
+    pub fn ca_pem(&self) -> String {
+        self.trust.to_pem()
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -68,6 +68,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         nodes: STORAGE_NODES,
         key_nodes: KEY_NODES,
         key_learners: 0,
+        zones: None,
         port,
         tls: false,
         set: Vec::new(),

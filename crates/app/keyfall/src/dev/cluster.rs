@@ -30,6 +30,9 @@ pub struct Shape {
     /// Key nodes that serve keys but do not vote
     #[arg(long, default_value_t = 0)]
     pub key_learners: u16,
+    /// Deal the nodes of each kind out to this many zones [default: a zone for each node]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    pub zones: Option<u16>,
     /// The first port. Each node takes three
     #[arg(long, default_value_t = 9000)]
     pub port: u16,
@@ -47,8 +50,9 @@ impl Shape {
         let kinds = [NodeKind::Storage, NodeKind::KeyVoter, NodeKind::KeyLearner];
         for (kind, count) in kinds.into_iter().zip([self.nodes, self.key_nodes, self.key_learners])
         {
-            for _ in 0..count {
-                inventory.add(local_node(kind, self.port))?;
+            for nth in 0..count {
+                let zone = self.zones.map(|zones| format!("zone-{}", nth % zones + 1));
+                inventory.add(NewNode { zone, ..local_node(kind, self.port) })?;
             }
         }
         inventory.check_founders()?;

@@ -63,6 +63,7 @@ pub enum Command {
 struct NodeReport {
     name: String,
     role: &'static str,
+    zone: String,
     pid: Option<i32>,
     data_dir: PathBuf,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -120,6 +121,7 @@ fn report(cluster: &DevCluster, nodes: &[NodeEntry], out: Output) -> Result<()> 
         Ok(NodeReport {
             name: node.name.clone(),
             role: if node.is_storage() { "storage" } else { "key" },
+            zone: node.zone.clone(),
             pid: process.pid()?.map(|pid| pid.as_raw_pid()),
             data_dir: cluster.data_dir(node),
             s3_url: cluster.dir.inventory.s3_url(node),

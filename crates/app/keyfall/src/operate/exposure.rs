@@ -1,19 +1,16 @@
 //! `keyfall exposure`.
 
 mod late;
-
-use std::collections::HashSet;
+mod reads;
 
 use anyhow::Result;
 use keyfall_admin::bodies::ExposedVersions;
-use keyfall_proto::audit::{AuditLine, ChainHead};
 use keyfall_proto::exposure::ExposedVersion;
-use keyfall_proto::operator::KeyInfo;
-use keyfall_types::{ChunkId, JobId, KeyVersion};
 use serde::Serialize;
 
 use self::late::Late;
-use super::{Session, audit, keys, status};
+use self::reads::Reads;
+use super::Session;
 use crate::client::{Api, escaped};
 use crate::output;
 
@@ -23,80 +20,58 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Line {
+pub struct Line {
     #[serde(flatten)]
     version: ExposedVersion,
-    /// Whether the audit has a read of it through the custodian. `None` if its chunks are unknown,
-    /// or the entry may be in an archive or lost in a restore.
+    /// Whether a client has read it since the leak. `None` if the access log cannot say.
     read: Option<bool>,
 }
 
 /// CSV, or with `--json` one object a line.
 pub async fn run(args: Args, session: &Session) -> Result<()> {
-    let (api, out) = (session.api()?, session.out);
-    let (mut read, mut revocations) = (HashSet::<ChunkId>::new(), HashSet::new());
-    let note_reads = |entry: AuditLine| {
-        revocations.extend(entry.version.filter(|_| entry.action == "revoke"));
-        read.extend(entry.chunks.iter().filter_map(|id| id.parse::<ChunkId>().ok()));
-        Ok(())
+    const TITLES: &str = "bucket,key,version_id,size,held,modified,deleted,certain,read,late";
+    let (out, mut count, mut unknown) = (session.out, 0_u64, 0_u64);
+    let show_titles = |count| if count == 0 && !out.json { output::print(TITLES) } else { Ok(()) };
+    let show = |line: &Line| {
+        show_titles(count)?;
+        (count, unknown) = (count + 1, unknown + u64::from(line.read.is_none()));
+        out.report(line, || csv(line))
     };
-    audit::each_entry(&api, Some(&args.tenant), note_reads).await?;
-    let was_read =
-        |ids: &Vec<String>| ids.iter().any(|id| id.parse().is_ok_and(|id| read.contains(&id)));
-    let (mut next, mut count) = (Some(String::new()), 0_u64);
-    let (mut gap, mut late) = (None, Late::default());
-    while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
-        let page = page(&api, &args.tenant, &cursor).await?;
-        if cursor.is_empty() && page.lacks_marks {
-            late = Late::find(&api, &args.tenant, page.job).await?;
-        }
-        if cursor.is_empty() && page.predates_restore {
-            gap = Some("Control was restored since the job began, so the audit may lack reads.");
-        } else if cursor.is_empty()
-            && is_partly_archived(&api, &args.tenant, page.job, &revocations).await?
-        {
-            gap = Some(
-                "The job's reads may be in an archive of the audit; see `keyfall audit list --archive`.",
-            );
-        }
-        if cursor.is_empty() && !out.json {
-            output::print("bucket,key,version_id,size,held,modified,deleted,certain,read,late")?;
-        }
-        (next, count) = (page.next, count + page.versions.len() as u64);
-        for mut version in page.versions {
-            version.late |= late.includes(&version)?;
-            let read = version.chunks.as_ref().map(was_read).or(read.is_empty().then_some(false));
-            let line = Line { version, read: read.filter(|read| *read || gap.is_none()) };
-            out.report(&line, || csv(&line))?;
-        }
-    }
-    if let Some(gap) = gap {
-        eprintln!("{gap}");
+    each_line(&session.api()?, &args.tenant, show).await?;
+    show_titles(count)?;
+    if unknown > 0 {
+        eprintln!(
+            "The access log has gaps, so {unknown} may or may not have been read; see `keyfall access-log`."
+        );
     }
     eprintln!("{count} object version(s)");
     Ok(())
 }
 
-async fn page(api: &Api, tenant: &str, cursor: &str) -> Result<ExposedVersions> {
-    api.get(&format!("/tenants/{}/exposure?cursor={cursor}", escaped(tenant))).await
-}
-
-/// Whether an archive was made since the job began. It then took the entry of a revocation.
-async fn is_partly_archived(
+pub async fn each_line(
     api: &Api,
     tenant: &str,
-    job: JobId,
-    revocations: &HashSet<KeyVersion>,
-) -> Result<bool> {
-    if api.get::<Vec<ChainHead>>("/audit/archived").await?.is_empty() {
-        return Ok(false);
+    mut take: impl FnMut(&Line) -> Result<()>,
+) -> Result<()> {
+    let mut listed = page(api, tenant, "").await?;
+    let reads = Reads::find(api, tenant, listed.since).await?;
+    let late = if listed.lacks_marks {
+        Late::find(api, tenant, listed.job).await?
+    } else {
+        Late::default()
+    };
+    loop {
+        for mut version in listed.versions {
+            version.late |= late.includes(&version)?;
+            take(&Line { read: reads.include(&version), version })?;
+        }
+        let Some(cursor) = listed.next.filter(|_| !output::is_reader_gone()) else { return Ok(()) };
+        listed = page(api, tenant, &cursor).await?;
     }
-    let status = status::of(api, tenant).await?;
-    // After a prune, it is not known which of the earlier revocations were the job's.
-    let began = status.started_at.filter(|_| status.job == Some(job)).unwrap_or_default();
-    let is_archived =
-        |key: &KeyInfo| key.revoked_at >= Some(began) && !revocations.contains(&key.version);
-    Ok(keys(api, tenant).await?.iter().any(is_archived))
+}
+
+async fn page(api: &Api, tenant: &str, cursor: &str) -> Result<ExposedVersions> {
+    api.get(&format!("/tenants/{}/exposure?cursor={cursor}", escaped(tenant))).await
 }
 
 fn csv(Line { version, read }: &Line) -> String {

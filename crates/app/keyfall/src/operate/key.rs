@@ -56,6 +56,8 @@ pub enum Command {
     },
     /// Destroy revoked versions on proof. Without proof, exits 3 and names each blocker
     Destroy(DestroyArgs),
+    /// Let proofs pass over chunks of which no disk has a copy. Their versions and locks stay
+    WriteOff(super::write_off::Args),
 }
 
 #[derive(clap::Args)]
@@ -89,6 +91,7 @@ fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
     match command {
+        Command::WriteOff(args) => super::write_off::run(&api, args, session).await,
         Command::List { tenant } => report_keys(&keys(&api, &tenant).await?, out),
         Command::Rotate { tenants, every: None, unschedule: false } => {
             let changes: Vec<_> = api.post("/rotate", &Rotate { tenants: tenants.which() }).await?;

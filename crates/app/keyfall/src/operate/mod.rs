@@ -1,6 +1,7 @@
 //! Commands that go through the admin API.
 
 mod abandon;
+pub mod access_log;
 pub mod audit;
 mod audit_archive;
 pub mod backup;
@@ -8,8 +9,10 @@ pub mod bench;
 pub mod blockers;
 pub mod certificate;
 mod dry_run;
+pub mod evidence;
 pub mod exposure;
 mod find_key;
+pub mod import;
 pub mod key;
 pub mod node;
 mod progress;
@@ -21,6 +24,7 @@ pub mod status;
 pub mod sweep;
 pub mod tenant;
 mod tenants_arg;
+mod write_off;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -76,4 +80,22 @@ async fn patiently<T>(call: impl AsyncFn() -> Result<T>) -> Result<T> {
             result => return result,
         }
     }
+}
+
+/// The end of a credential that `--expires` gives this long.
+pub fn date_after(life: std::time::Duration) -> Result<keyfall_types::Timestamp> {
+    const LONGEST: std::time::Duration = std::time::Duration::from_hours(100 * 366 * 24);
+    if life.is_zero() || life > LONGEST {
+        return Err(crate::exit::usage(
+            "give --expires more than 0 and at most 100 years, or leave it out",
+        ));
+    }
+    Ok(keyfall_types::Timestamp::now().plus(life))
+}
+
+fn parse_past_time(text: &str) -> Result<keyfall_types::Timestamp, &'static str> {
+    use keyfall_types::{Timestamp, duration};
+    let ago = |time| Timestamp(0).plus(Timestamp::now().since(Timestamp(0).plus(time)));
+    let time = text.parse().ok().or_else(|| duration::parse(text).ok().map(ago));
+    time.ok_or("give an RFC 3339 time such as 2030-01-31T09:00Z, or how long ago, such as 12h")
 }

@@ -218,6 +218,9 @@ fn table(nodes: &[NodeInfo]) -> String {
                 }
                 (false, _) => format!("DOWN {silence}"),
                 (true, Some(work)) => format!("TROUBLE: {}", work.name()),
+                (true, None) if n.blockers.iter().any(|it| it.kind == "node-limping") => {
+                    "LIMPING".into()
+                }
                 (true, None) => "up".into(),
             },
             of_storage(format!("{}{unfilled}", n.groups)),

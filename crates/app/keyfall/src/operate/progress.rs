@@ -23,8 +23,15 @@ pub struct ProgressDisplay {
 
 impl ProgressDisplay {
     pub fn new() -> Self {
-        let style =
-            ProgressStyle::with_template("{prefix} {wide_bar} {percent:>3}% {elapsed}\n{msg}");
+        Self::with_template("{prefix} {wide_bar} {percent:>3}% {elapsed}\n{msg}")
+    }
+
+    pub fn without_bar() -> Self {
+        Self::with_template("{prefix} {elapsed}\n{msg}")
+    }
+
+    fn with_template(template: &str) -> Self {
+        let style = ProgressStyle::with_template(template);
         let bar = ProgressBar::new(0).with_style(style.expect("a valid template"));
         Self { bar, started: Instant::now(), printed: None }
     }

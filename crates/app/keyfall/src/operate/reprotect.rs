@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use keyfall_admin::bodies::{ApiError, Reprotect, Which};
-use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary, quoted};
+use keyfall_proto::operator::{Incident, KeyChange, Phase, TenantStatus, TenantSummary, quoted};
 use keyfall_types::Timestamp;
 
 use super::blockers::not_safe_yet;
@@ -31,6 +31,13 @@ pub struct Args {
     /// Follow the newest job, and print its certificate. Revokes nothing
     #[arg(long, conflicts_with_all = ["again", "dry_run"])]
     attach: bool,
+    /// Why, such as a ticket's number. It goes into the audit and the certificate
+    #[arg(long, value_name = "TEXT", conflicts_with = "attach")]
+    reason: Option<String>,
+    /// The earliest time at which the key may have leaked, or how long ago. `exposure` marks what was
+    /// read since
+    #[arg(long, value_name = "TIME", value_parser = super::parse_past_time, conflicts_with = "attach")]
+    leaked_at: Option<Timestamp>,
     /// Return once the fence holds. The cluster finishes the job
     #[arg(long)]
     no_wait: bool,
@@ -40,11 +47,25 @@ pub struct Args {
 }
 
 pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChange>> {
-    api.post("/reprotect", &Reprotect { tenants, again, attach: false }).await
+    start_for(api, tenants, again, &Incident::default()).await
+}
+
+async fn start_for(
+    api: &Api,
+    tenants: Which,
+    again: bool,
+    incident: &Incident,
+) -> Result<Vec<KeyChange>> {
+    let Incident { reason, leaked_at } = incident.clone();
+    api.post("/reprotect", &Reprotect { tenants, again, attach: false, reason, leaked_at }).await
 }
 
 async fn attach(api: &Api, tenants: Which) -> Result<Vec<KeyChange>> {
-    api.post("/reprotect", &Reprotect { tenants, again: false, attach: true }).await
+    api.post(
+        "/reprotect",
+        &Reprotect { tenants, again: false, attach: true, reason: None, leaked_at: None },
+    )
+    .await
 }
 
 pub async fn run(args: Args, session: &Session) -> Result<()> {
@@ -73,6 +94,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
 /// Asks whatever the options leave open, and then starts or finds each tenant's job.
 async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     let tenants = &args.tenants;
+    let incident = Incident { reason: args.reason.clone(), leaked_at: args.leaked_at };
+    let start = |api, which, again| start_for(api, which, again, &incident);
     if args.attach {
         return attach(api, tenants.which()).await;
     }
@@ -100,7 +123,9 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     );
     match &*output::ask(&question, "--yes with --again, or --attach")? {
         "again" => start(api, tenants.which(), true).await,
-        "attach" if matches!(tenants.which(), Which::All) => start_all_but(api, &busy).await,
+        "attach" if matches!(tenants.which(), Which::All) => {
+            start_all_but(api, &busy, &incident).await
+        }
         "attach" => {
             let started = start(api, Which::Named(free), false).await?;
             Ok([started, attach(api, Which::Named(busy)).await?].concat())
@@ -110,8 +135,8 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
 }
 
 /// The order must be for all tenants, since only that one replaces the credential key too.
-async fn start_all_but(api: &Api, busy: &[String]) -> Result<Vec<KeyChange>> {
-    let started = start(api, Which::All, false).await;
+async fn start_all_but(api: &Api, busy: &[String], incident: &Incident) -> Result<Vec<KeyChange>> {
+    let started = start_for(api, Which::All, false, incident).await;
     let Some(refusal) = not_safe_yet(&started) else { return started };
     let mut changes = attach(api, Which::All).await?;
     changes.iter_mut().for_each(|change| change.attached = busy.contains(&change.tenant));

@@ -1,10 +1,13 @@
 //! `keyfall tenant` and `keyfall access-key`.
 
+use std::num::NonZeroU64;
+
 use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
 use keyfall_proto::quota::{Quota, TenantUsage};
 use keyfall_proto::view::Deletion;
+use keyfall_proto::view::{Action, KeyTerms, Resource};
 
 use super::progress::{self, ProgressDisplay};
 use super::{Session, reprotect, status, tenant_name};
@@ -24,7 +27,7 @@ pub enum Command {
         #[arg(value_name = "TENANT")]
         names: Vec<String>,
     },
-    /// Replace a tenant's quota. At its quota a tenant can read and delete, and store nothing more
+    /// Replace a tenant's whole quota. At its bytes or objects it can store nothing more, and above its rates it is slowed
     #[command(group(clap::ArgGroup::new("limit").required(true).multiple(true)))]
     Quota {
         #[arg(value_parser = tenant_name())]
@@ -35,8 +38,14 @@ pub enum Command {
         /// Object versions
         #[arg(long, group = "limit")]
         objects: Option<u64>,
+        /// S3 requests a second, through all nodes together
+        #[arg(long, group = "limit", value_name = "N")]
+        requests_per_s: Option<NonZeroU64>,
+        /// Uploads and downloads together, such as 100MB
+        #[arg(long, group = "limit", value_name = "SIZE", value_parser = parse_rate)]
+        bytes_per_s: Option<NonZeroU64>,
         /// Lift the quota
-        #[arg(long, group = "limit", conflicts_with_all = ["bytes", "objects"])]
+        #[arg(long, group = "limit", conflicts_with_all = ["bytes", "objects", "requests_per_s", "bytes_per_s"])]
         none: bool,
     },
     /// List the tenants
@@ -63,6 +72,18 @@ pub enum AccessCommand {
         /// It may also lift legal holds and bypass GOVERNANCE retention
         #[arg(long, conflicts_with = "read_only")]
         release_locks: bool,
+        /// What it is for
+        #[arg(long)]
+        label: Option<String>,
+        /// Limit it to this bucket, or to the keys in it that begin so. May be repeated
+        #[arg(long = "scope", value_name = "BUCKET[/PREFIX]")]
+        scopes: Option<Vec<String>>,
+        /// Limit it to some of read, list, write, delete, delete-version, lock and configure
+        #[arg(long, value_name = "ACTIONS", value_delimiter = ',')]
+        allow: Option<Vec<Action>>,
+        /// End it after this time, such as 90d
+        #[arg(long, value_name = "TIME", value_parser = keyfall_types::duration::parse)]
+        expires: Option<std::time::Duration>,
     },
     /// List a tenant's access keys
     List {
@@ -127,8 +148,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 output::table(["TENANT", "BYTES", "OBJECTS", "QUOTA"], usages.iter().map(row))
             })
         }
-        Command::Quota { tenant, bytes, objects, none: _ } => {
-            let quota = Quota { bytes: bytes.map(|size| size.0), objects };
+        Command::Quota { tenant, bytes, objects, requests_per_s, bytes_per_s, none: _ } => {
+            let quota =
+                Quota { bytes: bytes.map(|size| size.0), objects, requests_per_s, bytes_per_s };
             let _: Done = api.post(&tenant_path(&tenant, "/quota"), &quota).await?;
             out.report(&quota, || {
                 format!("The quota of {} is now: {}", quoted(&tenant), describe(quota))
@@ -171,9 +193,17 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
     reprotect::finish_one(api, tenant, session.out).await
 }
 
+fn parse_rate(text: &str) -> Result<NonZeroU64, String> {
+    NonZeroU64::new(text.parse::<bytesize::ByteSize>()?.0).ok_or("a rate must be above zero".into())
+}
+
 fn describe(quota: Quota) -> String {
     let objects = quota.objects.map(|most| format!("{most} objects"));
-    let limits: Vec<_> = quota.bytes.map(output::bytes).into_iter().chain(objects).collect();
+    let requests = quota.requests_per_s.map(|most| format!("{most} requests/s"));
+    let traffic = quota.bytes_per_s.map(|most| format!("{}/s", output::bytes(most.get())));
+    let limits = Vec::from_iter(
+        [quota.bytes.map(output::bytes), objects, requests, traffic].into_iter().flatten(),
+    );
     if limits.is_empty() { "none".into() } else { limits.join(", ") }
 }
 
@@ -206,26 +236,26 @@ fn credentials(tenants: &[TenantCredentials]) -> String {
 pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
     match command {
-        AccessCommand::Add { tenant, read_only, release_locks } => {
-            let rights = NewAccessKey { write: !read_only, release_locks };
+        AccessCommand::Add { tenant, read_only, release_locks, label, scopes, allow, expires } => {
+            let expires_at = expires.map(super::date_after).transpose()?;
+            let terms = KeyTerms {
+                label,
+                scopes,
+                allow: allow.map(FromIterator::from_iter),
+                expires_at,
+                imports: false,
+            };
+            terms.check(!read_only).map_err(crate::exit::usage)?;
+            let terms = Some(terms).filter(|terms| *terms != KeyTerms::default());
+            let rights = NewAccessKey { write: !read_only, release_locks, terms };
             let added = api.post(&tenant_path(&tenant, "/access-keys"), &rights).await?;
             out.report(&added, || credentials(std::slice::from_ref(&added)))
         }
         AccessCommand::List { tenant } => {
             let keys: Vec<AccessKeyInfo> = api.get(&tenant_path(&tenant, "/access-keys")).await?;
-            let row = |key: &AccessKeyInfo| {
-                let rights = [
-                    (true, "read"),
-                    (key.rights.write, "write"),
-                    (key.rights.release_locks, "release locks"),
-                ];
-                let rights =
-                    output::list(rights.iter().filter(|(has, _)| *has).map(|(_, right)| right));
-                [key.access_key.clone(), rights, key.created_at.to_string()]
-            };
-            out.report(&keys, || {
-                output::table(["ACCESS KEY", "RIGHTS", "CREATED"], keys.iter().map(row))
-            })
+            let titles =
+                ["ACCESS KEY", "RIGHTS", "CREATED", "LAST USED", "EXPIRES", "SCOPE", "LABEL"];
+            out.report(&keys, || output::table(titles, keys.iter().map(access_key_row)))
         }
         AccessCommand::Confirm { yes } => {
             let effect = "Access keys, admin tokens and nodes that were sent away after the restored \
@@ -240,4 +270,19 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
             out.report(&api.delete::<Done>(&path).await?, || format!("Revoked {access_key}"))
         }
     }
+}
+
+fn access_key_row(key: &AccessKeyInfo) -> [String; 7] {
+    let allowed = Action::ALL.into_iter().filter(|it| key.rights.authorize(*it, Resource::Tenant));
+    let release = key.rights.release_locks.then(|| "release locks".to_owned());
+    let terms = key.rights.terms.clone().unwrap_or_default();
+    [
+        key.access_key.clone(),
+        output::list(allowed.map(|action| action.to_string()).chain(release)),
+        key.created_at.to_string(),
+        output::list(key.last_used_at),
+        output::list(terms.expires_at),
+        output::plain(&output::list(terms.scopes.iter().flatten())),
+        output::plain(&output::list(&terms.label)),
+    ]
 }

@@ -197,6 +197,7 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
             tokens: on_key_node(ADMINS_FILE),
         },
         s3: node.is_storage().then(|| S3Config {
+            trusted_proxies: Vec::new(),
             listen: node.listen(node.port),
             tls: inventory.s3_tls,
             certificate: None,
@@ -206,6 +207,7 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
                 .or_else(|| node.listen(node.port).ip().is_loopback().then(|| "localhost".into())),
             limits: Default::default(),
             region: S3Config::default_region(),
+            lifecycle_day: S3Config::whole_day(),
         }),
         key_nodes: voters
             .map(|v| KeyNode { id: v.id, address: v.address(v.peer_port()) })

@@ -1,10 +1,13 @@
 //! `keyfall admin-token`: who may use the admin API. Two tokens can be valid at once, so one can be
 //! replaced without a gap.
 
-use anyhow::{Context, Result, bail, ensure};
-use keyfall_admin::bodies::{Done, ErrorCode, NewAdmin};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use keyfall_admin::bodies::{AdminInfo, Done, ErrorCode, Grant, NewAdmin, Role};
 use keyfall_node::read_toml;
 use keyfall_proto::audit::check_admin_name;
+use keyfall_proto::operator::Names;
 use serde_json::json;
 
 use super::inventory::check_name;
@@ -18,6 +21,16 @@ pub enum Command {
     /// Make a token, and write it to D/admin-NAME.toml. The audit shows NAME as the actor
     Add {
         name: String,
+        /// A viewer reads status and evidence. A responder also re-protects, and revokes access keys.
+        /// An admin, the default, may do everything
+        #[arg(long, value_name = "viewer|responder|admin")]
+        role: Option<Role>,
+        /// Limit a viewer or a responder to this tenant
+        #[arg(long)]
+        tenant: Option<String>,
+        /// End the token after this time, such as 30d
+        #[arg(long, value_name = "TIME", value_parser = keyfall_types::duration::parse)]
+        expires: Option<Duration>,
         #[command(flatten)]
         at: DirArg,
     },
@@ -28,22 +41,32 @@ pub enum Command {
         at: DirArg,
     },
     /// List the names that have a token
-    List(DirArg),
+    List {
+        /// Show each token's role, tenant and end too. This needs the cluster
+        #[arg(long)]
+        long: bool,
+        #[command(flatten)]
+        at: DirArg,
+    },
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     match command {
-        Command::Add { name, at } => {
+        Command::Add { name, role, tenant, expires, at } => {
             check_name(&name)?;
             check_admin_name(&name).map_err(exit::usage)?;
             let mut cluster = ClusterDir::open_to_change(&at.dir)?;
             let path = cluster.path().join(format!("admin-{name}.toml"));
-            let token = (cluster.inventory.admins.add(&name)).with_context(|| {
+            let expires_at = expires.map(crate::operate::date_after).transpose()?;
+            let mut admin =
+                NewAdmin { name: name.clone(), role, tenant, expires_at, ..NewAdmin::default() };
+            let grant = cluster.grant_for(session, &admin).await?;
+            let token = (cluster.inventory.admins.add_with(&name, grant)).with_context(|| {
                 format!("{name} has a token; choose another name, or remove it")
             })?;
-            let sha256 = cluster.inventory.admins.hash_of(&name).unwrap_or_default().into();
-            let admin = NewAdmin { name: name.clone(), sha256 };
+            let entry = cluster.inventory.admins.hash_of(&name).and_then(Grant::of_entry);
+            admin.sha256 = entry.unwrap_or_default().0.into();
             let untold =
                 cluster.tell(session, async |api| api.post("/admin-tokens", &admin).await).await?;
             cluster.write_client_config(&path, token)?;
@@ -63,16 +86,18 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Remove { name, at } => {
             let mut cluster = ClusterDir::open_to_change(&at.dir)?;
-            let others =
-                output::list(cluster.inventory.admins.names().filter(|other| *other != name));
-            ensure!(!others.is_empty(), "{name} has the only token; add another first");
+            cluster.inventory.admins.check_removal(&name).map_err(|why| anyhow!(why))?;
             let path = format!("/admin-tokens/{}", escaped(&name));
             let is_in_folder = cluster.inventory.admins.hash_of(&name).is_some();
             let withdraw = async |api: &Api| match api.delete(&path).await {
                 // The cluster was never told of it, but another key node may have been given it.
                 // So the name gets a token that nobody has, and that is withdrawn.
                 Err(error) if is_in_folder && refusal(&error) == Some(ErrorCode::NotFound) => {
-                    let admin = NewAdmin { name: name.clone(), sha256: "0".repeat(64) };
+                    let admin = NewAdmin {
+                        name: name.clone(),
+                        sha256: "0".repeat(64),
+                        ..NewAdmin::default()
+                    };
                     api.post::<Done>("/admin-tokens", &admin).await?;
                     api.delete(&path).await
                 }
@@ -94,7 +119,21 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 format!("No key node accepts the token of {name}")
             })
         }
-        Command::List(at) => {
+        Command::List { long: true, at } => {
+            let (api, names) = ClusterDir::open(&at.dir)?.api(session).await?;
+            let mut tokens: Vec<AdminInfo> = Vec::new();
+            for name in names {
+                tokens.push(api.get(&format!("/admin-tokens/{}", escaped(&name))).await?);
+            }
+            let row = |it: &AdminInfo| {
+                let tenant = it.tenant.clone().unwrap_or_default();
+                [it.name.clone(), it.role.to_string(), tenant, output::list(it.expires_at)]
+            };
+            out.report(&tokens, || {
+                output::table(["NAME", "ROLE", "TENANT", "EXPIRES"], tokens.iter().map(row))
+            })
+        }
+        Command::List { at, .. } => {
             let cluster = ClusterDir::open(&at.dir)?;
             let names = match cluster.api(session).await {
                 Ok((_, names)) => names,
@@ -116,6 +155,19 @@ fn save(cluster: &ClusterDir) -> Result<()> {
 }
 
 impl ClusterDir {
+    /// Only the cluster knows a tenant's id.
+    async fn grant_for(&self, session: &Session, admin: &NewAdmin) -> Result<Grant> {
+        let mut tenant = None;
+        if let Some(name) = &admin.tenant {
+            let names: Names = self.api(session).await?.0.get("/audit/names").await?;
+            let id = names.tenants_called(name).pop();
+            tenant = Some(id.with_context(|| format!("no tenant is named {name:?}"))?);
+        }
+        let grant =
+            Grant { role: admin.role.unwrap_or_default(), tenant, expires_at: admin.expires_at };
+        grant.check().map(|()| grant).map_err(exit::usage)
+    }
+
     /// This cluster's API and its admins, under the caller's token or else one from the folder.
     pub(super) async fn api(&self, session: &Session) -> Result<(Api, Vec<String>)> {
         let own = session.config.iter().filter(|path| {
@@ -129,7 +181,11 @@ impl ClusterDir {
         for config in configs.filter(|path| path.exists()) {
             let api = Api::open(Some(&config))?;
             match api.get("/admin-tokens").await {
-                Err(error) if refusal(&error) == Some(ErrorCode::Unauthorized) => {}
+                Err(error)
+                    if matches!(
+                        refusal(&error),
+                        Some(ErrorCode::Unauthorized | ErrorCode::Forbidden)
+                    ) => {}
                 admins => return Ok((api, admins?)),
             }
         }

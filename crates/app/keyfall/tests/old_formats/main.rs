@@ -13,6 +13,7 @@ mod common;
 mod migration;
 mod purged;
 mod records;
+mod strangers;
 
 use std::fs;
 use std::net::TcpListener;

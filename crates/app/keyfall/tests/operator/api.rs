@@ -21,6 +21,14 @@ pub struct Http {
 
 impl Http {
     pub fn to(cluster: &Cluster, node: &str, with_token: bool) -> Self {
+        Self::new(cluster, node, with_token.then_some("admin.toml"))
+    }
+
+    pub fn as_holder_of(cluster: &Cluster, node: &str, config: &str) -> Self {
+        Self::new(cluster, node, Some(config))
+    }
+
+    fn new(cluster: &Cluster, node: &str, config: Option<&str>) -> Self {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let tls = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
@@ -30,8 +38,9 @@ impl Http {
         let nodes = cluster.json("dev nodes --dir .");
         let url =
             &nodes.as_array().unwrap().iter().find(|n| n["name"] == node).unwrap()["admin_url"];
-        let config: Value = keyfall_node::read_toml(&cluster.dir().join("admin.toml")).unwrap();
-        let token = if with_token { config["token"].as_str().unwrap() } else { "wrong" };
+        let read = |file| keyfall_node::read_toml::<Value>(&cluster.dir().join(file)).unwrap();
+        let config = config.map(read);
+        let token = config.as_ref().map_or("wrong", |config| config["token"].as_str().unwrap());
         Self {
             tls: Arc::new(tls),
             address: url.as_str().unwrap().replace("https://", ""),
@@ -86,7 +95,7 @@ impl Http {
         value.unwrap_or_else(|| panic!("no {name} in:\n{text}")).parse().unwrap()
     }
 
-    fn description(&self) -> Value {
+    pub fn description(&self) -> Value {
         serde_norway::from_str(&self.send("GET", "/openapi.yaml", "").1).unwrap()
     }
 }
@@ -117,6 +126,7 @@ fn assert_conforms(document: &Value, schema: &Value, value: &Value, at: &str) {
         }
         Value::Object(fields) => {
             let described = schema["properties"].as_object().into_iter().flatten();
+            let described = described.filter(|(_, field)| field["x-absent-if-unset"] != true);
             for name in fields.keys().chain(described.map(|(name, _)| name)) {
                 let field = fields.get(name).unwrap_or_else(|| panic!("{at}.{name} is missing"));
                 assert_conforms(
@@ -135,7 +145,7 @@ fn assert_conforms(document: &Value, schema: &Value, value: &Value, at: &str) {
     assert!(fits, "{at}: described as {allowed}, but is {value}");
 }
 
-fn operations(document: &Value) -> impl Iterator<Item = (String, &String)> {
+pub fn operations(document: &Value) -> impl Iterator<Item = (String, &String)> {
     document["paths"].as_object().unwrap().iter().flat_map(|(route, item)| {
         let methods = item.as_object().unwrap().keys().filter(|key| *key != "parameters");
         methods.map(move |method| (method.to_uppercase(), route))
@@ -191,6 +201,11 @@ async fn answers_match_the_description() {
     check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "pause" }), 200);
     check("POST", "/v1/revoke", acme.clone(), 200);
     check("GET", "/v1/tenants/{tenant}", Value::Null, 200);
+    check("GET", "/v1/tenants/{tenant}/write-off", Value::Null, 200);
+    check("POST", "/v1/tenants/{tenant}/write-off", json!({ "chunks": [] }), 200);
+    for chunk in ["no id".into(), "0".repeat(32)] {
+        check("POST", "/v1/tenants/{tenant}/write-off", json!({ "chunks": [chunk] }), 400);
+    }
     check("POST", "/v1/tenants/{tenant}/prune", json!({ "versions": [1] }), 200);
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 409);
     check("POST", "/v1/tenants/{tenant}/destroy", json!({ "when": "2099-01-01T00:00:00Z" }), 200);
@@ -208,6 +223,12 @@ async fn answers_match_the_description() {
     check("GET", "/v1/tenants/{tenant}/exposure", Value::Null, 200);
     check("POST", "/v1/tenants/{tenant}/quota", json!({ "objects": 1000 }), 200);
     check("GET", "/v1/tenants/{tenant}/usage", Value::Null, 200);
+    check(
+        "POST",
+        "/v1/evidence/receipts",
+        json!({ "tenants": ["acme"], "sha256": "0".repeat(64) }),
+        200,
+    );
     check("POST", "/v1/audit/verify", json!({}), 200);
     check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
     check("POST", "/v1/nodes/abandon", json!({ "nodes": ["storage-1"], "dry_run": true }), 409);
@@ -219,9 +240,9 @@ async fn answers_match_the_description() {
     check("DELETE", "/v1/tenants/{tenant}/access-keys/{access_key}", Value::Null, 404);
     check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
     check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
-    check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
     check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check("GET", "/v1/s3-endpoints", Value::Null, 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
     check("POST", "/v1/backup", Value::Null, 200);
     check("POST", "/v1/backup", json!({ "place": "key-1:/b" }), 200);
@@ -236,6 +257,7 @@ async fn answers_match_the_description() {
     for (method, route) in operations(&document).filter(is_plain_get) {
         check(&method, route, Value::Null, 200);
     }
+    check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
     check("DELETE", "/v1/tenants/{tenant}", Value::Null, 409);
     assert_eq!(unchecked, []);
 }

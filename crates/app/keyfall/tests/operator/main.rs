@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod access_log;
 mod api;
 mod commands;
 mod credentials;
@@ -12,10 +13,12 @@ mod evictions;
 mod exposure;
 mod figures;
 mod hosts;
+mod incident;
 mod lost_disks;
 mod machines;
 mod orders;
 mod quotas;
+mod roles;
 mod saved_files;
 mod troubles;
 mod volumes;

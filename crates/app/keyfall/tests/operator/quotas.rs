@@ -1,7 +1,8 @@
 //! Each tenant's bytes and objects, and its quota.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use keyfall_s3_client::Client;
 use keyfall_testing::Polling;
 
@@ -91,4 +92,38 @@ async fn a_quota_that_is_put_back_counts_what_was_written_without_it() {
     }
     cluster.run("tenant quota acme --bytes 1MB");
     POLLING.until("the refusal", async || is_refused(&acme).await).await;
+}
+
+/// A busy machine only makes these take longer. That the rates are reached is tested in simulated time.
+#[tokio::test]
+async fn rates_hold_across_gateways_and_within_one_body() {
+    const SIZE: usize = 6_000_000;
+    let cluster = Cluster::up(3);
+    let clients = cluster.tenant("acme");
+    clients[0].create_bucket("files").await.unwrap();
+    assert_says(cluster.try_run("tenant quota acme --bytes-per-s 0"), 2, &["above zero"]);
+    cluster.run("tenant quota acme --bytes-per-s 1MB");
+    let began = Instant::now();
+    clients[0].put("files", "large", vec![7; SIZE].into()).await.unwrap();
+    assert!(began.elapsed() > Duration::from_secs(3), "{:?}", began.elapsed());
+    let began = Instant::now();
+    assert!(clients[1].get("files", "large", None).await.unwrap().body == vec![7; SIZE]);
+    assert!(began.elapsed() > Duration::from_secs(3), "{:?}", began.elapsed());
+
+    cluster.run("tenant quota acme --requests-per-s 30");
+    assert_eq!(cluster.json("tenant usage acme")[0]["quota"]["requests_per_s"], 30);
+    let began = Instant::now();
+    let one_by_one = async |client: &Client| {
+        for _ in 0..70 {
+            client.head("files", "large", None).await.unwrap();
+        }
+    };
+    join_all(clients.iter().map(one_by_one)).await;
+    assert!(began.elapsed() > Duration::from_secs(4), "{:?}", began.elapsed());
+
+    let at_once = async || join_all((0..40).map(|_| clients[0].get("files", "none", None))).await;
+    cluster.run("tenant quota acme --requests-per-s 1");
+    assert!(at_once().await.into_iter().any(|answer| answer.unwrap_err().code() == "SlowDown"));
+    cluster.run("tenant quota acme --none");
+    assert!(at_once().await.into_iter().all(|answer| answer.unwrap_err().code() == "NoSuchKey"));
 }

@@ -10,7 +10,7 @@ use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{ClientConfig, ServerConfig, SupportedCipherSuite};
 use zeroize::Zeroizing;
 
 use super::trust::{SIGNING_CONTEXT, validity};
@@ -183,11 +183,17 @@ fn https_config(
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<Arc<ServerConfig>, PkiError> {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // TLS 1.2 cannot change keys, so under AES-GCM it breaks off after 256 GiB. ChaCha20 has no limit.
+    provider.cipher_suites.sort_by_key(|suite| match suite {
+        SupportedCipherSuite::Tls12(suite) => suite.common.confidentiality_limit < u64::MAX,
+        SupportedCipherSuite::Tls13(_) => false,
+    });
     let builder =
-        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        ServerConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let config = builder.map_err(invalid)?.with_no_client_auth().with_single_cert(chain, key);
     let mut config = config.map_err(invalid)?;
+    config.ignore_client_order = true;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
     Ok(Arc::new(config))
 }

@@ -87,11 +87,13 @@ async fn retries_slow_down_when_nothing_succeeds() {
 
 #[tokio::test(start_paused = true)]
 async fn the_hedge_follows_the_slow_end_of_its_kind() {
-    let rig = Rig::new();
-    for nth in 0..3000 {
-        rig.ask(ASK, 1, &[(nth * 37 % 100, true), (100, true)]).await;
+    for (lane, tries) in [(Lane::Consensus, 3060..=3200), (Lane::Foreground, 3220..=3360)] {
+        let rig = Rig::new();
+        for nth in 0..3000 {
+            rig.ask(Ask { lane, ..ASK }, 1, &[(nth * 37 % 100, true), (100, true)]).await;
+        }
+        assert!(tries.contains(&rig.tries.get()), "{}", rig.tries.get());
     }
-    assert!((3060..=3200).contains(&rig.tries.get()), "{}", rig.tries.get());
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,9 +3,9 @@
 pub mod checkpoint;
 pub mod lineage;
 pub mod liveness;
+pub mod majority;
 mod quorum;
 
 pub mod recovery;
-pub mod spacing;
 pub mod starts;
 pub mod terms;

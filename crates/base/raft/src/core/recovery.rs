@@ -18,11 +18,11 @@ mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_types::{NodeId, Start};
+use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
-use super::terms::TERMS_LEFT_TO_THE_ABSENT;
+use super::terms::term_after_gap;
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
 
@@ -239,10 +239,10 @@ impl Round {
 
     /// The term to adopt. A replica that only asks again for a lower floor has left its gap already,
     /// and another each time would outrun every campaign.
-    pub fn term(&self, own: RecoveryState) -> u64 {
+    pub fn term(&self, own: RecoveryState, now: Timestamp) -> u64 {
         let heard = self.answers.values().map(|state| state.term).max().unwrap_or(0);
         let leaves_gap = own == RecoveryState::Recovering && !self.knows_all_that_was_decided();
-        if leaves_gap { heard + TERMS_LEFT_TO_THE_ABSENT } else { heard }
+        if leaves_gap { term_after_gap(heard, now) } else { heard }
     }
 
     pub fn floor(&self) -> Option<Position> {

@@ -5,8 +5,9 @@
 //! theirs. Anybody else must be cleared again before they help it, and is then told of the later start.
 //!
 //! Control numbers a storage node's starts. A key node runs before control does, so it numbers its own,
-//! above all that its recovery has heard of. Those numbers are kept with the restart proof, and each
-//! recovery learns them again. The later process may be gone by now, so one that hears of it recovers anew.
+//! above all that its recovery has heard of. Both ends of a recovery sync the numbers that they know to
+//! their logs, and each recovery learns them again. So a number never falls, whatever the date.
+//! The later process may be gone by now, so one that hears of it recovers anew.
 //!
 //! A key node that has a restart proof *resumes* its number, as if it had only been paused, so that it
 //! hears of any later start. It then counts one up, which never passes the number of a copy.
@@ -32,6 +33,13 @@ pub struct Ends {
 
 /// Is given this host's own number and all that it knows, before it acts on a change of either.
 pub type Keep = Box<dyn Fn(Start, &BTreeMap<NodeId, Start>) + Send + Sync>;
+
+/// Keeps the later start of each node.
+pub fn raise(latest: &mut BTreeMap<NodeId, Start>, known: &BTreeMap<NodeId, Start>) {
+    for (node, start) in known {
+        latest.entry(*node).and_modify(|it| *it = (*it).max(*start)).or_insert(*start);
+    }
+}
 
 /// The latest start of each node that this host has heard of.
 pub struct Starts {
@@ -60,8 +68,15 @@ impl Starts {
         }
     }
 
-    pub fn self_numbered(me: NodeId, opened_at: Timestamp, keep: Keep) -> Self {
-        Self { keep, opened_at: Some(opened_at), ..Self::numbered_by_control(me, BTreeMap::new()) }
+    /// For a key node. `stored` has the starts in its log.
+    pub fn self_numbered(
+        me: NodeId,
+        stored: BTreeMap<NodeId, Start>,
+        opened_at: Timestamp,
+        keep: Keep,
+    ) -> Self {
+        let (latest, opened_at) = (RwLock::new(stored), Some(opened_at));
+        Self { keep, latest, opened_at, ..Self::numbered_by_control(me, BTreeMap::new()) }
     }
 
     /// Goes on from an earlier process, with its number and what it knew. False if a later start is known.
@@ -72,9 +87,7 @@ impl Starts {
         if self.are_numbered() || !can_count_up || is_later(&latest) || is_later(known) {
             return false;
         }
-        for (node, start) in known {
-            latest.entry(*node).and_modify(|it| *it = (*it).max(*start)).or_insert(*start);
-        }
+        raise(&mut latest, known);
         self.has_resumed.store(true, Ordering::SeqCst);
         self.set_own(own, &mut latest);
         true

@@ -1,7 +1,7 @@
 //! Which voters a replica calls first.
 //!
-//! A call costs far more than its bytes. So only the *first* followers, just enough for a quorum,
-//! get each append and each read's confirmation at once. The others get the log in later batches.
+//! Every follower gets each entry, and the first to answer make the quorum. But a call costs far more
+//! than its bytes. So in a busy group the *spare* followers, beyond a quorum, get batches.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ pub struct Followers {
     net: Net,
     state: Mutex<State>,
     /// Those whose appends may wait. Every change wakes them, and so does `hurry`.
-    lazy: watch::Sender<BTreeSet<ReplicaId>>,
+    spares: watch::Sender<BTreeSet<ReplicaId>>,
     /// They were offered a snapshot, and have taken neither one nor any entry since.
     pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
     is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
@@ -36,14 +36,17 @@ struct State {
     late: BTreeSet<ReplicaId>,
     /// It is about to take over, so it must have every entry.
     successor: Option<ReplicaId>,
+    /// The one follower that probes the leader after a short silence.
+    watcher: Option<ReplicaId>,
 }
 
 impl Followers {
     pub fn new(me: ReplicaId, net: Net, config: &HostConfig, members: Arc<Members>) -> Arc<Self> {
-        let state = Mutex::new(State { members, late: BTreeSet::new(), successor: None });
-        let (lazy, awaiting_snapshot) = Default::default();
+        let state =
+            Mutex::new(State { members, late: BTreeSet::new(), successor: None, watcher: None });
+        let (spares, awaiting_snapshot) = Default::default();
         let is_barred = config.is_barred.clone();
-        Arc::new(Self { me, net, state, lazy, awaiting_snapshot, is_barred })
+        Arc::new(Self { me, net, state, spares, awaiting_snapshot, is_barred })
     }
 
     /// Whether it gets heartbeats, but no entries and no snapshot.
@@ -53,7 +56,8 @@ impl Followers {
 
     pub fn set_members(&self, members: Arc<Members>) {
         self.awaiting_snapshot.lock().retain(|follower| members.all().contains(follower));
-        *self.state.lock() = State { members, late: BTreeSet::new(), successor: None };
+        *self.state.lock() =
+            State { members, late: BTreeSet::new(), successor: None, watcher: None };
         self.choose();
     }
 
@@ -80,26 +84,30 @@ impl Followers {
     /// Learners never wait: they are catching up, and somebody waits for that. Nor does anyone
     /// during a change of voters, so that those who leave have heard of those who come.
     pub fn choose(&self) {
-        let state = self.state.lock();
-        let mut lazy = BTreeSet::new();
+        let mut state = self.state.lock();
+        let (mut spares, mut watcher) = (BTreeSet::new(), None);
         if let [voters] = &state.members.configs[..] {
-            let rest = self.order(&state, voters).into_iter().skip(voters.len() / 2);
-            lazy.extend(rest.filter(|id| Some(*id) != state.successor));
+            let order = self.order(&state, voters);
+            watcher = order.first().copied();
+            let rest = order.into_iter().skip(voters.len() / 2);
+            spares.extend(rest.filter(|id| Some(*id) != state.successor));
         }
-        self.lazy.send_if_modified(|before| std::mem::replace(before, lazy) != *before);
+        state.watcher = watcher;
+        self.spares.send_if_modified(|before| std::mem::replace(before, spares) != *before);
     }
 
     /// Sends every follower what it lacks now.
     pub fn hurry(&self) {
-        self.lazy.send_modify(|_| {});
+        self.spares.send_modify(|_| {});
     }
 
-    pub fn is_lazy(&self, follower: ReplicaId) -> bool {
-        self.lazy.borrow().contains(&follower)
+    /// Whether another follower watches the leader for it.
+    pub fn is_off_watch(&self, follower: ReplicaId) -> bool {
+        self.state.lock().watcher.is_some_and(|watcher| watcher != follower)
     }
 
     pub fn turns(&self, follower: ReplicaId) -> Turns {
-        Turns { follower, lazy: self.lazy.subscribe() }
+        Turns { follower, spares: self.spares.subscribe() }
     }
 
     /// Runs a call to `follower`, and passes it over as soon as that is late or fails.
@@ -132,15 +140,15 @@ impl Followers {
 /// When one follower is due its appends.
 pub struct Turns {
     follower: ReplicaId,
-    lazy: watch::Receiver<BTreeSet<ReplicaId>>,
+    spares: watch::Receiver<BTreeSet<ReplicaId>>,
 }
 
 impl Turns {
     pub async fn next(&mut self, latest: Instant) {
-        if self.lazy.borrow().contains(&self.follower) {
+        if Instant::now() < latest && self.spares.borrow().contains(&self.follower) {
             tokio::select! {
                 biased;
-                _ = self.lazy.changed() => {}
+                _ = self.spares.changed() => {}
                 () = sleep_until(latest) => {}
             }
         }

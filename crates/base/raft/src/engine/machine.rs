@@ -45,8 +45,8 @@ pub struct Published {
     /// The last entry that the machine has been given, and the members as of it.
     applying: Option<LogId>,
     members: Arc<Members>,
-    /// The latest commit that a follower has been told of.
-    announced: Option<LogId>,
+    /// The latest commit that a follower has been told of, though it may apply it later.
+    pub announced: Option<LogId>,
 }
 
 impl Published {

@@ -80,9 +80,14 @@ pub fn config(timing: Timing) -> Result<Arc<openraft::Config>, openraft::ConfigE
 /// About what the entry takes in memory.
 pub fn entry_bytes(entry: &LogEntry) -> u64 {
     match &entry.payload {
-        EntryPayload::Normal(command) => 96 + command.0.len() as u64,
-        _ => 96,
+        EntryPayload::Normal(command) => command_bytes(&command.0),
+        _ => command_bytes(&[]),
     }
+}
+
+/// Of the entry that would hold it.
+pub fn command_bytes(command: &[u8]) -> u64 {
+    96 + command.len() as u64
 }
 
 pub fn position(id: LogId) -> Position {

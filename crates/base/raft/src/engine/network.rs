@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -16,7 +17,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::Instant;
 
 use super::{Followers, MachineIndexes, Snapshot, Types, Vote};
-use crate::core::liveness::{LAZY_APPEND_TICKS, QUORUM_TIMEOUT_TICKS};
+use crate::core::liveness::QUORUM_TIMEOUT_TICKS;
 use crate::replica::snapshot;
 use crate::wire::{Link, Message, Refusal, Reply};
 use crate::{Machine, ReplicaId, SnapshotStream, Timing};
@@ -25,6 +26,8 @@ use crate::{Machine, ReplicaId, SnapshotStream, Timing};
 const APPENDS_IN_FLIGHT: usize = 2;
 /// An append this large may have left entries behind, so the next follows at once.
 const LARGE_APPEND_BYTES: u64 = 256 << 10;
+/// A spare follower gets one append in each such time, which is well under the stalls that it covers for.
+const SPARE_TURN: Duration = Duration::from_millis(10);
 /// For calls that wait for the peer's disk.
 const SYNC_TIMEOUT_TICKS: u32 = 100;
 
@@ -46,10 +49,9 @@ pub struct Network {
 
 impl Network {
     /// The same moments for all of a host's groups, so that they share calls and their followers' syncs.
-    fn next_lazy_append(&self) -> Instant {
-        let every = self.timing.ticks(LAZY_APPEND_TICKS);
-        let passed = self.host_started.elapsed().as_nanos() / every.as_nanos();
-        self.host_started + every * (passed as u32 + 1)
+    fn spare_turn_after(&self, last_append: Instant) -> Instant {
+        let passed = (last_append - self.host_started).as_nanos() % SPARE_TURN.as_nanos();
+        last_append + SPARE_TURN - Duration::from_nanos(passed as u64)
     }
 }
 
@@ -85,7 +87,7 @@ impl Client {
         if has_entries && followers.is_left_behind(self.to) {
             return Err(unreachable(Refusal::No));
         }
-        let is_lazy = followers.is_lazy(self.to) && !self.network.announce_commits;
+        let is_lazy = followers.is_off_watch(self.to) && !self.network.announce_commits;
         let call = self.send(Message::Append { request, pipelined, is_lazy }, ticks);
         // A follower that is behind, or has no space, answers heartbeats promptly too.
         let is_appended = |answer: &Rpc<Reply>| matches!(answer, Ok(Reply::Appended(_)));
@@ -138,14 +140,16 @@ impl RaftNetworkV2<Types> for Client {
             ready(*nth == 0 || !request.entries.is_empty() || client.network.announce_commits)
         });
         // openraft fills a request when it is asked for one, so asking late makes it a batch.
-        let start = (wanted, client.network.followers.turns(client.to), false);
-        let paced = stream::unfold(start, move |(mut wanted, mut turns, may_wait)| async move {
-            if may_wait && !client.network.announce_commits {
-                turns.next(client.network.next_lazy_append()).await;
+        let start = (wanted, client.network.followers.turns(client.to), None);
+        let paced = stream::unfold(start, move |(mut wanted, mut turns, last_append)| async move {
+            if let Some(last_append) = last_append
+                && !client.network.announce_commits
+            {
+                turns.next(client.network.spare_turn_after(last_append)).await;
             }
             let (nth, request) = wanted.next().await?;
             let bytes: u64 = request.entries.iter().map(super::entry_bytes).sum();
-            Some(((nth, request), (wanted, turns, bytes < LARGE_APPEND_BYTES)))
+            Some(((nth, request), (wanted, turns, (bytes < LARGE_APPEND_BYTES).then(Instant::now))))
         });
         let appends = paced.map(|(nth, request)| client.append(request, nth > 0));
         Box::pin(ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))

@@ -30,6 +30,10 @@ impl Replica {
     pub async fn propose(self: &Arc<Self>, command: Bytes) -> Result<Bytes, RaftError> {
         let kib = command.len().div_ceil(1024).max(1) as u32;
         let _reservation = self.proposal_kib.try_acquire_many(kib).map_err(|_| RaftError::Busy)?;
+        if !self.context.wal.space.admit(engine::command_bytes(&command)) {
+            self.term_as_leader()?;
+            return Err(RaftError::Busy);
+        }
         Ok(self.write(self.raft.client_write(Command(command))).await?.data)
     }
 

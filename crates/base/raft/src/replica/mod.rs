@@ -7,10 +7,11 @@ mod recover;
 mod serve;
 pub mod snapshot;
 mod timers;
+pub mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use keyfall_net::Net;
@@ -39,11 +40,27 @@ pub struct Context {
     pub replicas: Weak<Replicas>,
     pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
-    /// See [`crate::Host::allow_backlog`].
-    pub backlog_bytes: AtomicU64,
     pub failure: Failure,
     pub started: tokio::time::Instant,
     pub stopped: CancellationToken,
+}
+
+impl Context {
+    /// A log that has starts is of format 5, though its machine may not have applied that again yet.
+    pub fn stores_starts(&self) -> bool {
+        !self.wal.synced_starts().is_empty() || (self.config.may_store_starts)()
+    }
+
+    /// Syncs the starts that a key voter knows. Control keeps those of storage nodes.
+    pub async fn store_starts(&self) -> std::io::Result<()> {
+        if self.stopped.is_cancelled() {
+            // The mark of a clean stop must end the log.
+            return Err(std::io::Error::other("the host has stopped"));
+        } else if !self.stores_starts() {
+            return Ok(());
+        }
+        self.wal.store_starts(self.queues.starts.for_recovery().into_iter().collect()).await
+    }
 }
 
 /// What is known of a replica's past as it starts.
@@ -185,12 +202,6 @@ impl Replica {
     /// Whether it has started with no state, and had no snapshot since.
     pub fn is_empty(&self) -> bool {
         *self.indexes.applied_index.borrow() == 0
-    }
-
-    pub fn unapplied_bytes(&self) -> u64 {
-        let (applied, log) = (*self.indexes.applied_index.borrow(), self.log.read());
-        let unapplied = log.entries.iter().rev().take_while(|it| it.log_id.index > applied);
-        unapplied.map(engine::entry_bytes).sum()
     }
 
     /// Tells every follower of the latest commit now.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use keyfall_types::{Incarnation, NodeId, Start};
+use keyfall_types::{Incarnation, NodeId, Start, Timestamp};
 use tokio::time::timeout;
 
 use super::Replica;
@@ -15,7 +15,7 @@ use crate::core::liveness::{Follower, PROBE_TIMEOUT_TICKS};
 use crate::core::recovery::{PeerState, RecoveryState, Round, Search};
 use crate::machine::Position;
 use crate::wire::{Answer, Keep, Message, Refusal, Reply};
-use crate::{Absence, PossibleHolders, ReplicaId, engine};
+use crate::{Absence, ReplicaId, engine};
 
 /// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
 const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = PROBE_TIMEOUT_TICKS - 2;
@@ -79,7 +79,9 @@ impl Replica {
 
     async fn recover(self: &Arc<Self>) -> Result<(), Refusal> {
         let round = self.ask_until_complete().await?;
-        let term = round.term(self.recovery());
+        // Others will rely on this replica for the starts that it has just learnt again.
+        self.context.store_starts().await.map_err(Refusal::failed)?;
+        let term = round.term(self.recovery(), Timestamp::now());
         while !self.adopt_term(term).await {
             tokio::time::sleep(self.ticks(1)).await;
         }
@@ -186,7 +188,8 @@ impl Replica {
                 }
                 Some(_) => {}
                 None if round.needs_search() => {
-                    let search = self.search_for_replicas().await;
+                    let Some(nodes) = (self.context.config.possible_holders)() else { break };
+                    let search = self.search_for_replicas(nodes).await;
                     contacts.extend(&search.found);
                     round.handle_search(search);
                 }
@@ -196,10 +199,8 @@ impl Replica {
         Ok(round)
     }
 
-    async fn search_for_replicas(&self) -> Search {
+    async fn search_for_replicas(&self, mut nodes: Vec<NodeId>) -> Search {
         let config = &self.context.config;
-        let PossibleHolders { awaited, others } = (config.possible_holders)();
-        let mut nodes = BTreeSet::from_iter(awaited.iter().copied().chain(others));
         nodes.retain(|node| *node != self.id.node && (config.absence)(*node) != Absence::Abandoned);
         let ask = |node| self.send(any_replica_on(node), Message::Find, PROBE_TIMEOUT_TICKS);
         let answers = join_all(nodes.iter().copied().map(ask)).await;
@@ -207,7 +208,7 @@ impl Replica {
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
                 Ok(Reply::Found(replica)) => search.found.extend(replica),
-                _ => search.silent.extend(awaited.contains(&node).then_some(node)),
+                _ => search.silent.extend([node]),
             }
         }
         search
@@ -221,6 +222,8 @@ impl Replica {
 
     /// Withdraws first: whatever was acknowledged before that is then in the answer.
     pub(super) async fn answer_recovery(&self, keep: Keep) -> Answer {
+        // The asker takes this answer to mean that its number outlasts a power cut here.
+        self.context.store_starts().await.map_err(Refusal::failed)?;
         if let Keep::Only(heard) = keep {
             self.cleared.lock().keep_only(|peer| heard.contains(peer));
         }

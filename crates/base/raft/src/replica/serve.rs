@@ -1,11 +1,10 @@
 //! Answers other replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest};
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::Replica;
 use crate::ReplicaId;
@@ -13,8 +12,6 @@ use crate::core::checkpoint::MAX_LOG_BYTES;
 use crate::core::recovery::RecoveryState;
 use crate::engine::{self, LogId, Types};
 use crate::wire::{Answer, Commit, Message, Refusal, Reply};
-
-const SMALL_BACKLOG_BYTES: u64 = 64 << 10;
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
@@ -24,6 +21,10 @@ impl Replica {
 
     pub fn has_voter(&self, id: ReplicaId) -> bool {
         self.status.borrow().voters.contains(&id)
+    }
+
+    fn has_member(&self, id: ReplicaId) -> bool {
+        self.has_voter(id) || self.status.borrow().learners.contains(&id)
     }
 
     async fn dispatch(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
@@ -41,6 +42,10 @@ impl Replica {
             Message::Clear(starts) => self.answer_clearance(starts).await,
             _ if self.recovery() == RecoveryState::Recovering => Err(Refusal::Recovering),
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
+            // A replica that a move has dropped would hold its reader for entries that never come.
+            Message::ReadIndex | Message::UnconfirmedIndex if !self.has_member(from) => {
+                Err(Refusal::No)
+            }
             Message::ReadIndex => {
                 let commit = self.read_index_as_leader().await;
                 self.network.followers.hurry();
@@ -88,7 +93,11 @@ impl Replica {
             }
             Message::PreVote(request) => self.answer_pre_vote(from, request).await,
             Message::Vote(request) => self.answer_vote(request).await,
-            Message::CanLead => yes_if(self.may_campaign()),
+            Message::CanLead => yes_if(self.can_lead()),
+            Message::AwaitsEntries(commit) => {
+                let has_no_more = self.log.read().last() <= commit;
+                yes_if(has_no_more && self.has_space() && self.can_lead())
+            }
             Message::TransferLeader(request) => self.accept_transfer(request).await,
             Message::SnapshotOffer => yes_if(self.has_space() && self.wants_snapshot()),
             Message::SnapshotPieces { transfer, first, pieces } => {
@@ -107,14 +116,12 @@ impl Replica {
         yes_if(self.recovery() != RecoveryState::Recovering && self.vote().leader_id.term <= term)
     }
 
-    fn has_space(&self) -> bool {
-        self.context.config.entry_gate.as_ref().is_none_or(|gate| gate(self.key))
+    fn can_lead(&self) -> bool {
+        self.may_campaign() && !self.context.wal.space.is_short()
     }
 
-    fn reserve_for_backlog(&self, bytes: u64) -> bool {
-        let left = &self.context.backlog_bytes;
-        let take = |left: u64| left.checked_sub(bytes);
-        bytes == 0 || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
+    fn has_space(&self) -> bool {
+        self.context.config.entry_gate.as_ref().is_none_or(|gate| gate(self.key))
     }
 
     async fn append(
@@ -125,9 +132,9 @@ impl Replica {
         is_lazy: bool,
     ) -> Answer {
         let term = request.vote.leader_id.term;
-        let backlog_bytes = backlog_in(&request);
         if term >= self.vote().leader_id.term {
             self.handle_leader_heard(from, term, true);
+            self.indexes.announce(request.leader_commit);
             let unapplied = request
                 .leader_commit
                 .next_index()
@@ -141,7 +148,7 @@ impl Replica {
         yes_if(
             request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_space(),
         )?;
-        yes_if(self.reserve_for_backlog(backlog_bytes))?;
+        yes_if(self.context.wal.space.admit(self.new_command_bytes(&request)))?;
         if pipelined {
             self.await_log(request.prev_log_id.next_index()).await;
         }
@@ -152,6 +159,15 @@ impl Replica {
                 Reply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
             }
         })
+    }
+
+    /// Other entries are never refused for lack of space, so that a full group can still elect a leader.
+    fn new_command_bytes(&self, request: &AppendEntriesRequest<Types>) -> u64 {
+        let log = self.log.read();
+        let new = request.entries.iter().skip_while(|it| log.contains(Some(it.log_id)));
+        new.filter(|it| matches!(it.payload, EntryPayload::Normal(_)))
+            .map(engine::entry_bytes)
+            .sum()
     }
 
     /// Calls can overtake each other. Waiting for the earlier one is cheaper than a conflict.
@@ -219,18 +235,6 @@ impl Replica {
         });
         verdict.await.unwrap_or(false)
     }
-}
-
-/// The bytes of the entries that this follower has missed. A new leader names no commit until it has
-/// one of its own. The last few do not count, since every follower is a little behind at times.
-fn backlog_in(request: &AppendEntriesRequest<Types>) -> u64 {
-    let AppendEntriesRequest { vote, entries, leader_commit, .. } = request;
-    let is_old = |id: LogId| id.leader_id.term < vote.leader_id.term;
-    let missed = entries.iter().filter(|it| is_old(it.log_id) || Some(it.log_id) <= *leader_commit);
-    let bytes = missed.map(engine::entry_bytes).sum();
-    let is_last =
-        entries.last().is_some_and(|it| !is_old(it.log_id) && Some(it.log_id) >= *leader_commit);
-    if is_last && bytes <= SMALL_BACKLOG_BYTES { 0 } else { bytes }
 }
 
 pub(super) fn yes_if(condition: bool) -> Answer {

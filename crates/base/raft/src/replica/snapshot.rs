@@ -16,7 +16,7 @@ use std::time::Duration;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_disk::{Access, Disk, File, Queue, Space};
+use keyfall_disk::{Access, Class, Disk, File, Queue, Space};
 use keyfall_net::{Role, RpcError};
 use tokio::time::Instant;
 
@@ -99,7 +99,7 @@ struct Spool {
     pieces: u64,
     bytes: u64,
     disk: Arc<dyn Disk>,
-    keeps_headroom: bool,
+    class: Class,
     key: Arc<LessSafeKey>,
     parts: Vec<Part>,
     began: Instant,
@@ -123,11 +123,6 @@ fn file_bytes(space: Space) -> u64 {
     space.headroom_bytes() / 8
 }
 
-/// Half the headroom stays free, even while a file and the rows that come of it are both on the disk.
-fn has_space(space: Space, spooled: u64, more: u64) -> bool {
-    space.free_bytes >= more + space.headroom_bytes() / 2 + (spooled + more).min(file_bytes(space))
-}
-
 fn create_nameless(disk: &dyn Disk, group: GroupKey) -> io::Result<Arc<dyn File>> {
     let name = format!("spool-{group}.tmp");
     disk.remove(&name)?;
@@ -144,8 +139,8 @@ impl Spool {
             pieces: 0,
             bytes: 0,
             disk: config.disk.clone(),
-            // A key node's audit may fill the headroom, and has a reserve of its own for control.
-            keeps_headroom: config.role == Role::Storage,
+            // A key node's audit may have taken more than deferrable writes leave.
+            class: if config.role == Role::Storage { Class::Deferrable } else { Class::Recovery },
             key: Arc::new(LessSafeKey::new(key.map_err(io::Error::other)?)),
             parts: Vec::new(),
             began: Instant::now(),
@@ -157,7 +152,7 @@ impl Spool {
         if pieces.iter().any(|piece| piece.len() > MAX_PIECE_BYTES) {
             return Err(io::Error::other("a snapshot piece is larger than 4 MiB"));
         }
-        let Self { group, keeps_headroom, bytes: spooled, .. } = *self;
+        let Self { group, class, bytes: spooled, .. } = *self;
         let (disk, key, count) = (self.disk.clone(), self.key.clone(), pieces.len() as u64);
         let (number, last) = (self.parts.len(), self.parts.last().cloned());
         let part = self.disk.run(Queue::Writes, move || {
@@ -165,16 +160,16 @@ impl Spool {
             key.seal_in_place_append_tag(nonce(number), Aad::empty(), &mut bytes)
                 .map_err(io::Error::other)?;
             let space = disk.space()?;
-            if keeps_headroom && !has_space(space, spooled, bytes.len() as u64) {
-                return Err(io::Error::from(io::ErrorKind::StorageFull));
-            }
+            // A file and the rows that come of it are both on the disk for a while.
+            let more = bytes.len() as u64;
+            disk.admit(class, more + (spooled + more).min(file_bytes(space)))?;
             let end = last.map(|last| (last.file, last.offset + last.bytes as u64));
             let (file, offset) = match end.filter(|(_, end)| *end < file_bytes(space)) {
                 Some(end) => end,
                 None => (create_nameless(&*disk, group)?, 0),
             };
             file.write_at(&bytes, offset)?;
-            Ok(Part { number, file, offset, bytes: bytes.len() })
+            io::Result::Ok(Part { number, file, offset, bytes: bytes.len() })
         });
         let part = part.await?;
         self.bytes += part.bytes as u64;

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
+use keyfall_net::Score;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
@@ -14,7 +16,8 @@ use super::Replica;
 use crate::ReplicaId;
 use crate::core::checkpoint::{LogLimits, LogSize};
 use crate::core::liveness::{
-    Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
+    Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS, Progress,
+    RELUCTANCE_TICKS,
 };
 use crate::core::recovery::RecoveryState;
 use crate::engine::{self, LogId, Types, Vote};
@@ -40,6 +43,8 @@ pub struct Timers {
     pub members: Arc<Members>,
     /// This replica must give up leading or campaigning in terms up to this one.
     pub resigned_term: Option<u64>,
+    /// The last term in which this replica led, and its entries did not arrive.
+    undelivered_term: Option<u64>,
     probing: bool,
     /// Who has probed this leader since a quorum last had.
     probers: BTreeSet<ReplicaId>,
@@ -56,6 +61,7 @@ impl Timers {
             leader: None,
             members: Arc::new(members),
             resigned_term: None,
+            undelivered_term: None,
             probing: false,
             probers: BTreeSet::new(),
             last_acknowledged: None,
@@ -166,7 +172,7 @@ impl Replica {
     }
 
     /// Someone wants this group, so a silent leader is checked on now.
-    pub(super) fn handle_use(self: &Arc<Self>) {
+    pub fn handle_use(self: &Arc<Self>) {
         let mut timers = self.timers.lock();
         let Some(follower) = timers.follower() else { return };
         follower.handle_use();
@@ -269,12 +275,23 @@ impl Replica {
         self.checkpoint(limits);
     }
 
+    /// A leader whose entries did not arrive has the longest log, and would often win again.
+    fn reluctance_ticks(&self, timers: &Timers) -> u32 {
+        let has_just_failed = timers.undelivered_term.is_some_and(|term| timers.term <= term + 2);
+        let limps = self.context.net.score(self.id.node) == Score::Limping;
+        RELUCTANCE_TICKS * u32::from(has_just_failed || limps)
+    }
+
     fn tick_as_follower(self: &Arc<Self>, timers: &mut Timers, idle_probe_due: bool) {
         let trusts_leader = timers.follower().is_some_and(|follower| follower.trusts_leader());
-        let rank = if trusts_leader { 0 } else { timers.rank(self.id, self.key.0) };
+        let (rank, reluctance_ticks) = if trusts_leader {
+            (0, 0)
+        } else {
+            (timers.rank(self.id, self.key.0), self.reluctance_ticks(timers))
+        };
         let Some(follower) = timers.follower() else { return };
-        let actions =
-            follower.handle_tick(FollowerTick { idle_probe_due, rank, random: rand::random() });
+        let tick = FollowerTick { idle_probe_due, rank, reluctance_ticks, random: rand::random() };
+        let actions = follower.handle_tick(tick);
         // A leader that can call out but takes no calls is heard all the time.
         let is_unreachable = |leader: ReplicaId| self.context.net.is_silent(leader.node);
         if actions.probe_leader
@@ -291,7 +308,7 @@ impl Replica {
     }
 
     fn tick_as_leader(self: &Arc<Self>, timers: &mut Timers) {
-        let (acknowledged, has_uncommitted, synced_entries, is_overtaken) = {
+        let (acknowledged, has_uncommitted, committed, progress) = {
             let metrics = self.raft.data_metrics();
             let metrics = metrics.borrow_watched();
             let acknowledged = metrics.last_quorum_acked.map(|at| at.into_inner());
@@ -303,13 +320,15 @@ impl Replica {
             let synced = || metrics.replication.iter().flatten();
             let own = synced().find(|(id, _)| **id == self.id).and_then(|(_, last)| *last);
             let ahead = synced().filter(|(_, last)| **last > own).map(|(id, _)| *id);
-            let is_overtaken = timers.members.is_quorum(&ahead.collect());
-            (
-                acknowledged,
-                metrics.last_log > metrics.local_committed,
-                own.next_index(),
-                is_overtaken,
-            )
+            let committed = metrics.local_committed;
+            let laggards = synced().filter(|(_, last)| **last <= committed);
+            let progress = Progress {
+                committed_entries: committed.next_index(),
+                synced_entries: own.next_index(),
+                entries_of_laggards: laggards.map(|(_, last)| last.next_index()).sum(),
+                is_overtaken: timers.members.is_quorum(&ahead.collect()),
+            };
+            (acknowledged, metrics.last_log > committed, committed, progress)
         };
         let is_news = std::mem::replace(&mut timers.last_acknowledged, acknowledged)
             != acknowledged
@@ -321,10 +340,34 @@ impl Replica {
         if has_uncommitted {
             leading.handle_quorum_needed();
         }
-        match leading.handle_tick(synced_entries, is_overtaken) {
+        match leading.handle_tick(progress) {
             Some(LeaderAction::Heartbeat) => self.heartbeat(),
             Some(LeaderAction::StepDown) => timers.resigned_term = Some(timers.term),
+            Some(LeaderAction::CheckDelivery) => {
+                let term = timers.term;
+                self.spawn(|replica| replica.check_delivery(term, committed));
+            }
             None => {}
+        }
+    }
+
+    /// Followers that are full, barred or slow to sync would hold up any other leader too.
+    async fn check_delivery(self: Arc<Self>, term: u64, committed: Option<LogId>) {
+        let (members, followers) = (self.members(), &self.network.followers);
+        let mut others = members.voters();
+        others.retain(|id| {
+            *id != self.id && !followers.is_left_behind(*id) && !self.awaits_snapshot(*id)
+        });
+        let ask = async |voter| {
+            let answer = self.send(voter, Message::AwaitsEntries(committed), PROBE_TIMEOUT_TICKS);
+            answer.await.is_ok().then_some(voter)
+        };
+        let waiting = join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect();
+        let still_stands = self.raft.data_metrics().borrow_watched().local_committed == committed;
+        let mut timers = self.timers.lock();
+        if members.is_quorum(&waiting) && still_stands && timers.term == term {
+            tracing::warn!(group = self.key.0, "stepping down, since its entries do not arrive");
+            (timers.resigned_term, timers.undelivered_term) = (Some(term), Some(term));
         }
     }
 

@@ -35,8 +35,10 @@ const DRAFT: &str = "next.tmp";
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 12;
 /// A sync is much cheaper if the file need not grow, so a busy log is zeroed ahead by this much.
-pub const ZEROED_AHEAD_BYTES: usize = 256 << 10;
+const ZEROED_AHEAD_BYTES: usize = 256 << 10;
 const BUSY_FILE_BYTES: u64 = 32 << 10;
+/// Enough for a start and some elections.
+const LEAST_RUNWAY_BYTES: u64 = 64 << 10;
 
 pub struct Files {
     disk: Arc<dyn Disk>,
@@ -58,6 +60,8 @@ struct Tail {
     /// Up to the end of the last frame.
     bytes: u64,
     file_bytes: u64,
+    /// The file has its blocks up to here.
+    runway_end: u64,
     /// Of those `bytes`.
     digest: crc_fast::Digest,
 }
@@ -80,7 +84,24 @@ impl Tail {
     fn holding(content: &[u8], key: Option<Key>, file: Arc<dyn File>, salt: u64) -> Self {
         let (bytes, mut digest) = (content.len() as u64, digest());
         digest.update(content);
-        Self { key, file, salt, bytes, file_bytes: bytes, digest }
+        Self { key, file, salt, bytes, file_bytes: bytes, runway_end: 0, digest }
+    }
+
+    /// A truncation also frees the runway, so a little is taken back before another program can.
+    fn cut_off_rest(&mut self) -> io::Result<()> {
+        self.file.truncate(self.bytes)?;
+        (self.file_bytes, self.runway_end) = (self.bytes, 0);
+        _ = self.extend_runway(LEAST_RUNWAY_BYTES);
+        Ok(())
+    }
+
+    fn extend_runway(&mut self, bytes: u64) -> io::Result<()> {
+        let span = self.runway_end.max(self.bytes)..self.bytes + bytes;
+        if !span.is_empty() {
+            self.file.preallocate(span.clone())?;
+            self.runway_end = span.end;
+        }
+        Ok(())
     }
 }
 
@@ -122,9 +143,10 @@ impl Files {
         let tail = &mut self.tail;
         let end = tail.bytes + frame.len() as u64;
         if end > tail.file_bytes && tail.bytes >= BUSY_FILE_BYTES {
-            frame.resize(frame.len() + ZEROED_AHEAD_BYTES, 0);
+            let in_runway = tail.runway_end.saturating_sub(end) as usize;
+            frame.resize(frame.len() + ZEROED_AHEAD_BYTES.min(in_runway), 0);
         }
-        tail.file.write_patiently_at(&frame, tail.bytes)?;
+        self.disk.write_essential(|| tail.file.write_at(&frame, tail.bytes))?;
         tail.file.sync()?;
         tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
         tail.digest.update(&frame[..(end - tail.bytes) as usize]);
@@ -134,9 +156,17 @@ impl Files {
 
     /// Cuts off the zeroes. The mark of a clean stop counts only at the very end of the file.
     pub fn trim(&mut self) -> io::Result<()> {
-        self.tail.file.truncate(self.tail.bytes)?;
-        self.tail.file_bytes = self.tail.bytes;
+        self.tail.cut_off_rest()?;
         self.tail.file.sync()
+    }
+
+    /// How much can be appended without asking the volume for space.
+    pub fn runway_bytes(&self) -> u64 {
+        self.tail.runway_end.saturating_sub(self.tail.bytes)
+    }
+
+    pub fn extend_runway(&mut self, bytes: u64) -> io::Result<()> {
+        self.tail.extend_runway(bytes)
     }
 
     pub fn tail_bytes(&self) -> u64 {
@@ -161,7 +191,8 @@ impl Files {
             // Its bytes are in the clear, and only its presence counts.
             self.disk.replace_file(DAMAGED_FRAME, &[])?;
         }
-        self.tail = create(&*self.disk, self.newest + 1, self.key.clone())?;
+        self.tail =
+            self.disk.write_essential(|| create(&*self.disk, self.newest + 1, self.key.clone()))?;
         self.newest += 1;
         if self.key.is_none() {
             self.last_clear = self.newest;
@@ -298,6 +329,7 @@ fn replay(
     let file = disk.open(name, Access::Cached)?;
     let Frames { bytes, end: offset, salt, key } =
         read_frames(&*file, number, is_newest, key, replayed)?;
+    let mut tail = Tail::holding(&bytes[..offset], key, file, salt);
     if offset < bytes.len() {
         if !is_torn(&bytes, salt, offset) {
             tracing::warn!(
@@ -307,11 +339,11 @@ fn replay(
             );
             disk.replace_file(DAMAGED_FRAME, &bytes[offset..])?;
         }
-        file.truncate(offset as u64)?;
+        tail.cut_off_rest()?;
     }
     // A killed process may have left its last frame in the page cache only.
-    file.sync()?;
-    Ok(Tail::holding(&bytes[..offset], key, file, salt))
+    tail.file.sync()?;
+    Ok(tail)
 }
 
 /// Whether some sector of the bad frame at `offset` never reached the disk.
@@ -407,6 +439,7 @@ mod tests {
                 }
                 // Two large frames, so that the file is zeroed ahead.
                 _ => {
+                    files.extend_runway(1 << 20).ok()?;
                     let frame = Vec::from_iter([key; 4000].iter().map(record));
                     files.append(&frame).and_then(|()| files.append(&frame)).ok()?;
                     kept.insert(key);

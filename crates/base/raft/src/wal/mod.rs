@@ -3,8 +3,8 @@
 //! Each group's unpurged entries live in memory; the files are replayed only at a start. Whatever
 //! queues up during one sync goes out in the next. When the newest file has outgrown the live
 //! data, a new one is begun, each group's image is copied into it between other writes, and the
-//! older files are deleted. So an idle group pins nothing. A copy that does not fit waits, and the
-//! host purges its logs until it does.
+//! older files are deleted. So an idle group pins nothing. The logs shrink as the volume fills, so that
+//! the copy fits. After a sudden filling it waits until they have.
 //!
 //! Locks nest in this order: `groups`, a group's log, `queue`. A disk may run a job on the
 //! caller's thread, so none is held while a write is started.
@@ -12,29 +12,33 @@
 mod files;
 mod record;
 mod scrub;
+mod space;
+mod starts;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_disk::Disk;
+use keyfall_disk::{Class, Disk};
+use keyfall_types::{NodeId, Start};
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
+use self::files::Files;
 pub use self::files::Written;
-use self::files::{Files, ZEROED_AHEAD_BYTES};
 pub use self::record::{Change, GroupLog};
 use self::record::{CleanStop, CompleteLogs, Floors, Record};
+use self::space::LogSpace;
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
 use crate::proof::Proof;
 use crate::{GroupKey, HostConfig, OpenError, Timing};
 
-/// A file is replaced once it holds this much more than four times the live data.
-const SLACK_BYTES: u64 = 16 << 20;
+/// More than the image of a group without entries takes.
+const IMAGE_BYTES: u64 = 256;
 /// Images are added to a write until they come to this much.
 const COPY_STEP_BYTES: u64 = 256 << 10;
 
@@ -45,16 +49,15 @@ pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Wal {
     pub proof: Arc<Proof>,
+    pub space: LogSpace,
     disk: Arc<dyn Disk>,
     has_shown_damage: AtomicBool,
     is_sealed: AtomicBool,
     written: Mutex<Written>,
     /// The newest file must be replaced, whatever its size.
     is_rotten: AtomicBool,
-    /// While a copy waits for space: how many live bytes would fit.
-    scarce_space: Mutex<Option<u64>>,
-    /// A file of more bytes is replaced as soon as purges have left a quarter of it live.
-    wanted_file_bytes: AtomicU64,
+    does_copy_wait: AtomicBool,
+    synced_starts: Arc<Mutex<BTreeMap<NodeId, Start>>>,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -63,6 +66,8 @@ pub struct Wal {
 struct Groups {
     live: BTreeMap<GroupKey, Arc<Mutex<GroupLog>>>,
     destroyed: BTreeMap<GroupKey, u64>,
+    /// Includes what is not synced yet.
+    starts: BTreeMap<NodeId, Start>,
 }
 
 /// Bounded by what groups admit: leaders limit proposals, and each has few appends in flight.
@@ -97,8 +102,11 @@ impl Wal {
     ) -> Result<(Arc<Self>, CleanStop), OpenError> {
         let HostConfig { disk, log_must_exist, log_key, memory, .. } = config.clone();
         let same_disk = disk.clone();
-        let (files, mut replayed) =
-            disk.run(WRITES, move || Files::open(same_disk, log_must_exist, log_key)).await?;
+        let open = move || {
+            let space = LogSpace::new(&*same_disk);
+            Files::open(same_disk, log_must_exist, log_key).map(|opened| (opened, space))
+        };
+        let ((files, mut replayed), space) = disk.run(WRITES, open).await?;
         let (same_disk, ends) = (disk.clone(), std::mem::take(&mut replayed.ends));
         let check = move || {
             let proof = Proof::open(memory, &*same_disk, &ends);
@@ -121,17 +129,22 @@ impl Wal {
         let (has_shown_damage, is_sealed) = (has_shown_damage.into(), files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let written = Mutex::new(files.written());
-        let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
+        let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: 0 });
         let wal = Arc::new(Self {
             proof: Arc::new(proof),
+            space,
             disk,
             has_shown_damage,
             is_sealed,
             written,
             is_rotten: AtomicBool::new(false),
-            scarce_space: Mutex::default(),
-            wanted_file_bytes: u64::MAX.into(),
-            groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
+            does_copy_wait: AtomicBool::new(false),
+            synced_starts: Arc::new(Mutex::new(replayed.starts.clone())),
+            groups: Mutex::new(Groups {
+                live: live.collect(),
+                destroyed: replayed.destroyed,
+                starts: replayed.starts,
+            }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
         });
@@ -162,18 +175,9 @@ impl Wal {
         self.groups.lock().live.values().map(|log| log.lock().bytes).sum()
     }
 
-    /// If a copy waits for space, tries it again, and returns how many live bytes would have fitted.
-    pub fn retry_copy(self: &Arc<Self>) -> Option<u64> {
-        let usable_bytes = *self.scarce_space.lock();
-        usable_bytes.inspect(|_| self.wake_writer())
-    }
-
-    pub fn shrink_to(self: &Arc<Self>, file_bytes: Option<u64>) {
-        self.wanted_file_bytes.store(file_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
-        file_bytes.inspect(|_| self.wake_writer());
-    }
-
-    fn wake_writer(self: &Arc<Self>) {
+    /// Has the writer look at the volume, and take up a copy that waits for space.
+    pub fn review_space(self: &Arc<Self>) {
+        self.space.ask_for_review();
         // A waiter with no record runs the writer, and takes no space.
         let mut queue = self.queue.lock();
         if queue.waiters.is_empty() {
@@ -211,7 +215,7 @@ impl Wal {
     pub async fn seal(self: &Arc<Self>, timing: Timing) -> io::Result<()> {
         while !self.is_sealed.load(Ordering::Relaxed) {
             self.write(Record::Started).await?;
-            while self.scarce_space.lock().is_some() && !self.is_closed() {
+            while self.does_copy_wait.load(Ordering::Relaxed) && !self.is_closed() {
                 sleep(timing.tick).await;
             }
         }
@@ -328,28 +332,33 @@ impl Wal {
             self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
         }
         self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
+        if self.space.is_review_due(files) {
+            // If the volume cannot be measured, the last limits stay.
+            _ = self.space.review(&*self.disk, files, self.live_bytes());
+            *count_at_bytes = 0;
+        }
         let is_due = files.has_older_files()
             || self.is_rotten.load(Ordering::Relaxed)
             || files.key.is_some() && !files.is_sealed()
             || self.is_mostly_dead(files.tail_bytes(), count_at_bytes);
-        let is_too_large = files.tail_bytes() > self.wanted_file_bytes.load(Ordering::Relaxed);
-        let most_live_bytes =
-            if is_due { Some(u64::MAX) } else { is_too_large.then(|| files.tail_bytes() / 4) };
-        let scarce_space =
-            most_live_bytes.and_then(|most| self.space_if_scarce(to_copy.as_deref(), most));
-        *self.scarce_space.lock() = scarce_space;
-        if most_live_bytes.is_none() || scarce_space.is_some() {
+        let fits = is_due && self.copy_fits(files, to_copy.as_deref());
+        self.does_copy_wait.store(is_due && !fits, Ordering::Relaxed);
+        if !fits {
             return Ok(());
         }
         if !files.has_older_files() {
             self.is_rotten.store(false, Ordering::Relaxed);
-            *count_at_bytes = SLACK_BYTES;
+            *count_at_bytes = 0;
             files.start_next()?;
+            _ = self.space.review(&*self.disk, files, self.live_bytes());
         }
         let groups = self.groups.lock();
         let to_copy = to_copy.get_or_insert_with(|| {
             for (group, serial) in &groups.destroyed {
                 self.push(Record::Destroyed(*group, *serial), None);
+            }
+            if !groups.starts.is_empty() {
+                self.push(Record::Starts(groups.starts.clone()), None);
             }
             groups.live.keys().copied().collect()
         });
@@ -370,24 +379,35 @@ impl Wal {
         if file_bytes < *count_at_bytes {
             return false;
         }
-        let is_mostly_dead = file_bytes >= SLACK_BYTES + 4 * self.live_bytes();
+        let slack_bytes = (self.space.most_live_bytes() / 4).max(COPY_STEP_BYTES);
+        let is_mostly_dead = file_bytes >= slack_bytes + 4 * self.bytes_of(None);
         if !is_mostly_dead {
             *count_at_bytes = file_bytes + COPY_STEP_BYTES;
         }
         is_mostly_dead
     }
 
-    /// How many live bytes fit, up to `most_bytes`, if the logs of `to_copy`, or else of all groups, have more.
-    fn space_if_scarce(&self, to_copy: Option<&[GroupKey]>, most_bytes: u64) -> Option<u64> {
-        let free_bytes = self.disk.space().map_or(u64::MAX, |space| space.free_bytes);
-        // The rest is for the writes that come meanwhile.
-        let usable_bytes =
-            most_bytes.min(free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3);
-        let bytes_of = |keys: &[GroupKey]| {
-            let groups = self.groups.lock();
-            keys.iter().filter_map(|key| groups.live.get(key)).map(|log| log.lock().bytes).sum()
-        };
-        (to_copy.map_or_else(|| self.live_bytes(), bytes_of) > usable_bytes).then_some(usable_bytes)
+    fn copy_fits(&self, files: &Files, to_copy: Option<&[GroupKey]>) -> bool {
+        let bytes = self.bytes_of(to_copy);
+        // A new file frees the old one's runway, which another program may take. Only rot is worth that.
+        let may_free_runway = self.is_rotten.load(Ordering::Relaxed) && !files.has_older_files();
+        may_free_runway && bytes <= files.runway_bytes() / 2
+            || self.disk.admit(Class::Recovery, bytes).is_ok()
+    }
+
+    /// What the images of `to_copy`, or else of all groups, take in a file.
+    fn bytes_of(&self, to_copy: Option<&[GroupKey]>) -> u64 {
+        let groups = self.groups.lock();
+        let image_bytes = |log: &Arc<Mutex<GroupLog>>| IMAGE_BYTES + log.lock().bytes;
+        match to_copy {
+            Some(keys) => keys.iter().filter_map(|key| groups.live.get(key)).map(image_bytes).sum(),
+            None => {
+                let destroyed_bytes = groups.destroyed.len() * size_of::<(GroupKey, u64)>();
+                let starts_bytes = groups.starts.len() * size_of::<(NodeId, Start)>();
+                groups.live.values().map(image_bytes).sum::<u64>()
+                    + (destroyed_bytes + starts_bytes) as u64
+            }
+        }
     }
 }
 

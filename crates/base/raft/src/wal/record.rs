@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use keyfall_types::{NodeId, Start};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::Written;
+use crate::core::starts::raise;
 use crate::engine::{self, LogEntry, LogId, Vote};
 use crate::machine::Position;
 use crate::{GroupKey, ReplicaId};
@@ -22,6 +24,8 @@ pub enum Record {
     Stopped(CompleteLogs),
     /// Ahead of `Stopped`: the floor of each replica's last recovery.
     Floors(Floors),
+    /// From format 5: the latest start that a key voter knows of each node.
+    Starts(BTreeMap<NodeId, Start>),
 }
 
 pub type CompleteLogs = BTreeMap<GroupKey, BTreeSet<ReplicaId>>;
@@ -129,6 +133,7 @@ pub struct Replayed {
     /// Empty unless the log ends with a clean stop.
     pub complete: CompleteLogs,
     pub floors: Floors,
+    pub starts: BTreeMap<NodeId, Start>,
     /// Of the last two frames, in order.
     pub ends: Vec<Written>,
 }
@@ -157,6 +162,7 @@ impl Replayed {
             }
             Record::Started => self.floors.clear(),
             Record::Floors(floors) => self.floors = floors,
+            Record::Starts(starts) => raise(&mut self.starts, &starts),
             Record::Stopped(complete) => self.complete = complete,
         }
     }

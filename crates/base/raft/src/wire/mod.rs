@@ -59,7 +59,7 @@ pub enum Message {
     Append {
         request: AppendEntriesRequest<Types>,
         pipelined: bool,
-        /// No quorum needs this follower now, so the next append will be late.
+        /// Another follower watches the leader, so this one probes only after a longer silence.
         is_lazy: bool,
     },
     PreVote(VoteRequest<Types>),
@@ -107,6 +107,9 @@ pub enum Message {
     },
     /// Which replica of this group does your node have? Only an order of format 5 leads to this.
     Find,
+    /// Does your log end by this commit, though you would take more, and could lead?
+    #[serde(with = "keyfall_types::only_v5")]
+    AwaitsEntries(Option<LogId>),
 }
 
 /// Whose clearance a replica may keep as it answers a recovery.

@@ -7,10 +7,8 @@ use std::time::Duration;
 use keyfall_net::{Net, Queue, RpcError};
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
 
 use super::{Answer, Batch, Bulk, Envelope, Message, Refusal};
-use crate::core::spacing::Spacing;
 use crate::core::starts::Starts;
 use crate::{Absence, GroupKey, ReplicaId};
 
@@ -26,61 +24,10 @@ enum Kind {
     Synced,
 }
 
-#[derive(Default)]
-struct PeerQueue {
-    waiting: Queue<Waiting, Answer>,
-    /// Only readers are reported to it, so it delays nothing else.
-    spacing: Mutex<Spacing>,
-}
+type PeerQueue = Queue<Waiting, Answer>;
 
-struct Reader<'a>(&'a PeerQueue);
-
-impl Drop for Reader<'_> {
-    fn drop(&mut self) {
-        self.0.spacing.lock().handle_reader_left();
-    }
-}
-
-impl PeerQueue {
-    fn due(&self) -> Option<Instant> {
-        self.spacing.lock().due(Instant::now())
-    }
-
-    async fn call(
-        &self,
-        all: &PeerQueues,
-        to: NodeId,
-        envelopes: Vec<Envelope>,
-        timeout: Duration,
-    ) -> Result<Vec<Answer>, RpcError> {
-        let began = Instant::now();
-        self.spacing.lock().handle_sent(began);
-        let answers = all.call(to, envelopes, timeout).await?;
-        self.spacing.lock().handle_answered(began.elapsed());
-        Ok(answers)
-    }
-
-    async fn drain(self: Arc<Self>, all: Arc<PeerQueues>, to: NodeId) {
-        loop {
-            while let Some(due) = self.due().filter(|_| !self.waiting.has_full_batch()) {
-                sleep_until(due).await;
-            }
-            let Some(batch) = self.waiting.take(|(envelope, _)| envelope.message.bytes() as usize)
-            else {
-                return;
-            };
-            let timeout = batch.iter().map(|((_, timeout), _)| *timeout).max().unwrap_or_default();
-            let (mut envelopes, mut callers) = (Vec::<Envelope>::new(), Vec::new());
-            for ((envelope, _), caller) in batch {
-                let same = envelopes.iter().position(|earlier| earlier.is_same_read(&envelope));
-                callers.push((caller, same.unwrap_or(envelopes.len())));
-                envelopes.extend(same.is_none().then_some(envelope));
-            }
-            let answers = self.call(&all, to, envelopes, timeout).await;
-            callers.into_iter().for_each(|(caller, at)| _ = caller.send(answer_at(&answers, at)));
-        }
-    }
-}
+/// Besides that of a message which found none under way.
+const CALLS_UNDER_WAY: usize = 3;
 
 fn answer_at(answers: &Result<Vec<Answer>, RpcError>, at: usize) -> Answer {
     answers
@@ -123,24 +70,32 @@ impl PeerQueues {
         self.net.call(to, Batch(envelopes, self.starts.ends_of_call_to(to)), timeout).await
     }
 
+    async fn drain(self: Arc<Self>, queue: Arc<PeerQueue>, to: NodeId) {
+        while let Some(batch) = queue.take(|(envelope, _)| envelope.message.bytes() as usize) {
+            let timeout = batch.iter().map(|((_, timeout), _)| *timeout).max().unwrap_or_default();
+            let (mut envelopes, mut callers) = (Vec::<Envelope>::new(), Vec::new());
+            for ((envelope, _), caller) in batch {
+                let same = envelopes.iter().position(|earlier| earlier.is_same_read(&envelope));
+                callers.push((caller, same.unwrap_or(envelopes.len())));
+                envelopes.extend(same.is_none().then_some(envelope));
+            }
+            let answers = self.call(to, envelopes, timeout).await;
+            callers.into_iter().for_each(|(caller, at)| _ = caller.send(answer_at(&answers, at)));
+        }
+    }
+
     /// A message joins only a call that has not left, so its answer is later than it is.
     async fn merge(self: &Arc<Self>, kind: Kind, envelope: Envelope, timeout: Duration) -> Answer {
         let to = envelope.to.node;
         let queue = self.queues.lock().entry((to, kind)).or_default().clone();
-        let _reader = (kind == Kind::Read).then(|| {
-            queue.spacing.lock().handle_reader_came();
-            Reader(&queue)
-        });
         // Quick messages come from many groups at once, so they are worth a task that merges.
         if kind != Kind::Quick
-            && queue.due().is_none()
-            && let Some(_turn) = queue.waiting.turn()
+            && let Some(_turn) = queue.turn()
         {
-            return answer_at(&queue.call(self, to, vec![envelope], timeout).await, 0);
+            return answer_at(&self.call(to, vec![envelope], timeout).await, 0);
         }
-        let most_calls = if kind == Kind::Read { 1 } else { 3 };
-        let start = || _ = tokio::spawn(queue.clone().drain(self.clone(), to));
-        let answered = queue.waiting.push((envelope, timeout), most_calls, start);
+        let start = || _ = tokio::spawn(self.clone().drain(queue.clone(), to));
+        let answered = queue.push((envelope, timeout), CALLS_UNDER_WAY, start);
         match tokio::time::timeout(timeout, answered.or(Err(RpcError::Overloaded))?).await {
             Ok(answer) => answer.unwrap_or(Err(RpcError::Broken.into())),
             Err(_) => Err(RpcError::Timeout.into()),

@@ -82,15 +82,15 @@ async fn measure(share_followers: bool) -> (u64, [Duration; 2]) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn groups_with_the_same_followers_share_their_calls() {
+async fn groups_with_the_same_followers_wait_for_nothing() {
     let (calls, [read, write]) = measure(true).await;
-    assert!(calls < 370 && read.as_millis() <= 11 && write.as_millis() <= 2);
+    assert!(calls < 633 && read.as_millis() <= 2 && write.as_millis() <= 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn groups_with_their_own_followers_wait_for_nothing() {
     let (calls, [read, write]) = measure(false).await;
-    assert!(calls < 550 && read.as_millis() <= 2 && write.as_millis() <= 2);
+    assert!(calls < 633 && read.as_millis() <= 2 && write.as_millis() <= 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,6 +115,20 @@ async fn frozen_followers_delay_only_the_first_requests() {
             cluster.group(1).read_barrier().await.unwrap();
             assert!(began.elapsed().as_millis() <= limit_ms, "{frozen:?}: {:?}", began.elapsed());
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_commits_on_whichever_two_followers_answer_first() {
+    for stalled in [[2, 3], [2, 4], [3, 5], [4, 5]] {
+        let cluster = Cluster::of(5).await;
+        cluster.network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+        cluster.commit("first").await;
+        sleep(Duration::from_millis(20)).await;
+        cluster.cut(1, &stalled);
+        let began = Instant::now();
+        cluster.group(1).propose("second".into()).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::from_millis(2), "{stalled:?}");
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,8 +35,12 @@ pub struct Cluster {
     pub starts_are_known: bool,
     /// What a key node's clock says as it starts.
     pub date: Timestamp,
+    pub may_store_starts: Arc<AtomicBool>,
     absences: Arc<Mutex<BTreeMap<u32, Absence>>>,
+    /// For the latest process of each node.
+    is_cut_off: BTreeMap<u32, Arc<AtomicBool>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
+    pub role: Role,
     pub entry_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
@@ -60,8 +65,11 @@ impl Cluster {
             log_key: None,
             starts_are_known: true,
             date: Timestamp(0),
+            may_store_starts: Arc::new(true.into()),
             absences: Arc::default(),
+            is_cut_off: BTreeMap::new(),
             vote_gates: BTreeMap::new(),
+            role: Role::Storage,
             entry_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
@@ -114,17 +122,19 @@ impl Cluster {
         let log = self.log_folder.map_or(Ok(disk.clone()), |name| disk.folder(name))?;
         let memory = self.memories.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let absences = self.absences.clone();
+        let is_cut_off = Arc::<AtomicBool>::default();
+        self.is_cut_off.insert(node, is_cut_off.clone());
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let known = Vec::from_iter(self.starts.keys().copied());
+        let may_store_starts = self.may_store_starts.clone();
         let config = HostConfig {
+            may_store_starts: Arc::new(move || may_store_starts.load(Ordering::SeqCst)),
             starts: self.starts.clone(),
-            absence: Arc::new(move |node| {
-                absences.lock().get(&node.0).copied().unwrap_or_default()
+            absence: Arc::new(move |node| match is_cut_off.load(Ordering::SeqCst) {
+                true => Absence::Abandoned,
+                false => absences.lock().get(&node.0).copied().unwrap_or_default(),
             }),
-            possible_holders: Arc::new(move || keyfall_raft::PossibleHolders {
-                awaited: known.clone(),
-                others: Vec::new(),
-            }),
+            possible_holders: Arc::new(move || Some(known.clone())),
             memory: Some(Arc::new(memory.clone())),
             clean_stop: clean_stop && self.starts_are_known,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
@@ -132,10 +142,10 @@ impl Cluster {
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
             entry_gate: self.entry_gates.get(&node).cloned(),
-            ..HostConfig::new(log, incarnation, Role::Storage)
+            ..HostConfig::new(log, incarnation, self.role)
         };
         let journals = Journals::new(disk);
-        let net = self.network.join(NodeId(node), Role::Storage);
+        let net = self.network.join(NodeId(node), self.role);
         self.nets.insert(node, net.clone());
         let host = match self.starts_are_known {
             true => Host::open(net, config, journals.clone()).await?,
@@ -215,6 +225,14 @@ impl Cluster {
 
     pub fn cut(&self, node: u32, others: &[u32]) {
         others.iter().for_each(|other| self.network.cut(NodeId(node), NodeId(*other)));
+    }
+
+    /// Until the flag is cleared, this process calls and answers nobody, though a copy of it may.
+    /// It takes all others for abandoned meanwhile, so it must have recovered.
+    pub fn cut_off_process(&self, node: u32) -> Arc<AtomicBool> {
+        assert!(self.host(node).is_complete());
+        self.is_cut_off[&node].store(true, Ordering::SeqCst);
+        self.is_cut_off[&node].clone()
     }
 
     pub fn nodes(&self) -> Vec<u32> {

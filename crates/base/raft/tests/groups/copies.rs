@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use keyfall_raft::{Applied, Source};
 use keyfall_types::{NodeId, Timestamp};
 
 use crate::cluster::{Cluster, GROUP, confirmed_leader, eventually, seconds};
@@ -136,4 +137,109 @@ async fn a_key_voter_that_restarts_learns_of_the_copy_again() {
     cluster.crash(2).await;
     cluster.network.heal();
     eventually("the original gives way", || replaced.status().removed).await;
+}
+
+/// What happens between a copy's recovery and its next start.
+#[derive(PartialEq)]
+enum Meanwhile {
+    Nothing,
+    ItsDiskGoesBack,
+    LogsMoveToNewFiles,
+    FormatRises,
+}
+
+/// All but node 2's original lose power, and the copy's clock goes back. The copy and node 1 then
+/// commit without node 3, which is the only one that the original finds when it wakes.
+async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
+    let mut cluster = Cluster::of_key_nodes(0);
+    cluster.date = Timestamp(1000);
+    cluster.may_store_starts.store(meanwhile != Meanwhile::FormatRises, Ordering::SeqCst);
+    let mut cluster = cluster.found(3).await;
+    let old_disk = cluster.copy_disk(2).await;
+    // Neither that disk nor the others' own recoveries know of the original's start.
+    cluster.crash(2).await;
+    cluster.date = Timestamp(1500);
+    cluster.start(2).await;
+    eventually("its recovery", || cluster.group(2).is_complete()).await;
+    let (is_cut_off, its_net) = (cluster.cut_off_process(2), cluster.nets[&2].clone());
+    let original = cluster.start_copy(2, &[]).await;
+    eventually("its recovery", || cluster.group(2).is_complete()).await;
+    let has_first_file = |node| cluster.disks[&node].files().contains_key("000000000001.log");
+    assert!((1..=3).all(has_first_file));
+    while meanwhile == Meanwhile::LogsMoveToNewFiles && (1..=3).any(has_first_file) {
+        cluster.commit(vec![0; 64 << 10]).await;
+    }
+    if meanwhile == Meanwhile::FormatRises {
+        seconds(1).await;
+        let before = cluster.copy_disk(3).await;
+        cluster.may_store_starts.store(true, Ordering::SeqCst);
+        seconds(1).await;
+        assert!(cluster.copy_disk(3).await != before, "the starts are stored only now");
+    }
+    for node in 1..=3 {
+        cluster.crash(node).await;
+    }
+    if meanwhile == Meanwhile::ItsDiskGoesBack {
+        cluster.replace_disk(2, &old_disk);
+    }
+    for (node, date) in [(1, 2000), (2, 0), (3, 2000)] {
+        cluster.date = Timestamp(date);
+        cluster.start(node).await;
+    }
+    cluster.converge(GROUP).await;
+    seconds(1).await;
+    cluster.network.isolate(NodeId(3));
+    cluster.commit("b").await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.network.heal();
+
+    cluster.network.reinstate(&its_net);
+    is_cut_off.store(false, Ordering::SeqCst);
+    seconds(20).await;
+    let leader = |cluster: &Cluster| {
+        cluster.find_leader(GROUP).or(original.group(GROUP).filter(|it| it.is_leader()))
+    };
+    if let Some(leader) = leader(&cluster) {
+        assert!(leader.propose("c".into()).await.is_err(), "it commits in the place of b");
+    }
+    cluster.start(1).await;
+    confirmed_leader(|| leader(&cluster)).await.propose("d".into()).await.unwrap();
+    let has_both = || cluster.commands(3, GROUP).ends_with(&["b".into(), "d".into()]);
+    eventually("node 3 has both commands", has_both).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_voters_copy_outranks_its_original_after_a_power_cut_whatever_the_date() {
+    cut_power_beside_an_original(Meanwhile::Nothing).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_other_key_voters_keep_the_number_of_a_copy_whose_disk_goes_back() {
+    cut_power_beside_an_original(Meanwhile::ItsDiskGoesBack).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_numbers_of_starts_outlast_the_file_that_first_held_them() {
+    cut_power_beside_an_original(Meanwhile::LogsMoveToNewFiles).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_numbers_of_earlier_starts_are_stored_once_the_format_allows_it() {
+    cut_power_beside_an_original(Meanwhile::FormatRises).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
+    let mut cluster = led_by_the_first(3).await;
+    let original = cluster.start_copy(2, &[]).await;
+    eventually("its recovery", || cluster.group(2).is_complete()).await;
+    let [original, copy, third] =
+        [original.group(GROUP).unwrap(), cluster.group(2), cluster.group(3)]
+            .map(|group| group.vouch().unwrap());
+    let applied = Applied::founded(&Vec::from_iter(cluster.group(3).status().voters));
+    let source = Source { replica: third.replica, applied, led_term: None };
+    let suffices =
+        |vouch| source.is_current(&[vouch, &third].map(|it| (it, Default::default())), u64::MAX);
+    assert!(suffices(&copy) && !suffices(&original));
 }

@@ -124,7 +124,10 @@ impl Machine for Journal {
 
     async fn make_durable(&self) -> io::Result<()> {
         let owner = self.owner.upgrade().ok_or_else(|| io::Error::other("crashed"))?;
-        owner.disk.replace_file(&self.name, &postcard::to_stdvec(&*self.state.lock()).unwrap())
+        owner
+            .disk
+            .replace_file(&self.name, &postcard::to_stdvec(&*self.state.lock()).unwrap())
+            .map_err(keyfall_raft::NoSpace::if_full)
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {

@@ -271,3 +271,34 @@ async fn a_leader_whose_disk_hangs_stays_while_no_quorum_of_others_does_better()
         assert_eq!((written.is_ok(), leader.status().term), (true, term), "{hung:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_replaced_in_three_seconds() {
+    for voters in [3, 5] {
+        let cluster = Cluster::of(voters).await;
+        cluster.network.watch(|message| {
+            Duration::from_hours((message.from.0 == 1 && message.bytes > 1500).into())
+        });
+        let (began, old) = (Instant::now(), cluster.group(1));
+        let is_replaced = || (2..=voters).any(|node| cluster.group(node).is_leader());
+        _ = tokio::join!(
+            old.propose(vec![1; 2000].into()),
+            eventually("another leads", is_replaced)
+        );
+        cluster.commit(vec![2; 2000]).await;
+        assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_stays_while_its_followers_have_its_entries_and_are_slow_to_sync_them() {
+    let cluster = Cluster::of(3).await;
+    let leader = cluster.group(1);
+    let term = leader.status().term;
+    [2, 3].iter().for_each(|node| cluster.disks[node].hold_jobs());
+    let (written, ()) = tokio::join!(leader.propose("b".into()), async {
+        seconds(4).await;
+        [2, 3].iter().for_each(|node| cluster.disks[node].release_jobs());
+    });
+    assert_eq!((written.is_ok(), leader.status().term), (true, term));
+}

@@ -235,18 +235,73 @@ async fn sealing_waits_for_space_too() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failed_write_stops_the_host_and_acknowledges_nothing_more() {
-    let cluster = Cluster::of(1).await;
-    cluster.disks[&1].set_capacity(1 << 20);
+    let mut cluster = Cluster::new(0);
+    cluster.disks.insert(1, keyfall_disk::MemoryDisk::new(SMALL_DISK_BYTES));
+    let cluster = cluster.found(1).await;
     let group = cluster.group(1);
-    for _ in 0..1000 {
-        if group.propose(vec![1; 100_000].into()).await.is_err() {
-            break;
-        }
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    }
+    // The command is longer than the runway, and comes before the host has seen the volume fill.
+    fill_volume(&cluster, 1);
+    assert!(group.propose(vec![1; 1 << 20].into()).await.is_err());
     cluster.disks[&1].set_capacity(DISK_BYTES);
     assert!(group.propose("more".into()).await.is_err());
     assert!(cluster.host(1).failed().await.contains("no storage space"));
+}
+
+const SMALL_DISK_BYTES: u64 = 32 << 20;
+
+fn fill_volume(cluster: &Cluster, node: u32) {
+    use keyfall_disk::{Access, Disk};
+    let disk = &cluster.disks[&node];
+    disk.set_capacity(SMALL_DISK_BYTES);
+    let file = disk.open("stranger", Access::Cached);
+    let file = file.or_else(|_| disk.create("stranger", Access::Cached)).unwrap();
+    file.allocate(file.size().unwrap() + disk.space().unwrap().free_bytes).unwrap();
+}
+
+async fn assert_runs_on(cluster: &Cluster, node: u32) {
+    let failure = timeout(Duration::from_secs(2), async { cluster.host(node).failed().await });
+    assert_eq!(failure.await.ok(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_stays_within_a_volume_that_is_far_smaller_than_its_usual_limits() {
+    let cluster = with_idle_log().await;
+    cluster.disks[&1].at("log").set_capacity(12 << 20);
+    for _ in 0..600 {
+        cluster.group(1).propose(vec![1; 50_000].into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    first_file_goes_and_nothing_is_lost(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn volumes_with_no_free_byte_refuse_commands_and_still_elect_a_leader() {
+    let mut cluster = Cluster::of(3).await;
+    (1..=3).for_each(|node| fill_volume(&cluster, node));
+    seconds(1).await;
+    let (leader, mut accepted) = (cluster.leader(GROUP).await, 0);
+    while leader.propose(vec![1; 100_000].into()).await.is_ok() {
+        accepted += 1;
+    }
+    assert!(accepted > 20, "the runway took only {accepted} commands");
+    for node in 1..=3 {
+        assert_runs_on(&cluster, node).await;
+    }
+    cluster.crash(leader.status().leader.unwrap().node.0).await;
+    seconds(5).await;
+    cluster.leader(GROUP).await.read_barrier().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_node_whose_volume_is_full_hands_its_leadership_to_one_that_has_space() {
+    let mut cluster = Cluster::new(0);
+    cluster.role = keyfall_net::Role::Key;
+    let cluster = cluster.found(3).await;
+    let leader = async || cluster.leader(GROUP).await.status().leader.unwrap().node.0;
+    let with_space = leader().await % 3 + 1;
+    (1..=3).filter(|node| *node != with_space).for_each(|node| fill_volume(&cluster, node));
+    seconds(5).await;
+    assert_eq!(leader().await, with_space);
 }
 
 #[tokio::test(start_paused = true)]

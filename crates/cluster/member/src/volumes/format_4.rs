@@ -71,7 +71,8 @@ formats! {
 }
 
 impl Volumes {
-    pub(super) fn is_format_4(&self) -> bool {
+    /// Whether the earlier release may have been the last to run on this data directory.
+    pub fn is_format_4(&self) -> bool {
         self.0.is_format_4.load(Ordering::SeqCst)
     }
 }

@@ -147,7 +147,8 @@ impl Shared {
     }
 
     async fn stamp(&self, stamped: &Arc<StampedVolume>) {
-        let (mut stamping, kind) = (pin!(self.try_stamp(stamped)), stamped.stamper.kind);
+        let kind = stamped.stamper.kind;
+        let mut stamping = pin!(self.time_sync(kind, self.try_stamp(stamped)));
         let outcome = match timeout(STAMP_LIMIT, &mut stamping).await {
             // Only a stamp in time ends the trouble, or a volume that crawls would never be sick for long.
             Ok(outcome) => {

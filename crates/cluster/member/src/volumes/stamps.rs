@@ -225,6 +225,25 @@ impl Volumes {
         if self.age_of(VolumeKind::Keys) != Age::Behind {
             return Ok(());
         }
+        self.distrust_keys_volume()
+    }
+
+    /// How many stamps `keys/` has had that the data directory has not noted. A crash explains one.
+    pub fn unnoted_stamps_of_keys(&self) -> u64 {
+        let prefix = format!("{}/", VolumeKind::Keys.path(Incarnation::FIRST));
+        match (self.read_stamp(&*self.0.data_dir, &prefix), self.note_of(VolumeKind::Keys)) {
+            (Reading::Found(found, _), Some(note)) => {
+                found.counter.0.saturating_sub(note.stamp.counter.0)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Makes any `keys/` count as swapped until control has recorded that, if one was ever stamped.
+    pub fn distrust_keys_volume(&self) -> io::Result<()> {
+        if self.note_of(VolumeKind::Keys).is_none() {
+            return Ok(());
+        }
         let raise = |root: &mut Superblock| {
             let note = root.disk.notes.entry(VolumeKind::Keys);
             note.and_modify(|note| note.stamp.counter.0 += ABOVE_ANY_VOLUME);

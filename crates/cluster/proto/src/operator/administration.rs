@@ -55,6 +55,9 @@ pub enum Administration {
     /// The node of this name votes without its recovery. This only audits that, and remembers the order.
     #[serde(with = "keyfall_types::only_v5")]
     SkipRecovery(String),
+    /// From control's leader, after its search.
+    #[serde(with = "keyfall_types::only_v5")]
+    WriteOff(crate::write_off::FruitlessSearch),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.
@@ -65,6 +68,16 @@ pub struct RecordLockRelease {
     pub bypasses_retention: bool,
     /// The version's id. An object's name stays out of the audit, which is not sealed.
     pub version: String,
+}
+
+/// A gateway is about to replace a bucket's lifecycle rules, and may once this is answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordLifecycleChange {
+    pub tenant: TenantId,
+    pub access_key: String,
+    /// It tells the bucket, whose name stays out of the audit.
+    pub bucket_created: keyfall_types::Timestamp,
+    pub enabled_rules: usize,
 }
 
 /// A voter asks only itself this, and needs no leader for it.
@@ -86,5 +99,6 @@ pub enum NoVote {
 requests! {
     Administer => ControlResult<()>, "operator.administer", Background, [Key];
     RecordLockRelease => ControlResult<()>, "control.record-lock-release", Foreground, [Storage];
+    RecordLifecycleChange => ControlResult<()>, "control.record-lifecycle", Foreground, [Storage];
     WhyNoVote => Option<NoVote>, "operator.why-no-vote", Consensus, [Key];
 }

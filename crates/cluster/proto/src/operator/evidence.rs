@@ -12,6 +12,42 @@ use crate::audit::ChainHead;
 use crate::certificate::Certificate;
 use crate::control::ControlResult;
 
+/// Every node stores it with its view, for each version that was revoked.
+const MAX_REASON_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    pub reason: Option<String>,
+    pub leaked_at: Option<Timestamp>,
+}
+
+impl Incident {
+    pub fn check(&self, now: Timestamp) -> Result<(), String> {
+        let is_unfit =
+            |text: &String| text.len() > MAX_REASON_BYTES || text.chars().any(char::is_control);
+        if self.reason.as_ref().is_some_and(is_unfit) {
+            return Err(format!("a reason has at most {MAX_REASON_BYTES} bytes, on one line"));
+        }
+        // The operator's clock may be a little ahead.
+        if self.leaked_at > Some(now.plus(std::time::Duration::from_mins(5))) {
+            return Err("the time of the leak is in the future".into());
+        }
+        Ok(())
+    }
+}
+
+/// Each part follows a semicolon.
+impl std::fmt::Display for Incident {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.leaked_at.iter().try_for_each(|time| write!(f, "; leaked at {time}"))?;
+        self.reason.iter().try_for_each(|reason| write!(f, "; reason: {reason}"))
+    }
+}
+
+/// From when on a read of what the tenant's newest job exposed counts: the leak, or else the revocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExposedSince(pub keyfall_types::TenantId);
+
 /// Waits a few seconds for one that is about to be issued.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCertificate {
@@ -62,6 +98,7 @@ pub struct CertificateSummary {
 pub struct CertifiedHeads;
 
 requests! {
+    GetExposedSince => ControlResult<Timestamp>, "operator.exposed-since", Background, [Key];
     SignCertificate => Option<Signature>, "operator.sign-certificate", Background, [Key];
     SignVoters => Option<Signature>, "operator.sign-voters", Background, [Key];
     GetVoterList => ControlResult<Option<VoterList>>, "operator.voter-list", Background, [Key];

@@ -44,6 +44,9 @@ pub struct Order {
     /// Numbers the commands of an order that is too large for one.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub part: u32,
+    /// What an order to revoke says of its cause.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub incident: Option<std::sync::Arc<Incident>>,
 }
 
 impl Order {

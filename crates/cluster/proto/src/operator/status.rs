@@ -133,6 +133,11 @@ pub struct ClusterStatus {
     /// What harms nothing now, but would if every key node were lost.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub warnings: Vec<Blocker>,
+    /// These two are of all nodes' clients together, in the last ten seconds.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub read_p99_us: u32,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub write_p99_us: u32,
 }
 
 /// Replies with a warning if a restore could undo an order that was given before. Needs format 5.

@@ -40,6 +40,26 @@ pub struct AccessKeyInfo {
     pub created_at: Timestamp,
     /// As in [`CreatedTenant`].
     pub revision: Revision,
+    /// It may have been used for up to twice [`NOTE_KEY_USE_EVERY`] after this.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub last_used_at: Option<Timestamp>,
+}
+
+/// Each note of a key's use takes a commit, so they are rare.
+pub const NOTE_KEY_USE_EVERY: std::time::Duration = std::time::Duration::from_mins(30);
+
+/// A gateway has accepted signatures of these access keys just now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteKeyUses(pub Vec<String>);
+
+/// A gateway is about to change a bucket's Object Lock configuration, and may once this is answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordLockChange {
+    pub tenant: keyfall_types::TenantId,
+    pub access_key: String,
+    /// It tells the bucket, whose name stays out of the audit.
+    pub bucket_created: Timestamp,
+    pub default_retention: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +106,8 @@ pub enum Emptiness {
 }
 
 requests! {
+    NoteKeyUses => ControlResult<()>, "control.note-key-uses", Background, [Storage];
+    RecordLockChange => ControlResult<()>, "control.record-lock-change", Foreground, [Storage];
     DeleteTenant => ControlResult<()>, "operator.delete-tenant", Background, [Key];
     GetMeantStatus => ControlResult<super::TenantStatus>, "operator.meant-status", Background, [Key];
     EmptyTenant => Result<Emptiness, String>, "gateway.empty-tenant", Background, [Key];

@@ -3,6 +3,7 @@
 mod delta;
 mod pairing;
 mod registry;
+mod rights;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use keyfall_types::{
 };
 pub use pairing::Pairing;
 pub use registry::{Act, KeyHistory, Resumption};
+pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{RangeDescriptor, Span};
@@ -83,6 +85,9 @@ pub struct Restoration {
     /// Where each restore took the steady clock up, oldest first.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub resumptions: Vec<Resumption>,
+    /// The control that has recalled a lost end of its own log, and so began an era with no restore.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub recalled_by: Option<u64>,
 }
 
 impl Restoration {
@@ -119,6 +124,10 @@ impl ClusterView {
 
     pub fn is_evicted(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
+    }
+
+    pub fn is_storage(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.kind == NodeKind::Storage)
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -233,16 +242,16 @@ pub struct Node {
 /// What sets a node apart from a sound member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
-    /// It reports work that it cannot do.
+    /// It reports work that it cannot do, or has limped for long.
     pub sick: bool,
     pub full: bool,
-    /// It sweeps or answers much more slowly than the others, so they take what they can of its work.
+    /// Its sweep will end well after the others', so they take what they can of its work.
     pub behind: bool,
     /// An operator has ordered its eviction. It gets no key while its data is rebuilt.
     pub barred: bool,
     /// Groups of which it lacks copies.
     pub groups_short: BTreeSet<GroupId>,
-    /// It would finish its sweeps well before the others, so it leaves its clients more of its disk's time.
+    /// Only the release of format 4 sets this, or acts on it.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub ahead: bool,
     /// An operator has given it up for good, so nobody waits for it and its Raft replicas never vote
@@ -265,6 +274,12 @@ pub struct Condition {
     /// It has started with an empty or old folder, and has not served since.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub folder_wait: Option<FolderWait>,
+    /// It works far worse than the others, so they take its leaderships, reads and new copies.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub limp: Option<crate::limping::Limp>,
+    /// 1 or 2 if it stalls more often than most nodes. It then leads fewer ranges, and is asked later.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub restlessness: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -357,6 +372,8 @@ pub struct Tenant {
     /// It is deleted, and a later tenant has taken its name.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub is_name_taken: bool,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub written_off: Vec<crate::write_off::WrittenOff>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.
@@ -424,7 +441,7 @@ pub struct Steering {
     pub limit_bytes_per_s: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessKey {
     pub tenant: TenantId,
     pub rights: Rights,
@@ -434,14 +451,6 @@ pub struct AccessKey {
     /// The version of the credential key that the secret derives from, unless it is the first.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub credential_version: Option<KeyVersion>,
-}
-
-/// Every key may read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rights {
-    pub write: bool,
-    /// May lift legal holds and bypass GOVERNANCE retention.
-    pub release_locks: bool,
 }
 
 /// Asks the ranges over `span` to confirm that every chunk they refer to has enough good copies:

@@ -15,6 +15,8 @@ use super::{ClusterView, Condition, Group, Node, changes};
 pub struct Act {
     pub actor: String,
     pub time: Timestamp,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub incident: Option<std::sync::Arc<crate::operator::Incident>>,
 }
 
 /// What a certificate says of a key version's past. A field is `None` if a restore has lost it.
@@ -57,6 +59,8 @@ impl Condition {
             groups_short,
             groups_due_back,
             folder_wait,
+            limp: None,
+            restlessness: 0,
             ..self.clone()
         }
     }

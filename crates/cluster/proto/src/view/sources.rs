@@ -1,11 +1,30 @@
-//! When a group may move without a majority of its members (rule 10).
+//! Whom a move copies from, and when a group may move without a majority of its members (rule 10).
 
 use keyfall_types::NodeId;
 
 use super::{ClusterView, Group};
 
 impl ClusterView {
-    /// Whether a move may replace `from` with only what the members that are up can give.
+    /// Whether a fill should take the bulk of its copies from this node, if it has the choice.
+    pub fn is_quick_source(&self, node: NodeId) -> bool {
+        let condition = self.condition(node);
+        self.is_fit(node) && !condition.behind && condition.limp.is_none()
+    }
+
+    /// Whether a fill of the group asks this member, and waits for it.
+    ///
+    /// Beside a member that is down, a fill would wait for good for one that limps too badly to
+    /// answer. To go on without both is as safe as if both were down: a write needs two members with
+    /// a lease, and the third knows of the move.
+    pub fn is_source(&self, group: &Group, node: NodeId) -> bool {
+        let limps = |node| self.condition(node).limp.is_some_and(|limp| limp.is_sickness);
+        let is_passed_over = limps(node)
+            && group.nodes().any(|other| !self.is_up(other))
+            && self.witnesses_up(group).any(|other| !limps(other));
+        self.is_up(node) && !is_passed_over
+    }
+
+    /// Whether a move may replace `from` with only what the group's sources can give.
     ///
     /// Those may lack acknowledged writes, so the fill is in doubt until a survey has judged it.
     pub fn may_replace_in_doubt(&self, group: &Group, from: NodeId) -> bool {
@@ -16,7 +35,7 @@ impl ClusterView {
             Some(_) => group.witnesses().all(|node| self.is_abandoned(node)),
             None => group.nodes().all(stays_empty),
         };
-        (!self.is_up(from) || stays_empty(from))
+        (!self.is_source(group, from) || stays_empty(from))
             && (self.witnesses_up(group).next().is_some() || is_given_up())
     }
 }

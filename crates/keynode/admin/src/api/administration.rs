@@ -6,11 +6,11 @@ use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::operator::{Administer, Administration, Blocker};
+use keyfall_proto::operator::{Administer, Administration, Blocker, Names};
 use keyfall_proto::settings::{Settings, SettingsChange};
 use keyfall_types::FormatVersion;
 
-use super::bodies::{ApiError, Done, ErrorCode, NewAdmin, PkiStep};
+use super::bodies::{AdminInfo, ApiError, Done, ErrorCode, Grant, NewAdmin, PkiStep};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -42,7 +42,10 @@ pub async fn change_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
     Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
-    if change.trust_syncs.is_some() {
+    if change.trust_syncs.is_some()
+        || change.access_log_keep.is_some()
+        || change.access_log_bytes.is_some()
+    {
         caller.refuse_before(FormatVersion::V5)?;
     }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
@@ -57,20 +60,36 @@ pub async fn admins(caller: Caller) -> Json<Vec<String>> {
     Json(caller.admins.names().map(String::from).collect())
 }
 
+pub async fn admin(caller: Caller, Path(name): Path<String>) -> Answer<AdminInfo> {
+    let unknown = || ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"));
+    let Grant { role, tenant, expires_at } = caller.admins.grant_of(&name).ok_or_else(unknown)?;
+    let mut names = Names::of(&caller.member()?.view()).tenants;
+    let tenant = tenant.map(|id| names.remove(&id).unwrap_or_else(|| id.to_string()));
+    Ok(Json(AdminInfo { name, role, tenant, expires_at }))
+}
+
 pub async fn add_admin(
     caller: Caller,
-    Json(NewAdmin { name, sha256 }): Json<NewAdmin>,
+    Json(NewAdmin { name, sha256, role, tenant, expires_at }): Json<NewAdmin>,
 ) -> Answer<Done> {
     check_admin_name(&name).map_err(ControlError::Invalid)?;
     let sha256 = sha256.to_ascii_lowercase();
+    let tenant = match tenant {
+        Some(name) => Some(super::evidence::tenant_id(&caller, name).await?),
+        None => None,
+    };
+    let grant = Grant { role: role.unwrap_or_default(), tenant, expires_at };
+    grant.check().map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
+    if grant != Grant::default() {
+        caller.refuse_before(FormatVersion::V5)?;
+    }
+    let entry = grant.entry(&sha256);
     let why = if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
         "`sha256` must be the token's SHA-256, in hexadecimal".into()
-    } else if caller.admins.hash_of(&name).is_some_and(|known| known != sha256) {
+    } else if caller.admins.hash_of(&name).is_some_and(|known| known != entry) {
         format!("{name} has a token; choose another name, or remove it")
     } else {
-        return caller
-            .administer(Administration::SetAdmin { name, token_hash: Some(sha256) })
-            .await;
+        return caller.administer(Administration::SetAdmin { name, token_hash: Some(entry) }).await;
     };
     Err(ApiError::new(ErrorCode::Invalid, why))
 }
@@ -84,10 +103,7 @@ pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Do
     if caller.admins.hash_of(&name).is_none() && !is_known && !caller.node.is_unconfirmed() {
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}")));
     }
-    if caller.admins.names().all(|other| other == name) {
-        let why = format!("{name} has the only token; add another first");
-        return Err(ApiError::new(ErrorCode::Invalid, why));
-    }
+    caller.admins.check_removal(&name).map_err(ControlError::Invalid)?;
     caller.administer(Administration::SetAdmin { name, token_hash: None }).await
 }
 

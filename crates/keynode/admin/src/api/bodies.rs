@@ -6,6 +6,8 @@ use keyfall_proto::operator::{Blocker, Tenants};
 use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use super::grant::{Grant, Role};
+
 /// Requests with the same value in this header are one order, and must have the same body.
 pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";
 /// On the answer to an order that took effect, what the operator must still know or do.
@@ -16,6 +18,7 @@ pub const WARNING_HEADER: &str = "keyfall-warning";
 pub enum ErrorCode {
     Invalid,
     Unauthorized,
+    Forbidden,
     NotFound,
     NotSafeYet,
     Unavailable,
@@ -57,6 +60,9 @@ pub struct NewTenants {
 pub struct NewAccessKey {
     pub write: bool,
     pub release_locks: bool,
+    /// A key node of the previous release refuses the fields that it does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<keyfall_proto::view::KeyTerms>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +104,18 @@ pub struct Reprotect {
     pub again: bool,
     #[serde(default)]
     pub attach: bool,
+    /// A key node of the previous release refuses the fields that it does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaked_at: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewReceipt {
+    pub tenants: Vec<String>,
+    pub sha256: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -233,12 +251,27 @@ pub struct VerifyAudit {
 #[derive(Serialize, Deserialize)]
 pub struct Done {}
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewAdmin {
     pub name: String,
     /// Of the token, which is never sent.
     pub sha256: String,
+    /// A key node of the previous release refuses the fields that it does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<Role>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AdminInfo {
+    pub name: String,
+    pub role: Role,
+    pub tenant: Option<String>,
+    pub expires_at: Option<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -273,6 +306,31 @@ pub struct ExposedVersions {
     /// Control was restored since the job began, so the audit may have lost reads.
     #[serde(default)]
     pub predates_restore: bool,
+    /// On the first page, once the cluster keeps an access log: the leak, or else the revocation.
+    #[serde(default)]
+    pub since: Option<Timestamp>,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AccessLogPage {
+    pub records: Vec<keyfall_proto::access_log::AccessRecord>,
+    pub gaps: Vec<LogGap>,
+    /// The next page's cursor. A page may be empty, and not the last.
+    pub next: Option<String>,
+}
+
+/// The access log may lack requests that this node answered between these times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogGap {
+    pub node: String,
+    pub from: Timestamp,
+    pub to: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChunksToWriteOff {
+    pub chunks: Vec<String>,
 }

@@ -15,9 +15,10 @@ use keyfall_net::Request;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::operator::{Administer, Administration, CheckCurrent, Order};
+use keyfall_types::Timestamp;
 use tokio::time::timeout;
 
-use super::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
+use super::bodies::{ApiError, ErrorCode, Grant, IDEMPOTENCY_HEADER};
 use super::error::Answer;
 use crate::{Admins, Node};
 
@@ -26,6 +27,7 @@ use crate::{Admins, Node};
 pub(super) struct Caller {
     pub node: Arc<Node>,
     pub order: Order,
+    pub grant: Grant,
     /// All whose tokens this node accepts.
     pub admins: Arc<Admins>,
     /// The token was checked under no lease, so the order counts only once most voters accept it.
@@ -44,11 +46,11 @@ pub(super) async fn authenticate(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (mut head, body) = request.into_parts();
-    let token = bearer_token(&head.headers).ok_or_else(|| {
+    let token = &*bearer_token(&head.headers).map(String::from).ok_or_else(|| {
         let why = "send an admin token as `Authorization: Bearer TOKEN`";
         ApiError::new(ErrorCode::Unauthorized, why)
     })?;
-    let path = head.uri.path();
+    let path = &*head.uri.path().to_owned();
     // Only under a lease does a node know of every withdrawal. These orders are for getting one, so
     // the other voters are asked instead.
     let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery")
@@ -59,10 +61,16 @@ pub(super) async fn authenticate(
             if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
         let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
         node.check_confirmer(admins.hash_of(&actor))?;
-        Ok::<_, ApiError>((actor, admins))
+        let grant = admins.grant_of(&actor).ok_or_else(unknown_token)?;
+        node.check_expiry(grant)?;
+        let token_hash = admins.hash_of(&actor).map(String::from);
+        let taken_at = node.member.get().map(|member| member.view().revision);
+        let order = Order { token_hash, taken_at, ..Order::by(&actor) };
+        let (node, admins) = (node.clone(), Arc::new(admins));
+        Ok::<_, ApiError>(Caller { node, order, grant, admins, is_way_out })
     };
     // No stranger's body is read, and no token that was withdrawn while its body came counts.
-    check().await?;
+    check().await?.check_route(&mut head).await?;
     let confirms = node.is_unconfirmed() && is_needed_to_confirm(&head.method, path);
     if !is_needed_for_restore(&head.method, path) && !confirms {
         node.refuse_while_restoring().await?;
@@ -73,14 +81,11 @@ pub(super) async fn authenticate(
         Ok(Err(rejection)) => return Ok(rejection.into_response()),
         Err(_) => return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time")),
     };
-    let (actor, admins) = check().await?;
+    let mut caller = check().await?;
+    caller.check_route(&mut head).await?;
     if !head.method.is_safe() {
         refuse_ignored_input(&head, &body)?;
     }
-    let token_hash = admins.hash_of(&actor).map(String::from);
-    let taken_at = node.member.get().map(|member| member.view().revision);
-    let order = Order { token_hash, taken_at, ..Order::by(&actor) };
-    let mut caller = Caller { order, admins: Arc::new(admins), node, is_way_out };
     if !is_way_out {
         caller.have_token_adopted().await?;
     }
@@ -195,6 +200,13 @@ impl Node {
             return Err(ApiError::new(ErrorCode::Unauthorized, why));
         }
         Ok(())
+    }
+
+    fn check_expiry(&self, grant: Grant) -> Result<(), ApiError> {
+        let now = self.member.get().map_or_else(Timestamp::now, Member::expiry_clock);
+        let Some(end) = grant.expires_at.filter(|end| *end <= now) else { return Ok(()) };
+        let why = format!("the token expired at {end}; get another with `keyfall admin-token add`");
+        Err(ApiError::new(ErrorCode::Unauthorized, why))
     }
 
     fn overruling(&self, admins: Admins) -> Admins {

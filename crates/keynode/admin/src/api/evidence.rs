@@ -8,13 +8,14 @@ use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_audit::certificate::{CertificateError, sign, verify, verify_voters};
+use keyfall_audit::receipt::{Export, Receipt};
 use keyfall_proto::audit::{
     AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
 };
 use keyfall_proto::exposure::{ExposedPage, ListExposed};
 use keyfall_proto::operator::{
-    CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList, ListCertificates, ListKeys,
-    Names, SignCertificate, Tenants,
+    Administration, CertificateSummary, CertifiedHeads, GetCertificate, GetExposedSince,
+    GetVoterList, ListCertificates, ListKeys, Names, SignCertificate, Tenants,
 };
 use keyfall_proto::view::NodeKind;
 use keyfall_types::TenantId;
@@ -126,7 +127,8 @@ pub async fn certificates(
     caller: Caller,
     Query(of): Query<OfTenant>,
 ) -> Answer<Vec<CertificateSummary>> {
-    caller.control(ListCertificates { tenants: of.tenant.map_or(Tenants::All, Tenants::one) }).await
+    let tenants = caller.narrow(of.tenant)?.map_or(Tenants::All, Tenants::one);
+    caller.control(ListCertificates { tenants }).await
 }
 
 pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntries> {
@@ -144,7 +146,7 @@ pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answe
     let (limit, filter) =
         (limit.min(MAX_NEWEST_ENTRIES), AuditFilter { orders_only: orders, text, before });
     let entries = caller.keys(NewestAudit { tenant, limit, filter }, LIST_TIMEOUT).await?;
-    let last = entries.last().filter(|_| entries.len() == limit as usize);
+    let last = entries.last().filter(|_| entries.len() >= limit as usize);
     Ok(Json(AuditEntries {
         next: last.map(|last| serde_json::json!(last.rank()).to_string()),
         entries,
@@ -158,7 +160,7 @@ impl Page {
             let why = format!("`limit` must be from 1 to {MAX_PAGE_ENTRIES}");
             return Err(ApiError::new(ErrorCode::Invalid, why));
         }
-        match self.tenant {
+        match caller.narrow(self.tenant)? {
             Some(name) => Ok((Some(tenant_id(caller, name).await?), limit)),
             None => Ok((None, limit)),
         }
@@ -190,6 +192,10 @@ pub async fn exposure(
     let is_open = view.tenants[&tenant].job.is_some_and(|open| open.id == job);
     let lacks_marks = !is_open && exposure.counted_at <= Some(keyfall_types::Revision(0));
     let predates_restore = job.0 < caller.member()?.era().0;
+    let mut since = None;
+    if page.cursor.is_empty() && view.format >= keyfall_types::FormatVersion::V5 {
+        since = Some(caller.control(GetExposedSince(tenant)).await?.0);
+    }
     let cursor = match page.cursor.split_once('-') {
         None if page.cursor.is_empty() => Some(Vec::new()),
         Some((of_job, place)) if of_job == job.to_string() => hex::decode(place).ok(),
@@ -224,6 +230,7 @@ pub async fn exposure(
                     versions,
                     lacks_marks,
                     predates_restore,
+                    since,
                     next,
                 }));
             }
@@ -233,7 +240,7 @@ pub async fn exposure(
     Err(ApiError::new(ErrorCode::Unavailable, why))
 }
 
-async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
+pub(super) async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
     if let [id] = Names::of(&caller.member()?.view()).tenants_called(&name)[..] {
         return Ok(id);
     }
@@ -242,10 +249,35 @@ async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> 
     Err(ApiError::new(ErrorCode::Unavailable, "this key node has not heard of the tenant yet"))
 }
 
+pub async fn receipt(caller: Caller, Json(body): Json<bodies::NewReceipt>) -> Answer<Receipt> {
+    let bodies::NewReceipt { tenants, sha256 } = body;
+    caller.check_tenants(&bodies::Which::Named(tenants.clone()))?;
+    if tenants.is_empty() || hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
+        return Err(ApiError::new(
+            ErrorCode::Invalid,
+            "give `tenants`, and `sha256` in hexadecimal",
+        ));
+    }
+    let detail = format!("{} tenant(s), SHA-256 {sha256}", tenants.len());
+    let _done = caller
+        .administer(Administration::Note { action: "export-evidence".into(), detail })
+        .await?;
+    let export = Export {
+        at: keyfall_types::Timestamp::now(),
+        by: caller.order.actor.clone(),
+        sha256,
+        tenants,
+    };
+    Ok(Json(export.sign(&caller.node.identity())))
+}
+
 pub async fn verify_audit(
     caller: Caller,
     Json(body): Json<bodies::VerifyAudit>,
 ) -> Answer<AuditReport> {
+    if body.repair {
+        caller.require(bodies::Role::Admin)?;
+    }
     let Json(heads) = caller.control(CertifiedHeads).await?;
     caller.keys(VerifyAudit { heads, repair: body.repair }, VERIFY_TIMEOUT).await.map(Json)
 }

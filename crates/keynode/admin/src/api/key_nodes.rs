@@ -103,7 +103,17 @@ pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<D
 
 pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer<FoundKey> {
     let invalid = |_| ApiError::new(ErrorCode::Invalid, "a fingerprint has 32 hexadecimal digits");
-    caller.control(FindKey { fingerprint: fingerprint.parse().map_err(invalid)? }).await
+    let found =
+        caller.control(FindKey { fingerprint: fingerprint.parse().map_err(invalid)? }).await;
+    let is_hidden = match &found {
+        Ok(found) => caller.check_tenant(&found.tenant).is_err(),
+        Err(error) => caller.grant.tenant.is_some() && error.code != ErrorCode::Unavailable,
+    };
+    if is_hidden {
+        let why = "that key is none of this token's tenant; show it to an operator of the cluster";
+        return Err(ApiError::new(ErrorCode::NotFound, why));
+    }
+    found
 }
 
 /// Leaves out tenants with an open job, whose proof a revocation would start again.

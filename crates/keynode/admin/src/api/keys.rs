@@ -33,6 +33,7 @@ pub async fn schedule_rotation(caller: Caller, Json(body): Json<bodies::Schedule
 }
 
 pub async fn revoke(caller: Caller, Json(body): Json<bodies::Revoke>) -> Answer<Vec<KeyChange>> {
+    let _turn = caller.admit_revocation(&body.tenants).await?;
     let (order, tenants) = (caller.order(), body.tenants.into());
     caller.control(RevokeKeys { order, tenants, versions: body.versions }).await
 }
@@ -46,15 +47,31 @@ pub async fn prune(
 }
 
 pub async fn reprotect(
-    caller: Caller,
-    Json(bodies::Reprotect { tenants, again, attach }): Json<bodies::Reprotect>,
+    mut caller: Caller,
+    Json(bodies::Reprotect { tenants, again, attach, reason, leaked_at }): Json<bodies::Reprotect>,
 ) -> Answer<Vec<KeyChange>> {
+    let incident = Incident { reason, leaked_at };
+    if incident != Incident::default() {
+        let checked = match attach {
+            true => Err("`attach` records no reason, and no time of a leak".into()),
+            false => incident.check(Timestamp::now()),
+        };
+        checked.map_err(|why| {
+            ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
+        })?;
+        if caller.refuse_before(keyfall_types::FormatVersion::V5).is_err() {
+            let why = "nothing was revoked; until the upgrade has ended, give no reason and no time of a leak";
+            return Err(ApiError::new(ErrorCode::Invalid, why));
+        }
+        caller.order.incident = Some(incident.into());
+    }
     match (again, attach) {
         (true, true) => {
             Err(ApiError::new(ErrorCode::Invalid, "give `again` or `attach`, not both"))
         }
         (_, true) => newest_jobs(&caller, tenants).await.map(Json),
         (_, false) => {
+            let _turn = caller.admit_revocation(&tenants).await?;
             let order = Reprotect { order: caller.order(), tenants: tenants.into(), again };
             let Json(changes) = caller.control(order).await?;
             ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
@@ -64,6 +81,7 @@ pub async fn reprotect(
 
 /// Of all tenants, those that never had a job are left out.
 async fn newest_jobs(caller: &Caller, tenants: Which) -> Result<Vec<KeyChange>, ApiError> {
+    caller.check_tenants(&tenants)?;
     let names = match tenants {
         Which::Named(names) => names,
         Which::All => {

@@ -1,15 +1,20 @@
 //! The routes under `/v1`, and the token check in front of them.
 
+mod access_log;
 mod administration;
 pub mod bodies;
 mod caller;
+mod endpoints;
 mod error;
 mod evidence;
+mod grant;
 mod key_nodes;
 mod keys;
 mod nodes;
+mod rights;
 mod tenants;
 mod withdrawals;
+mod write_off;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,6 +42,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/quota", post(tenants::set_quota))
         .route("/tenants/{tenant}/keys", get(keys::list))
         .route("/tenants/{tenant}/dry-run", get(keys::dry_run))
+        .route("/tenants/{tenant}/write-off", get(write_off::dry_run).post(write_off::order))
         .route("/tenants/{tenant}/prune", post(keys::prune))
         .route("/tenants/{tenant}/destroy", post(keys::destroy))
         .route("/tenants/{tenant}/certificate", get(evidence::certificate))
@@ -50,7 +56,11 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/audit", get(evidence::audit))
         .route("/audit/newest", get(evidence::newest_audit))
         .route("/tenants/{tenant}/exposure", get(evidence::exposure))
+        .route("/tenants/{tenant}/access-log", get(access_log::of_tenant))
+        .route("/access-log", get(access_log::of_strangers))
+        .route("/evidence/receipts", post(evidence::receipt))
         .route("/audit/verify", post(evidence::verify_audit))
+        .route("/s3-endpoints", get(endpoints::list))
         .route("/nodes", get(nodes::list))
         .route("/nodes/abandon", post(nodes::abandon))
         .route("/nodes/{node}/change", post(nodes::change))
@@ -66,7 +76,10 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/audit/archived", get(key_nodes::archived_chains).post(key_nodes::archive_audit))
         .route("/settings", get(administration::settings).post(administration::change_settings))
         .route("/admin-tokens", get(administration::admins).post(administration::add_admin))
-        .route("/admin-tokens/{name}", delete(administration::remove_admin))
+        .route(
+            "/admin-tokens/{name}",
+            get(administration::admin).delete(administration::remove_admin),
+        )
         .route("/pki-steps", post(administration::record_pki_step))
         .fallback(error::no_such_route)
         .layer(middleware::from_fn(withdrawals::warn_if_unstored))

@@ -22,7 +22,9 @@ const SECRET_TIMEOUT: Duration = Duration::from_secs(15);
 const SECRETS_AT_ONCE: usize = 64;
 
 pub async fn list(caller: Caller) -> Answer<Vec<TenantSummary>> {
-    caller.control(ListTenants).await
+    let (Json(mut tenants), own) = (caller.control(ListTenants).await?, caller.own_tenant()?);
+    tenants.retain(|summary| own.as_ref().is_none_or(|own| summary.tenant == *own));
+    Ok(Json(tenants))
 }
 
 pub async fn status(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
@@ -59,9 +61,13 @@ pub async fn access_keys(caller: Caller, Path(tenant): Path<String>) -> Answer<V
 pub async fn add_access_key(
     caller: Caller,
     Path(tenant): Path<String>,
-    Json(NewAccessKey { write, release_locks }): Json<NewAccessKey>,
+    Json(NewAccessKey { write, release_locks, terms }): Json<NewAccessKey>,
 ) -> Answer<TenantCredentials> {
-    let rights = Rights { write, release_locks };
+    // An older format would drop the terms, and leave a key that may do everything.
+    if terms.is_some() {
+        caller.refuse_before(keyfall_types::FormatVersion::V5)?;
+    }
+    let rights = Rights { write, release_locks, terms: terms.map(Into::into) };
     let add = AddAccessKey { order: caller.order(), tenant: tenant.clone(), rights };
     let Json(AccessKeyInfo { access_key, revision, .. }) = caller.control(add).await?;
     let created = CreatedTenant { tenant, created: true, access_key: Some(access_key), revision };
@@ -95,5 +101,8 @@ pub async fn set_quota(
     Path(tenant): Path<String>,
     Json(quota): Json<Quota>,
 ) -> Answer<Done> {
+    if quota.limits_rates() {
+        caller.refuse_before(keyfall_types::FormatVersion::V5)?;
+    }
     caller.administer(Administration::SetQuota { tenant, quota }).await
 }

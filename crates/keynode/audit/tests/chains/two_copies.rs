@@ -182,6 +182,10 @@ async fn a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entries() 
     assert_eq!(rig.disks[2].synced_image().files()[&name], frames.concat());
 }
 
+async fn reserve_on(disk: &keyfall_disk::MemoryDisk) -> keyfall_audit::Reserve {
+    keyfall_audit::Reserve::open(&(Arc::new(disk.clone()) as _)).await.unwrap()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_the_rest() {
     const CAPACITY: u64 = 8 << 20;
@@ -189,7 +193,8 @@ async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_th
     let mut reserves = Vec::new();
     for disk in &rig.disks {
         disk.set_capacity(CAPACITY);
-        reserves.push(keyfall_audit::Reserve::start(Arc::new(disk.clone())).await);
+        reserves.push(reserve_on(disk).await.keep(drop));
+        sleep(A_WHILE).await;
         let filler = disk.create("filler", keyfall_disk::Access::Cached).unwrap();
         filler.allocate(disk.space().unwrap().free_bytes).unwrap();
     }
@@ -210,16 +215,19 @@ async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_th
 async fn a_start_makes_a_hollow_ballast_afresh() {
     let disk = empty_disk();
     disk.set_capacity(8 << 20);
+    let _first = reserve_on(&disk).await.keep(drop);
+    sleep(A_WHILE).await;
+    let disk = disk.crash();
     let free_bytes = || disk.space().unwrap().free_bytes;
-    drop(keyfall_audit::Reserve::start(Arc::new(disk.clone())).await);
     let before = free_bytes();
     let ballast = disk.open("ballast", keyfall_disk::Access::Cached).unwrap();
     ballast.punch_hole(0..ballast.size().unwrap()).unwrap();
     assert!(free_bytes() > before);
-    let (hollow, data): (_, Arc<dyn Disk>) = (free_bytes(), Arc::new(disk.clone()));
-    drop(keyfall_audit::Reserve::start(data.clone()).await);
+    let hollow = free_bytes();
+    let reserve = reserve_on(&disk).await;
     assert_eq!(free_bytes(), hollow, "the disk may yet turn out to be another's");
-    keyfall_audit::Reserve::renew_ballast(&data).await;
+    let _second = reserve.keep(drop);
+    sleep(A_WHILE).await;
     assert_eq!(free_bytes(), before);
 }
 

@@ -23,7 +23,6 @@ use crate::planner::{self, Ages};
 use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose, Without};
 
 const TICK: Duration = Duration::from_secs(1);
-const BEHIND_CHECK_EVERY: Duration = Duration::from_secs(3);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_ACTIONS_PER_CALL: usize = 4096;
@@ -102,6 +101,8 @@ impl Service {
             }
         }
         let (planning, counts) = (Mutex::default(), super::quotas::Counts::default());
+        let judge = Mutex::default();
+        *self.pacing.lock() = Default::default();
         tokio::join!(
             repeat("format", || self.raise_format()),
             repeat("leases", || self.expire_leases()),
@@ -113,7 +114,9 @@ impl Service {
             repeat("schedules", || self.once_current(self.keep_schedules())),
             repeat("placement", || self.once_current(self.plan(&planning))),
             repeat("forgotten groups", || self.once_current(self.remake_groups())),
-            repeat("finish line", || self.mark_positions()),
+            repeat("limping nodes", || self.mark_limping(&judge)),
+            repeat("own limp", || self.hand_over_if_limping()),
+            repeat("pace", || self.keep_pace()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),
             repeat("voter list", || self.keep_voter_list()),
@@ -209,13 +212,6 @@ impl Service {
             |id: NodeId| loads.get(&id).is_some_and(|it| it.stored_bytes > 0 && it.free_bytes == 0);
         let with_space = view.key_voters().filter(|id| view.is_up(*id) && !is_full(*id)).count();
         view.key_voters().any(is_full) && with_space * 2 <= view.key_voters().count()
-    }
-
-    async fn mark_positions(&self) -> ControlResult<()> {
-        sleep(BEHIND_CHECK_EVERY).await;
-        let (state, loads) = (self.replica.state(), self.loads.lock().clone());
-        let steps = planner::finish_line_steps(&state, &loads);
-        if steps.is_empty() { Ok(()) } else { self.commit(Command::Plan(steps)).await }
     }
 
     async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {

@@ -170,6 +170,7 @@ impl Service {
         for (tenant, activity) in &request.load.activity {
             self.activity.lock().entry(*tenant).or_default().add(*activity);
         }
+        self.pacing.lock().note(node, &request.load);
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.
@@ -214,6 +215,7 @@ impl Service {
             for (node, _) in &renewals {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
             }
+            let nodes = Vec::from_iter(renewals.iter().map(|(node, _)| *node));
             let outcome = self.propose(Command::Renew(renewals)).await;
             let (serving, voters): (Vec<_>, Vec<_>) = self.replica.with(|state| {
                 let serving = state.storage_members().filter(|(_, node)| node.up);
@@ -230,6 +232,7 @@ impl Service {
                             steady: self.replica.steady_clock(),
                             common_time,
                             least_time,
+                            sweep_bytes_per_s: self.sweep_allowance(nodes[index]),
                         })
                     }
                     Ok(_) => Ok(Grant::Superseded),

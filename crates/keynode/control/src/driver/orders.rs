@@ -87,7 +87,10 @@ impl Service {
         self.handle(Self::override_recovery);
         self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
-        self.handle(Self::record_lock_release);
+        self.handle_relayed(Self::record_lock_release);
+        self.handle_relayed(Self::record_lock_change);
+        self.handle(Self::note_key_uses);
+        self.handle_relayed(Self::record_lifecycle_change);
         self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
             let tenant = service.read().await?.tenant_meant(&order, &tenant)?;
             service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
@@ -141,6 +144,41 @@ impl Service {
         let action = if bypasses_retention { "bypass-governance" } else { "lift-hold" };
         let detail = format!("object version {version}");
         self.commit(audit_entry(access_key, action, Some(tenant), detail)).await
+    }
+
+    async fn record_lifecycle_change(
+        self: Arc<Self>,
+        _: Peer,
+        change: RecordLifecycleChange,
+    ) -> ControlResult<()> {
+        let RecordLifecycleChange { tenant, access_key, bucket_created, enabled_rules } = change;
+        let detail = format!("bucket created at {bucket_created}; enabled rules: {enabled_rules}");
+        self.commit(audit_entry(access_key, "set-lifecycle", Some(tenant), detail)).await
+    }
+
+    async fn record_lock_change(
+        self: Arc<Self>,
+        _: Peer,
+        change: RecordLockChange,
+    ) -> ControlResult<()> {
+        let RecordLockChange { tenant, access_key, bucket_created, default_retention } = change;
+        let detail = format!(
+            "default retention {default_retention}, in the bucket created at {bucket_created}"
+        );
+        self.commit(audit_entry(access_key, "change-object-lock", Some(tenant), detail)).await
+    }
+
+    /// Every gateway reports a busy key, and one of them is enough.
+    async fn note_key_uses(
+        self: Arc<Self>,
+        _: Peer,
+        NoteKeyUses(mut ids): NoteKeyUses,
+    ) -> ControlResult<()> {
+        let (state, now) = (self.read().await?, keyfall_types::Timestamp::now());
+        let is_fresh =
+            |at: &keyfall_types::Timestamp| now.since(*at).max(at.since(now)) < NOTE_KEY_USE_EVERY;
+        ids.retain(|id| !state.key_uses.get(id).is_some_and(is_fresh));
+        if ids.is_empty() { Ok(()) } else { self.commit(Command::KeysUsed(ids)).await }
     }
 
     pub async fn await_audit(&self) {
@@ -221,12 +259,15 @@ impl Service {
     ) -> ControlResult<AccessKeyInfo> {
         let AddAccessKey { order, tenant, rights } = request;
         let state = self.read().await?;
+        if let Some(terms) = &rights.terms {
+            terms.check(rights.write).map_err(ControlError::Invalid)?;
+        }
         let tenant = state.tenant_meant(&order, &tenant)?;
         let add = |access_key: &String| Command::AddAccessKey {
             order: order.clone(),
             tenant,
             access_key: access_key.clone(),
-            rights,
+            rights: rights.clone(),
             salt: rand::random(),
         };
         // A forgotten order may come again. Under its first id, a restore would bring the first secret back.

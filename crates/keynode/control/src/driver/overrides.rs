@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, ready};
+use keyfall_member::{GetVoterRoll, VoterRoll};
 use keyfall_net::{Net, Peer, Request, RpcError, requests};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
@@ -16,7 +17,7 @@ use keyfall_proto::operator::{
     Administration, NoVote, Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
 };
 use keyfall_proto::view::ClusterView;
-use keyfall_raft::{Absence, PossibleHolders};
+use keyfall_raft::Absence;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,7 @@ struct JudgeAbandonment {
     request: Abandon,
     running: BTreeSet<NodeId>,
     silent_voters: BTreeSet<NodeId>,
+    roll: VoterRoll,
 }
 
 /// The voter obeys this order until control has committed it.
@@ -69,7 +71,9 @@ requests! {
 
 pub(super) struct Overrides {
     /// The key nodes of the config, for a voter whose own log names none.
-    configured: Vec<NodeId>,
+    pub configured: Vec<NodeId>,
+    /// Gathered while this voter waits for an abandoned one.
+    roll: Mutex<Option<VoterRoll>>,
     views: watch::Receiver<Arc<ClusterView>>,
     /// Obeyed, and not yet known to be committed.
     held: Mutex<Vec<Administer>>,
@@ -83,15 +87,12 @@ pub(super) struct Overrides {
 
 impl Overrides {
     pub fn new(configured: Vec<NodeId>, views: watch::Receiver<Arc<ClusterView>>) -> Self {
-        let (held, excuses_absences, logged, turn) = Default::default();
-        Self { configured, views, held, excuses_absences, logged, turn }
+        let (roll, held, excuses_absences, logged, turn) = Default::default();
+        Self { configured, roll, views, held, excuses_absences, logged, turn }
     }
 
-    /// The config and the checkpoint may both name voters that left long ago, so none is awaited.
-    pub fn possible_holders(&self) -> PossibleHolders {
-        let mut others = self.configured.clone();
-        others.extend(self.views.borrow().key_voters());
-        PossibleHolders { awaited: Vec::new(), others }
+    pub fn possible_holders(&self) -> Option<Vec<NodeId>> {
+        self.roll.lock().as_ref().map(|roll| roll.voters.keys().copied().collect())
     }
 
     pub fn absence(&self, node: NodeId) -> Absence {
@@ -131,7 +132,11 @@ impl Service {
         });
         self.handle(|service, _, it: JudgeAbandonment| async move {
             let logged = service.logged_state().await?;
+            overrides::check_no_voter_is_forgotten(&logged, &it.roll, &it.running)?;
             overrides::judge_abandonment(&logged, &it.request, &it.running, &it.silent_voters)
+        });
+        self.handle(|service, _, GetVoterRoll| async move {
+            service.logged_state().await.map(|it| VoterRoll::of(&it.view)).unwrap_or_default()
         });
         self.handle(|service, _, Hold(order)| async move { service.hold(order) });
         // The leader has committed this one.
@@ -169,7 +174,7 @@ impl Service {
     }
 
     /// Without a leader nothing is applied, and the checkpoint may be hours old.
-    async fn logged_state(&self) -> ControlResult<State> {
+    pub(super) async fn logged_state(&self) -> ControlResult<State> {
         let (group, mut cached) = (self.group()?, self.overrides.logged.lock().await);
         let end = group.log_end();
         if let Some((_, state)) = cached.as_ref().filter(|(at, _)| *at == end) {
@@ -207,6 +212,7 @@ impl Service {
             sleep(CHECK_EVERY).await;
             if self.host.is_complete() {
                 self.overrides.excuses_absences.store(false, Ordering::Relaxed);
+                *self.overrides.roll.lock() = None;
                 (waits_since, *self.overrides.logged.lock().await) = (None, None);
                 continue;
             }
@@ -225,10 +231,15 @@ impl Service {
                 waits_since.get_or_insert_with(Instant::now).elapsed() >= settings.lease;
             let excuses = settings.trust_syncs && has_waited;
             self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
+            let is_abandoned = |id| self.overrides.absence(id) == Absence::Abandoned;
+            if self.awaited_voters().into_iter().any(is_abandoned) {
+                let roll = self.gather_voter_roll().await.ok();
+                *self.overrides.roll.lock() = roll;
+            }
         }
     }
 
-    async fn poll_voters(&self) -> Poll {
+    async fn poll_voters(&self, roll: &VoterRoll) -> Poll {
         let ask = async |id: NodeId| match self.net.call(id, AskVoterState, POLL_TIMEOUT).await {
             Ok(state) => Some((id, state)),
             // It runs the release before, or has yet to open its replica.
@@ -242,6 +253,7 @@ impl Service {
         let (mut poll, mut asked) = (Poll(Default::default()), BTreeSet::new());
         let mut next = self.voter_state().voters;
         next.extend(self.overrides.configured.iter().copied().chain([self.net.me()]));
+        next.extend(roll.voters.keys());
         while !next.is_empty() {
             poll.0.extend(join_all(next.iter().copied().map(ask)).await.into_iter().flatten());
             asked.append(&mut next);
@@ -269,10 +281,14 @@ impl Service {
         AbandonWithoutLeader(request): AbandonWithoutLeader,
     ) -> Judgement<Abandonment> {
         let _turn = self.overrides.turn.lock().await;
-        let (poll, dry_run) = (self.poll_voters().await, request.dry_run);
+        // A voter on an empty disk has no roll, and the others gather theirs before they go on.
+        let roll = self.gather_voter_roll().await.unwrap_or_default();
+        let (poll, dry_run) = (self.poll_voters(&roll).await, request.dry_run);
         poll.judge()?;
-        let (running, silent_voters) = (poll.0.keys().copied().collect(), poll.silent_voters()?);
-        let question = JudgeAbandonment { request, running, silent_voters };
+        let (running, mut silent_voters) =
+            (poll.0.keys().copied().collect(), poll.silent_voters()?);
+        silent_voters.extend(roll.voters.keys().filter(|id| !poll.0.contains_key(id)));
+        let question = JudgeAbandonment { request, running, silent_voters, roll };
         let (order, report) = self.ask_judge(&poll, question).await?;
         if let Some(order) = order.filter(|_| !dry_run) {
             self.have_all_hold(&poll, order).await;
@@ -296,7 +312,7 @@ impl Service {
             self.hold(record);
             return Ok(1 + self.host.skip_recovery().len() as u32);
         }
-        let poll = self.poll_voters().await;
+        let poll = self.poll_voters(&VoterRoll::default()).await;
         if poll.judge().is_err() && self.host.is_complete() {
             return Ok(0);
         }

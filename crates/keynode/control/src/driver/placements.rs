@@ -34,9 +34,13 @@ fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
 
 impl Placements {
     pub fn place(&mut self, state: &State, range: &RangeDescriptor) -> Vec<NodeId> {
-        let is_ready = |id: &NodeId| {
-            state.view.has_space(*id) && state.view.nodes[id].membership == Membership::Member
+        // A new replica must hear from most voters before it takes entries, and one that limps may never.
+        let is_good = |id: NodeId| {
+            state.view.has_space(id)
+                && (state.view.condition(id).limp.is_none() || range.voters.contains(&id))
         };
+        let is_ready =
+            |id: &NodeId| is_good(*id) && state.view.nodes[id].membership == Membership::Member;
         self.0.retain(|_, placement| {
             placement.given.elapsed() < FORGET_AFTER
                 && !same_nodes(&placement.to, listed_voters(state, &placement.start))
@@ -58,8 +62,15 @@ impl Placements {
                 .ranges_on(node)
                 .saturating_add_signed(pending.get(&node).copied().unwrap_or(0))
         };
-        let to =
-            planner::place_range(state, &range.voters, load, |node| state.view.has_space(node));
+        let mut to = planner::place_range(state, &range.voters, load, is_good);
+        let stays = |id: &NodeId| {
+            state.view.nodes.get(id).is_some_and(|it| it.membership == Membership::Member)
+        };
+        if to.iter().filter(|id| stays(id)).count()
+            < planner::voters_wanted(state.staying_storage().count())
+        {
+            to = planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
+        }
         if !to.is_empty() && !same_nodes(&to, &range.voters) {
             let start = range.span.start.clone();
             self.0.insert(range.id, Placement { start, to: to.clone(), given: Instant::now() });

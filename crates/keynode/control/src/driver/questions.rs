@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_net::Peer;
+use keyfall_proto::access_log::GetLogBounds;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
 use keyfall_proto::operator::*;
@@ -24,6 +25,7 @@ impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
         self.handle(Self::dry_run);
         self.handle(Self::usage);
+        self.handle(Self::write_off);
         self.handle(Self::delete_tenant);
         self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
@@ -44,6 +46,12 @@ impl Service {
                 tenant_ids(&state, None, &tenants)?
             };
             Ok(report::certificate_summaries(&state, &ids))
+        });
+        self.handle(|service, _, GetLogBounds(tenant)| async move {
+            Ok(service.read().await?.log_bounds(tenant))
+        });
+        self.handle(|service, _, GetExposedSince(tenant)| async move {
+            Ok(service.read().await?.exposed_since(tenant))
         });
         self.handle(|service, _, CertifiedHeads| async move {
             Ok(service.read().await?.certified_heads.values().cloned().collect())

@@ -136,7 +136,7 @@ impl Service {
 
     fn due_counts(&self, counts: &Counts) -> Vec<TenantId> {
         let tenants = self.replica.with(|state| state.view.tenants.clone());
-        let is_limited = |it: &Arc<Tenant>| it.quota != Quota::default() && !it.is_emptied();
+        let is_limited = |it: &Arc<Tenant>| it.quota.limits_storage() && !it.is_emptied();
         // Gateways report no activity of the others, so their counts go out of date unseen.
         counts.0.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
         let due = tenants.into_iter().filter(|(id, tenant)| {

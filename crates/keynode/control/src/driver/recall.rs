@@ -26,7 +26,8 @@ impl Service {
     /// Returns once the node may register, or has waited for a while.
     pub async fn hear(self: &Arc<Self>, node: NodeId, request: &Register) -> ControlResult<()> {
         let wanted = || self.replica.with(|state| state.wants_memory(node, request));
-        if request.kind == NodeKind::KeyVoter {
+        let is_stranger = self.replica.with(|state| state.is_of_another_cluster(request.disk));
+        if request.kind == NodeKind::KeyVoter || is_stranger {
             return Ok(());
         }
         self.look_for_forgotten_view(node, request).await?;
@@ -60,8 +61,9 @@ impl Service {
         let has_disk = request.kind == NodeKind::Storage && request.disk.is_some();
         let Some(known) = known.filter(|_| has_disk) else { return Ok(()) };
         self.check_leader().await?;
-        let shown = self.fetch_memory(node, request, known).await?.view.map(|view| view.revision);
-        match shown.filter(|shown| self.replica.with(|state| state.has_forgotten(*shown))) {
+        let view = self.fetch_memory(node, request, known).await?.view;
+        let Some((disk, view)) = request.disk.zip(view) else { return Ok(()) };
+        match self.replica.with(|state| state.loss_shown_by(disk, &view)) {
             Some(shown) => self.commit(Command::ShowRevision(shown)).await,
             None => Ok(()),
         }

@@ -10,6 +10,7 @@ use keyfall_proto::control::{
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
+use keyfall_proto::operator::{RecordLifecycleChange, RecordLockChange, RecordLockRelease};
 use keyfall_types::{Fingerprint, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,9 @@ requests! {
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
     Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];
     Relayed<IsAllRewritten> => ControlResult<bool>, "control.relayed-is-all-rewritten", Foreground, [Key];
+    Relayed<RecordLockRelease> => ControlResult<()>, "control.relayed-lock-release", Foreground, [Key];
+    Relayed<RecordLifecycleChange> => ControlResult<()>, "control.relayed-lifecycle", Foreground, [Key];
+    Relayed<RecordLockChange> => ControlResult<()>, "control.relayed-lock-change", Foreground, [Key];
     Relayed<PlaceRange> => ControlResult<Vec<NodeId>>, "control.relayed-place-range", Foreground, [Key];
 }
 

@@ -11,7 +11,7 @@ use keyfall_disk::{Disk, Format, Queue, pause_after_check};
 use keyfall_member::SteadyClock;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, ViewUpdate, changes};
-use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
+use keyfall_raft::{Applied, Entry, Machine, NoSpace, SnapshotStream};
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp, to_marked};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -369,7 +369,17 @@ impl Machine for Replica {
         let (checkpoint, disk) = (self.inner.lock().checkpoint.clone(), self.disk.clone());
         let checkpoint =
             if checkpoint.applied.is_empty() { Checkpoint::default() } else { checkpoint };
-        self.disk.run(Queue::Writes, move || disk.save(CHECKPOINT, &checkpoint)).await
+        let save = move || {
+            let bytes = checkpoint.encode();
+            disk.write_essential(|| {
+                // A write that failed half way would take the last bytes from key files.
+                if disk.space()?.free_bytes < bytes.len() as u64 {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
+                disk.replace_file(CHECKPOINT, &bytes)
+            })
+        };
+        self.disk.run(Queue::Writes, save).await.map_err(NoSpace::if_full)
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {

@@ -53,6 +53,7 @@ pub(super) struct Service {
     /// The latest start of each node that was heard to read the newest format.
     pub upgraded: watch::Sender<BTreeMap<NodeId, Start>>,
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
+    pub pacing: Mutex<super::pacing::Pacing>,
     /// Since each tenant was last counted.
     pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
     pub placements: Mutex<Placements>,
@@ -154,6 +155,9 @@ impl Service {
         host_config.absence = Arc::new(move |id| absences.absence(id));
         let holders = overrides.clone();
         host_config.possible_holders = Arc::new(move || holders.possible_holders());
+        let machine = replica.clone();
+        host_config.may_store_starts =
+            Arc::new(move || machine.with(State::format) >= FormatVersion::V5);
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host =
             Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())
@@ -176,6 +180,7 @@ impl Service {
             view_stored: Default::default(),
             upgraded,
             loads,
+            pacing: Mutex::default(),
             activity: Mutex::default(),
             placements,
             making_keys,
@@ -284,7 +289,9 @@ impl Service {
     pub fn reporter(&self) -> Reporter {
         let (state, renewals) = self.replica.state_and_renewals();
         let voters = self.group().map(|group| group.status().voters).unwrap_or_default();
+        let waits = self.pacing.lock().waits.recent();
         Reporter {
+            waits,
             now: Timestamp::now(),
             leader: self.net.me(),
             loads: self.loads.lock().clone(),

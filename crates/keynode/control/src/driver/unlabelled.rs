@@ -4,13 +4,15 @@ use std::io;
 
 use keyfall_member::{VolumeKind, Volumes};
 use keyfall_net::Role;
-use keyfall_proto::lease::ClusterId;
+use keyfall_proto::view::ClusterView;
 use keyfall_raft::{HostConfig, Machine};
 use keyfall_types::Incarnation;
 
+use super::Control;
 use super::directories::Directories;
 use super::replica::Replica;
 use super::service::GROUP;
+use crate::state::State;
 
 pub(super) async fn refuse_other_cluster(
     volumes: &Volumes,
@@ -20,7 +22,8 @@ pub(super) async fn refuse_other_cluster(
     if volumes.run(|it| it.names_its_owner(VolumeKind::Control)).await {
         return Ok(());
     }
-    match cluster_in(directories, incarnation).await.zip(volumes.cluster()) {
+    let its = state_in(directories, incarnation).await.and_then(|state| state.cluster);
+    match its.zip(volumes.cluster()) {
         Some((its, mine)) if its != mine => {
             let folder = volumes.data_dir().path().join(VolumeKind::Control.path(incarnation));
             Err(io::Error::other(format!(
@@ -32,14 +35,22 @@ pub(super) async fn refuse_other_cluster(
     }
 }
 
-/// `None` also for files that do not read, which opening the replica deals with.
-async fn cluster_in(directories: &Directories, incarnation: Incarnation) -> Option<ClusterId> {
+impl Control {
+    /// The view that this node's files of control add up to, before it starts. Its end may be uncommitted.
+    pub async fn stored_view(volumes: &Volumes) -> io::Result<Option<ClusterView>> {
+        let directories = Directories(volumes.data_dir().clone());
+        let Some(incarnation) = directories.find().await? else { return Ok(None) };
+        refuse_other_cluster(volumes, &directories, incarnation).await?;
+        let state = state_in(&directories, incarnation).await;
+        Ok(state.filter(|state| state.cluster.is_some()).map(|state| state.view))
+    }
+}
+
+/// As far as the files read. Opening the replica deals with those that do not.
+async fn state_in(directories: &Directories, incarnation: Incarnation) -> Option<State> {
     let [folder, log] = directories.open(incarnation).await.ok()?;
     let replica = Replica::open(folder, Default::default()).await.ok()?;
-    if let Some(cluster) = replica.with(|state| state.cluster) {
-        return Some(cluster);
-    }
     let config = HostConfig::new(log, incarnation, Role::Key);
-    let entries = replica.applied().logged_since(&config, GROUP).await.ok()?;
-    replica.state_after(|_| entries).await.ok()?.cluster
+    let entries = replica.applied().logged_since(&config, GROUP).await.unwrap_or_default();
+    Some(replica.state_after(|_| entries).await.unwrap_or_else(|_| replica.state()))
 }

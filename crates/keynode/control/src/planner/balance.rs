@@ -10,12 +10,10 @@ use keyfall_types::{GroupId, NodeId};
 
 use crate::state::{NodeRecord, State};
 
-/// The share of a node with the median capacity and speed.
+/// The share of a node with the median capacity.
 const USUAL_SHARE: u64 = 1000;
-/// Smaller differences in capacity or speed are not worth any moves.
+/// Smaller differences in capacity are not worth any moves.
 const TOLERANCE_PERCENT: u64 = 20;
-/// One job may have met a node at a bad time, so its speed alone cuts its share no further.
-const MOST_PERCENT_SLOWER: u64 = 75;
 
 /// How full a group makes a node, for its share: within the cohort, then in all.
 pub(super) type Weight = (u64, u64);
@@ -27,7 +25,7 @@ pub(super) struct Balance {
     shares: BTreeMap<NodeId, u64>,
 }
 
-/// Follows the disk's capacity, and is less for a slow sweep, so that all nodes finish together.
+/// Follows the disk's capacity.
 pub fn shares(state: &State) -> BTreeMap<NodeId, u64> {
     let records = || state.staying_storage().map(|(id, _)| (id, &state.nodes[&id]));
     let known = records().map(|(_, record)| record.capacity_bytes).filter(|bytes| *bytes > 0);
@@ -38,9 +36,7 @@ pub fn shares(state: &State) -> BTreeMap<NodeId, u64> {
         let (low, high) = (record.capacity_bytes.min(median), record.capacity_bytes.max(median));
         let differs = low > 0 && high - low > high / 100 * TOLERANCE_PERCENT;
         let ratio = if differs { record.capacity_bytes as f64 / median as f64 } else { 1.0 };
-        let slower = Some(u64::from(record.slower_by_percent)).filter(|p| *p > TOLERANCE_PERCENT);
-        let percent = 100 - slower.unwrap_or(0).min(MOST_PERCENT_SLOWER);
-        ((ratio * (USUAL_SHARE * percent / 100) as f64) as u64).max(1)
+        ((ratio * USUAL_SHARE as f64) as u64).max(1)
     };
     records().map(|(id, record)| (id, share(record))).collect()
 }

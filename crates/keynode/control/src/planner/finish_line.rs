@@ -1,107 +1,219 @@
-//! A job ends with its slowest node, and the slowest nodes set every client's p99. So the others take
-//! what they can of those nodes' leaderships, chunk reads and new copies, and the fastest leave
-//! their clients more of the disks' time.
+//! A job ends with its slowest node, so the others gain nothing by hurrying. All are paced to end
+//! with the median node, at the *finish line*. A node that will miss it is *behind*: others take its
+//! clients' work, and some of its groups if that ends the job sooner.
+//!
+//! Only the leader keeps this, and the caller brings the time. Nothing here bears on a proof.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use keyfall_proto::control::NodeLoad;
-use keyfall_proto::view::Condition;
-use keyfall_types::NodeId;
+use keyfall_proto::control::{NodeLoad, SweepMeter};
+use keyfall_types::{GroupEpoch, GroupId, NodeId};
 
 use super::Loads;
+use super::common_rate::{CommonRate, GENTLE_BYTES_PER_S};
+use super::relief::{self, Outlook};
 use crate::state::{State, Step};
 
-/// How much longer than the median node one must need to count as behind, and to stay so. To count as
-/// ahead, the median must need as much longer than it.
-const FALLS_BEHIND_AT: f64 = 1.3;
+/// A node's rate is judged over a quarter of its sweep so far, within these bounds.
+const RATE_WINDOW: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_mins(1);
+const SHORTEST_SWEEP_JUDGED: Duration = Duration::from_millis(1500);
+/// How much longer than the median node one must need to count as behind, and to stay so.
+const FALLS_BEHIND_AT: f64 = 1.2;
 const CATCHES_UP_AT: f64 = 1.1;
-/// Leaderships take a few seconds to move.
-const LEAST_SECONDS_LEFT: u64 = 10;
+/// Copying slows the others, so relief cannot end a job right at the line.
+const RELIEF_AIMS_AT: f64 = 1.2;
+/// Leaderships and groups take a few seconds to move.
+const LEAST_SECONDS_BEHIND: f64 = 2.0;
 /// The rest must carry what these shed.
 const NODES_PER_NODE_BEHIND: usize = 4;
-/// How much longer than at the median node its own clients must wait. It stays so down to the median.
-const SLOW_AT: f64 = 1.3;
-/// Clients that wait less than this are served well enough.
-const LEAST_P90_US: u32 = 15_000;
-const NODES_PER_SLOW_NODE: usize = 7;
+/// A node with little left keeps this part of the common rate, as it may yet have a slow spell.
+const LEAST_SHARE_OF_RATE: f64 = 0.5;
+/// Reports are about this old, which near the line is more than the nodes differ by.
+const REPORT_AGE_S: f64 = 2.0;
+/// A relieved node stays behind until the proof should be over too, or its groups would move back.
+const TIME_FOR_PROOF: Duration = Duration::from_secs(5);
 
-/// Time left is measured in the time spent so far, which is the same for all.
-fn time_left(load: &NodeLoad) -> f64 {
-    let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
-    let left: u64 = sweeps().map(|sweep| sweep.bytes_left).sum();
-    left as f64 / sweeps().map(|sweep| sweep.bytes_done).sum::<u64>().max(1) as f64
+#[derive(Clone, Default)]
+pub struct FinishLine {
+    rate: CommonRate,
+    sweeping: BTreeMap<NodeId, Sweeper>,
+    /// Since none was.
+    most_sweeping: usize,
+    /// `None` once most nodes have finished.
+    median_bytes_left: Option<f64>,
+    relieved_until: BTreeMap<NodeId, Duration>,
+    relief_moves: BTreeMap<GroupId, GroupEpoch>,
 }
 
-/// The fit nodes, from the slowest on.
-fn ranking<'a>(state: &State, loads: &'a Loads) -> Vec<(NodeId, &'a NodeLoad)> {
-    let fit = state.storage_members().filter(|(id, _)| state.view.is_fit(*id));
-    let mut nodes: Vec<_> = fit.filter_map(|(id, _)| Some((id, &**loads.get(&id)?))).collect();
-    nodes.sort_by(|(_, a), (_, b)| time_left(b).total_cmp(&time_left(a)));
-    nodes
+#[derive(Clone, Default)]
+struct Sweeper {
+    /// From the oldest on. Their times are the node's own.
+    readings: VecDeque<SweepMeter>,
+    first_reading_at: Duration,
+    behind_since: Option<Duration>,
 }
 
-/// Whether `slow` will finish well after `fast`, and not soon. A paused sweep has no rate, and never will.
-fn trails(slow: &NodeLoad, fast: &NodeLoad, was_marked: bool) -> bool {
-    let left: u64 = slow.sweeps.iter().map(|(_, sweep)| sweep.bytes_left).sum();
-    time_left(slow) > time_left(fast) * if was_marked { CATCHES_UP_AT } else { FALLS_BEHIND_AT }
-        && left.checked_div(slow.sweep_bytes_per_s).is_some_and(|s| s >= LEAST_SECONDS_LEFT)
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(0.0)
 }
 
-/// Those that would change a mark.
-pub fn finish_line_steps(state: &State, loads: &Loads) -> Vec<Step> {
-    let differs = |nodes: &BTreeSet<NodeId>, is_marked: fn(&Condition) -> bool| {
-        !state.view.conditions.iter().filter(|(_, it)| is_marked(it)).map(|(id, _)| id).eq(nodes)
-    };
-    let behind = Some(nodes_behind(state, loads)).filter(|nodes| differs(nodes, |it| it.behind));
-    let ahead = Some(nodes_ahead(state, loads)).filter(|nodes| differs(nodes, |it| it.ahead));
-    behind.map(Step::SetBehind).into_iter().chain(ahead.map(Step::SetAhead)).collect()
-}
-
-/// Measured against the median, which this never slows, so the job ends no later.
-pub fn nodes_ahead(state: &State, loads: &Loads) -> BTreeSet<NodeId> {
-    let nodes = ranking(state, loads);
-    let ahead = nodes.iter().filter(|(id, load)| {
-        !load.sweeps.is_empty()
-            && trails(nodes[nodes.len() / 2].1, load, state.view.condition(*id).ahead)
-    });
-    ahead.map(|(id, _)| *id).collect()
-}
-
-pub fn nodes_behind(state: &State, loads: &Loads) -> BTreeSet<NodeId> {
-    let nodes = ranking(state, loads);
-    let slowest = nodes.iter().take(nodes.len().div_ceil(NODES_PER_NODE_BEHIND));
-    let behind = slowest.filter(|(id, load)| {
-        trails(load, nodes[nodes.len() / 2].1, state.view.condition(*id).behind)
-    });
-    let mut behind: BTreeSet<_> = behind.map(|(id, _)| *id).collect();
-    let waits = nodes.iter().map(|(id, load)| (load.foreground_p90_us, *id)).collect();
-    behind.extend(slow_nodes(waits, |id| state.view.condition(id).behind));
-    behind
-}
-
-fn slow_nodes(mut p90s_us: Vec<(u32, NodeId)>, was_slow: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-    p90s_us.sort_unstable_by(|a, b| b.cmp(a));
-    let median = p90s_us.get(p90s_us.len() / 2).map_or(0, |(p90, _)| *p90).max(LEAST_P90_US);
-    p90s_us.truncate(p90s_us.len() / NODES_PER_SLOW_NODE);
-    let limit = |id| f64::from(median) * if was_slow(id) { 1.0 } else { SLOW_AT };
-    p90s_us.into_iter().filter(|(p90, id)| f64::from(*p90) > limit(*id)).map(|(_, id)| id).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn slow(usual_ms: u32, first_ms: &[u32], was_slow: bool) -> Vec<u32> {
-        let waits = first_ms.iter().copied().chain(std::iter::repeat(usual_ms)).take(14);
-        let waits = waits.zip(0..).map(|(ms, id)| (ms * 1000, NodeId(id))).collect();
-        slow_nodes(waits, |_| was_slow).into_iter().map(|id| id.0).collect()
+impl Sweeper {
+    fn note(&mut self, reading: SweepMeter) {
+        match self.readings.back() {
+            Some(last) if last.at == reading.at => return,
+            Some(last) if last.at < reading.at && last.bytes_done <= reading.bytes_done => {}
+            _ => *self = Self { first_reading_at: reading.at, ..Self::default() },
+        }
+        self.readings.retain(|earlier| reading.at - earlier.at <= *RATE_WINDOW.end());
+        self.readings.push_back(reading);
     }
 
-    #[test]
-    fn only_a_few_nodes_are_slow_and_only_beside_quicker_ones() {
-        assert_eq!(slow(30, &[50, 90, 70, 35], false), [1, 2]);
-        assert_eq!(slow(30, &[35], false), [0; 0]);
-        assert_eq!(slow(30, &[35], true), [0]);
-        assert_eq!(slow(2, &[14], false), [0; 0]);
+    fn last(&self) -> &SweepMeter {
+        self.readings.back().expect("a sweeper is made for a reading")
+    }
+
+    fn watched_for(&self) -> Duration {
+        self.last().at - self.first_reading_at
+    }
+
+    fn rate(&self, window: Duration, bytes: fn(&SweepMeter) -> u64) -> f64 {
+        let (last, readings) = (self.last(), self.readings.iter().rev().skip(1));
+        let first = readings.min_by_key(|first| (last.at - first.at).abs_diff(window));
+        first.map_or(0.0, |first| {
+            bytes(last).saturating_sub(bytes(first)) as f64 / (last.at - first.at).as_secs_f64()
+        })
+    }
+
+    /// A node that has just sped up is judged by its new rate.
+    fn seconds_left(&self) -> f64 {
+        let window = (self.watched_for() / 4).clamp(*RATE_WINDOW.start(), *RATE_WINDOW.end());
+        let [long, short] =
+            [window, window / 3].map(|window| self.rate(window, |it| it.bytes_done));
+        self.last().bytes_left as f64 / long.max(short).max(1.0)
+    }
+}
+
+impl FinishLine {
+    /// How fast the node may sweep beside clients. `None` leaves that to the node and the operator.
+    pub fn allowance(&self, node: NodeId, load: &NodeLoad) -> Option<u64> {
+        let Some(sweeper) = self.sweeping.get(&node) else {
+            let has_only_steered_jobs = load.meter.bytes_left == 0 && !load.sweeps.is_empty();
+            return (!has_only_steered_jobs).then_some(GENTLE_BYTES_PER_S as u64);
+        };
+        let common = self.rate.bytes_per_s();
+        let [own, usual] = [sweeper.last().bytes_left as f64, self.median_bytes_left?]
+            .map(|bytes| bytes + common * REPORT_AGE_S);
+        Some((common * (own / usual).max(LEAST_SHARE_OF_RATE)) as u64)
+    }
+
+    /// Call this each second, with the share of clients' requests that were slow.
+    pub fn advance(
+        &mut self,
+        state: &State,
+        loads: &Loads,
+        slow_share: f64,
+        now: Duration,
+    ) -> Vec<Step> {
+        let members = state.storage_members().map(|(id, _)| id);
+        let fit = members.filter(|id| state.view.is_fit(*id));
+        let meters: BTreeMap<_, _> =
+            fit.filter_map(|id| Some((id, loads.get(&id)?.meter))).collect();
+        self.sweeping.retain(|id, _| meters.get(id).is_some_and(|meter| meter.bytes_left > 0));
+        for (id, meter) in meters.iter().filter(|(_, meter)| meter.bytes_left > 0) {
+            self.sweeping.entry(*id).or_default().note(*meter);
+        }
+        self.adjust_rate(slow_share);
+
+        let seconds_left = |id| self.sweeping.get(id).map_or(0.0, Sweeper::seconds_left);
+        let line_s = median(meters.keys().map(seconds_left));
+        self.find_nodes_behind(line_s, meters.len().div_ceil(NODES_PER_NODE_BEHIND), now);
+        let mut steps = self.needless_moves(state);
+        steps.extend(self.relieve(state, loads, line_s, now));
+        steps.extend(self.marks(state, now));
+        steps
+    }
+
+    fn adjust_rate(&mut self, slow_share: f64) {
+        let count = self.sweeping.len();
+        self.most_sweeping = if count == 0 { 0 } else { self.most_sweeping.max(count) };
+        let sweepers = || self.sweeping.values();
+        self.median_bytes_left = (count * 2 > self.most_sweeping)
+            .then(|| median(sweepers().map(|sweeper| sweeper.last().bytes_left as f64)));
+        // One reading gives no rate, and to wait for the next would cost every job a second.
+        let used = |sweeper: &Sweeper| match sweeper.readings.len() {
+            1 => GENTLE_BYTES_PER_S,
+            _ => sweeper.rate(Duration::from_secs(1), |it| it.bytes_read),
+        };
+        match self.median_bytes_left {
+            Some(_) => self.rate.adjust(slow_share, median(sweepers().map(used))),
+            None => self.rate.idle(slow_share),
+        }
+    }
+
+    fn find_nodes_behind(&mut self, line_s: f64, most: usize, now: Duration) {
+        let mut sweepers =
+            Vec::from_iter(self.sweeping.values_mut().map(|it| (it.seconds_left(), it)));
+        sweepers.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        for (rank, (seconds_left, sweeper)) in sweepers.into_iter().enumerate() {
+            let factor =
+                if sweeper.behind_since.is_some() { CATCHES_UP_AT } else { FALLS_BEHIND_AT };
+            let is_behind = rank < most
+                && sweeper.watched_for() >= SHORTEST_SWEEP_JUDGED
+                && seconds_left > line_s * factor + LEAST_SECONDS_BEHIND;
+            sweeper.behind_since = is_behind.then(|| sweeper.behind_since.unwrap_or(now));
+        }
+    }
+
+    /// Ends the moves off nodes that have caught up or finished, or were paused.
+    fn needless_moves(&mut self, state: &State) -> Vec<Step> {
+        let groups = &state.view.groups;
+        self.relief_moves.retain(|id, epoch| groups.get(id).is_some_and(|it| it.epoch == *epoch));
+        let is_behind = |id| self.sweeping.get(&id).is_some_and(|it| it.behind_since.is_some());
+        let needless = self.relief_moves.iter().filter(|(id, _)| {
+            let from = groups[*id].moving.map(|step| step.from);
+            from.is_some_and(|from| state.view.is_fit(from) && !is_behind(from))
+        });
+        needless.map(|(id, epoch)| Step::AbortMove(*id, *epoch)).collect()
+    }
+
+    fn relieve(&mut self, state: &State, loads: &Loads, line_s: f64, now: Duration) -> Vec<Step> {
+        let behind = self.sweeping.iter().filter_map(|(id, sweeper)| {
+            let behind_for = now - sweeper.behind_since?;
+            Some((*id, Outlook { seconds_left: sweeper.seconds_left(), behind_for }))
+        });
+        let left = self.sweeping.iter().map(|(id, it)| (*id, it.seconds_left())).collect();
+        let Some(plan) =
+            relief::plan(state, loads, &behind.collect(), &left, line_s * RELIEF_AIMS_AT)
+        else {
+            return Vec::new();
+        };
+        let mut steps = Vec::new();
+        for (id, step) in plan.moves {
+            let epoch = state.view.groups[&id].epoch;
+            self.relieved_until.insert(step.from, now + plan.ends_in * 5 / 4 + TIME_FOR_PROOF);
+            self.relief_moves.insert(id, epoch.next());
+            steps.push(Step::StartMove(id, epoch, step));
+        }
+        steps
+    }
+
+    /// Those that would change a mark.
+    fn marks(&mut self, state: &State, now: Duration) -> impl Iterator<Item = Step> + use<> {
+        self.relieved_until.retain(|id, until| {
+            now < *until && !state.jobs.is_empty() && state.nodes.contains_key(id)
+        });
+        let trailing = self.sweeping.iter().filter(|(_, sweeper)| sweeper.behind_since.is_some());
+        let behind: BTreeSet<_> =
+            trailing.map(|(id, _)| id).chain(self.relieved_until.keys()).copied().collect();
+        let conditions = &state.view.conditions;
+        let marked = conditions.iter().filter(|(_, it)| it.behind).map(|(id, _)| id);
+        let change = (!marked.eq(&behind)).then_some(Step::SetBehind(behind));
+        // A leader of format 4 may have left this mark, which only its release acts on.
+        let outdated = conditions.values().any(|it| it.ahead);
+        change.into_iter().chain(outdated.then(|| Step::SetAhead(BTreeSet::new())))
     }
 }

@@ -1,11 +1,14 @@
 //! Where groups and ranges should be. Only proposes: the state machine checks every step again.
 
 mod balance;
+mod common_rate;
 mod finish_line;
+mod limping;
 mod moves;
 mod new_groups;
 mod outages;
 mod ranges;
+mod relief;
 mod retired;
 mod space;
 mod zones;
@@ -18,7 +21,9 @@ use keyfall_proto::control::NodeLoad;
 use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
-pub use finish_line::{finish_line_steps, nodes_ahead, nodes_behind};
+pub use common_rate::slow_share;
+pub use finish_line::FinishLine;
+pub use limping::LimpJudge;
 pub use new_groups::{forgotten_groups, more_groups};
 pub use outages::Outages;
 pub use ranges::place_range;

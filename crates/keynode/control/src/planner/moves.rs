@@ -16,9 +16,9 @@ use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
 const MAX_REBUILDS_PER_NODE: u32 = 8;
-const MAX_BALANCING_PER_NODE: u32 = 4;
+pub(super) const MAX_BALANCING_PER_NODE: u32 = 4;
 /// At most one group in this many is closed for a move, so that writes always have somewhere to go.
-const GROUPS_PER_MOVE: usize = 3;
+pub(super) const GROUPS_PER_MOVE: usize = 3;
 /// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
 const REFILL_ALONE: Duration = Duration::from_secs(30);
 /// With fewer to take them, that gains too little for closing the groups and moving them back.
@@ -42,8 +42,9 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
     let mut mover = Mover::new(state);
     mover.rebuild(outages, loads);
     mover.move_back();
-    for cohort in 1..=state.cohorts.len() {
-        mover.even_out(cohort);
+    // Evening out would undo the relief of a node that is behind, and compete with it.
+    if !state.view.conditions.values().any(|condition| condition.behind) {
+        (1..=state.cohorts.len()).for_each(|cohort| mover.even_out(cohort));
     }
     let planned = mover.planned.into_iter();
     planned.map(|(id, step)| Step::StartMove(id, state.view.groups[&id].epoch, step)).collect()
@@ -211,7 +212,9 @@ impl<'a> Mover<'a> {
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
             targets.retain(|node| {
-                can_fill(self.state, *node) && self.may_move(*node, MAX_BALANCING_PER_NODE)
+                can_fill(self.state, *node)
+                    && self.state.view.condition(*node).limp.is_none()
+                    && self.may_move(*node, MAX_BALANCING_PER_NODE)
             });
             targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
             let is_full = |node| self.state.view.condition(node).full;

@@ -71,7 +71,7 @@ impl<'a> Outages<'a> {
         let is_gone = |node: NodeId| {
             view.is_abandoned(node) || self.lasted.get(&node) >= Some(&self.restart_time())
         };
-        view.witnesses_up(group).count() >= MAJORITY
+        group.witnesses().filter(|node| view.is_source(group, *node)).count() >= MAJORITY
             || view.may_replace_in_doubt(group, from)
                 && group.witnesses().all(|node| view.is_up(node) || is_gone(node))
     }

@@ -29,7 +29,8 @@ fn lacking(state: &State, chunk: &LackingChunk, handing_over: Option<&str>) -> B
                       (see `keyfall node list`), or one on the disk or directory that it ran on \
                       before, and mend any that is in trouble. If none has it, delete the \
                       version that fails to download, by its version id and after lifting any \
-                      hold. This clears once `delete_grace` has passed, ten minutes by default.";
+                      hold. This clears once `delete_grace` has passed, ten minutes by default. If \
+                      the version must stay, an admin can run `keyfall key write-off` for the tenant.";
         Blocker::new("no-good-copy", advice)
     } else {
         let advice = "Part of this object has too few good copies. Repair adds them by itself; \
@@ -147,8 +148,9 @@ impl Reporter {
                 (node, "audit-behind", advice)
             }
             Gap::CopiesMissing(node) => {
-                let advice =
-                    "It is comparing its copies with its peers', and fetching what it lacks.";
+                let advice = "It is comparing its copies with its peers', and fetching what it \
+                              lacks. After a restart it needs all of them, so start any storage \
+                              node that is down.";
                 (node, "comparing", advice)
             }
             Gap::TooFewZones(node) => {

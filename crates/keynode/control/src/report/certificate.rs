@@ -1,8 +1,11 @@
 //! A certificate's contents, from the facts that the state machine kept.
 
-use keyfall_proto::certificate::{Certificate, DestroyedVersion, NodeReport, OutstandingDisk};
+use keyfall_proto::certificate::{
+    Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord,
+};
 use keyfall_proto::control::SweepTotals;
 use keyfall_proto::operator::CertificateSummary;
+use keyfall_proto::write_off::WrittenOff;
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 
 use crate::state::{Destroyed, DiskReport, Issued, State};
@@ -18,7 +21,8 @@ const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work
 const OLDER_KEY_FOLDERS: &str = "A key node's folder of keys that was replaced before format 4, which left \
     no trace. It still holds the keys of that time.";
 const CLONED_KEY_VOLUMES: &str = "A key node's volume whose place an exact copy has taken, such as a clone \
-    of its device. That may leave no trace, and the original still holds the keys of that time.";
+    of its device, or at an upgrade the volume of a node with the same root key. That may leave no trace, \
+    and the original still holds the keys of that time.";
 const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
@@ -68,7 +72,13 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let backups = facts.backups.iter().map(|place| {
         format!("The backup at {place}: it holds a destroyed key until it is brought up to date.")
     });
+    let versions = facts.versions.iter().map(|it| &state.tenants[&facts.tenant].versions[it]);
+    let incidents = versions.filter_map(|record| record.revoked.as_ref()?.incident.as_ref());
+    let mut reasons = Vec::from_iter(incidents.clone().filter_map(|it| it.reason.as_deref()));
+    reasons.dedup();
     Some(Certificate {
+        reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
+        leaked_at: incidents.filter_map(|it| it.leaked_at).min(),
         format: FORMAT,
         serial,
         cluster: format!("{:016x}", state.cluster?.0),
@@ -91,6 +101,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         nodes: nodes.collect(),
         key_nodes_erased: issued.erased_on.iter().map(name).collect(),
         disks_outstanding: outstanding(state, facts, issued),
+        written_off: facts.written_off.iter().map(|it| write_off_record(state, it)).collect(),
         audit_heads: state.heads_of(issued).to_vec(),
         not_scanned: former_disks
             .chain(backups)
@@ -103,6 +114,15 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain([names.into()])
             .collect(),
     })
+}
+
+fn write_off_record(state: &State, order: &WrittenOff) -> WriteOffRecord {
+    WriteOffRecord {
+        chunks: order.chunks.iter().map(ToString::to_string).collect(),
+        ordered_at: order.ordered.time,
+        ordered_by: order.ordered.actor.clone(),
+        disks_outstanding: state.describe_unsearched(&order.unsearched),
+    }
 }
 
 fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> DestroyedVersion {

@@ -45,6 +45,7 @@ impl Reporter {
         let lost = self.lost_cluster_keys().chain(lost);
         let mut problems = state.awaited_disks();
         problems.extend(lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)));
+        problems.extend(state.lost_orders().take(MAX_LOST));
         problems.extend(state.unverified_active_keys().take(MAX_LOST));
         problems.extend(state.undecided_destructions().iter().take(MAX_LOST).map(|id| {
             let name = quoted(&view.tenants[id].name);

@@ -4,6 +4,7 @@ mod blockers;
 mod certificate;
 mod dry_run;
 mod evictions;
+mod limping;
 mod lost_keys;
 mod nodes;
 mod problems;
@@ -22,6 +23,7 @@ pub use certificate::{certificate, certificate_summaries};
 pub use lost_keys::find_key;
 pub use tenants::{access_keys, key_change, keys};
 
+use crate::client_waits::RecentWaits;
 use crate::state::State;
 
 /// The state, with what only the leader has heard.
@@ -30,6 +32,7 @@ pub struct Reporter {
     pub now: Timestamp,
     pub leader: NodeId,
     pub loads: BTreeMap<NodeId, Arc<NodeLoad>>,
+    pub waits: RecentWaits,
     pub silences: BTreeMap<NodeId, Duration>,
     /// Control's own.
     pub voters: BTreeSet<(NodeId, Incarnation)>,
@@ -61,7 +64,7 @@ impl Reporter {
     }
 
     fn worst_p99_us(&self) -> u32 {
-        self.live_loads().map(|load| load.foreground_p99_us).max().unwrap_or(0)
+        self.live_loads().map(|load| load.foreground_p99_us).fold(self.waits.stall_us, u32::max)
     }
 
     fn progress(&self, node: NodeId, tenant: TenantId) -> Option<&SweepProgress> {

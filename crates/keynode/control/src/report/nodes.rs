@@ -51,6 +51,7 @@ impl Reporter {
             false => Vec::from_iter(self.folder_wait(id)),
         };
         blockers.extend(self.trouble(id).filter(|trouble| !blockers.contains(trouble)));
+        blockers.extend(self.limping(id).filter(|limp| !blockers.contains(limp)));
         NodeInfo {
             id,
             state,
@@ -122,6 +123,8 @@ impl Reporter {
             bytes_left: self.work_left().values().map(|left| left.bytes).sum(),
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
             foreground_p99_us: self.worst_p99_us(),
+            read_p99_us: self.waits.read_p99_us,
+            write_p99_us: self.waits.write_p99_us,
             format: view.format,
             problems: [
                 Vec::from_iter(self.lost_ranges()),

@@ -15,10 +15,17 @@ const RECENT: Duration = Duration::from_mins(1);
 
 impl Reporter {
     pub(super) fn service_problems(&self) -> Vec<Blocker> {
+        // Control itself holds the storage nodes back, and `awaited_disks` says for whom.
+        if self.state.is_gathering() {
+            let voters = self.state.view.key_voters().filter(|node| self.state.is_up(*node));
+            let faults = voters.flat_map(|node| [self.trouble(node), self.wrong_clock(node)]);
+            return self.too_few_key_voters().into_iter().chain(faults.flatten()).collect();
+        }
         let nodes = self.state.view.nodes.iter();
         let up = nodes.filter(|(_, node)| node.up && node.membership != Membership::Evicted);
         let up: Vec<_> = up.map(|(id, _)| *id).collect();
-        let troubles = up.iter().filter_map(|node| self.trouble(*node));
+        let troubles = up.iter().filter_map(|node| self.own_trouble(*node));
+        let limps = up.iter().filter_map(|node| self.limping(*node));
         let stand_ins = up.iter().filter_map(|node| self.lost_group(*node));
         let failures = up.iter().filter_map(|node| self.failing_requests(*node));
         let clocks = up.iter().filter_map(|node| self.wrong_clock(*node));
@@ -31,6 +38,7 @@ impl Reporter {
             .chain(self.eviction_problems())
             .chain(stand_ins)
             .chain(troubles)
+            .chain(limps)
             .chain(clocks)
             .chain(failures)
             .collect()

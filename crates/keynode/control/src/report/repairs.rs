@@ -34,6 +34,10 @@ fn waiting(kind: &str, what: &str, cause: Blocker) -> Blocker {
 
 impl Reporter {
     pub(super) fn repair_problems(&self) -> Vec<Blocker> {
+        // The storage nodes count as down, though most of them run and wait for control.
+        if self.state.is_gathering() {
+            return Vec::new();
+        }
         let outages = Outages::of(&self.state, self);
         let mut problems = Vec::from_iter(self.widespread_outage(&outages));
         problems.extend(self.groups_without_source());

@@ -36,7 +36,8 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
 pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
     let info = |(access_key, created_at): &(String, Timestamp)| AccessKeyInfo {
         access_key: access_key.clone(),
-        rights: state.view.access_keys[access_key].rights,
+        rights: state.view.access_keys[access_key].rights.clone(),
+        last_used_at: state.key_uses.get(access_key).copied(),
         created_at: *created_at,
         revision: state.view.revision,
     };

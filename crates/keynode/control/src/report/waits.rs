@@ -16,8 +16,14 @@ use crate::state::SurveyRecord;
 const STALL: Duration = Duration::from_secs(30);
 
 impl Reporter {
-    /// What the node says that it cannot do.
+    /// Why the node is sick or full.
     pub(super) fn trouble(&self, node: NodeId) -> Option<Blocker> {
+        let is_sick = self.state.view.condition(node).sick;
+        self.own_trouble(node).or_else(|| self.limping(node).filter(|_| is_sick))
+    }
+
+    /// What the node says that it cannot do.
+    pub(super) fn own_trouble(&self, node: NodeId) -> Option<Blocker> {
         let standing = self.state.nodes[&node].standing.as_ref();
         let standing = standing.filter(|standing| !standing.troubles.is_empty())?;
         let causes: Vec<_> = standing.troubles.values().map(String::as_str).collect();

@@ -31,14 +31,18 @@ impl State {
                 if self.view.restoration.rules_out_token(&name, &token_hash) {
                     return invalid(format!("that token of {name} has been replaced"));
                 }
+                // The previous release audits only the name.
+                let entry = if self.format() >= FormatVersion::V5 { &*token_hash } else { "" };
+                let detail = with_limits(&name, entry);
                 self.set_admin(&name, Some(token_hash));
-                ("adopt-admin-token".into(), name)
+                ("adopt-admin-token".into(), detail)
             }
             Administration::SetAdmin { name, token_hash } => {
                 check_name("token", &name)?;
                 let action = if token_hash.is_some() { "add" } else { "remove" };
+                let detail = with_limits(&name, token_hash.as_deref().unwrap_or_default());
                 self.set_admin(&name, token_hash);
-                (format!("{action}-admin-token"), name)
+                (format!("{action}-admin-token"), detail)
             }
             Administration::GiveUpDisks { nodes, detail } => {
                 for node in nodes {
@@ -53,11 +57,14 @@ impl State {
             Administration::SetQuota { tenant, quota } => {
                 let id = self.tenant_named(&tenant)?;
                 self.tenant_mut(id).quota = quota;
-                self.tenant_mut(id).is_at_quota &= quota != Default::default();
+                self.tenant_mut(id).is_at_quota &= quota.limits_storage();
                 self.tenant_mut(id).is_at_object_quota &= quota.objects.is_some();
                 let limit = |most: Option<u64>| most.map_or("any".into(), |most| most.to_string());
-                let detail =
+                let mut detail =
                     format!("{} bytes, {} objects", limit(quota.bytes), limit(quota.objects));
+                detail
+                    .extend(quota.requests_per_s.map(|most| format!(", {most} requests a second")));
+                detail.extend(quota.bytes_per_s.map(|most| format!(", {most} bytes a second")));
                 self.audit(&order.actor, "set-quota", About::Tenant(id), detail);
                 return Ok(());
             }
@@ -76,6 +83,7 @@ impl State {
                 ("confirm-access-keys".into(), "and the nodes and admin tokens".into())
             }
             Administration::Abandon(nodes) => return self.abandon(&order.actor, &nodes),
+            Administration::WriteOff(search) => return self.write_off(&order.actor, search),
             Administration::SkipRecovery(name) => ("skip-recovery".into(), name),
             Administration::Note { action, detail } => (action, detail),
         };
@@ -103,4 +111,9 @@ impl State {
         self.view.settings = settings;
         Ok(())
     }
+}
+
+/// The name, and the role and other limits that follow the hash in a token's entry.
+fn with_limits(name: &str, entry: &str) -> String {
+    format!("{name}{}", entry.find(' ').map_or("", |end| &entry[end..]))
 }

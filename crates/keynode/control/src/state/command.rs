@@ -123,6 +123,9 @@ pub enum Command {
     /// A node that asks to start has stored the view of this revision.
     #[serde(with = "keyfall_types::only_v5")]
     ShowRevision(Revision),
+    /// Gateways have accepted these access keys.
+    #[serde(with = "keyfall_types::only_v5")]
+    KeysUsed(Vec<String>),
 }
 
 /// For a shared or a mutable reference alike.
@@ -216,6 +219,12 @@ pub enum Step {
     /// The nodes that would finish them well before the others.
     #[serde(with = "keyfall_types::only_v3")]
     SetAhead(std::collections::BTreeSet<NodeId>),
+    /// All the nodes that limp.
+    #[serde(with = "keyfall_types::only_v5")]
+    SetLimping(std::collections::BTreeMap<NodeId, keyfall_proto::limping::Limp>),
+    /// All the nodes that stall more often than most, each with its grade.
+    #[serde(with = "keyfall_types::only_v5")]
+    SetRestless(std::collections::BTreeMap<NodeId, u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ pub struct Destroyed {
     /// As in the job, or a node was interrupted.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub held_back: bool,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub written_off: Vec<keyfall_proto::write_off::WrittenOff>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,6 +272,7 @@ impl State {
                         .keys()
                         .any(|node| self.nodes[node].interrupted_at >= job.started_at),
             backups,
+            written_off: self.view.tenants[&id].written_off.clone(),
             former_disks: swapped.map(|(node, _)| *node).collect(),
         };
         self.last_serial += 1;

@@ -66,7 +66,7 @@ impl Directory {
         newer
     }
 
-    pub(super) fn insert(&mut self, range: RangeDescriptor) {
+    pub fn insert(&mut self, range: RangeDescriptor) {
         let range = self.completed(range);
         if !self.is_news(&range) {
             return;

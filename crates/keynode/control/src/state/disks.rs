@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::control::{ControlResult, KeyReport};
+use keyfall_proto::control::{ControlResult, KeyReport, RootAtUpgrade};
 use keyfall_proto::lease::DiskMark;
 use keyfall_proto::view::{FolderWait, Group, MAJORITY, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
@@ -23,6 +23,8 @@ pub struct FormerDisks {
     disks: BTreeMap<Incarnation, FormerDisk>,
     /// Of all that the node has had, so that no two disks get one number.
     highest: Incarnation,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    root_at_upgrade: Option<RootAtUpgrade>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +217,29 @@ impl State {
         self.nodes[&id].former_disks.disks.insert(KEYS_FOLDERS, folder);
         self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
         Ok(())
+    }
+
+    /// Nodes with one root key have the same key files. So one of them may have been upgraded with
+    /// a copy of the other's folder, and its own is then elsewhere.
+    pub(super) fn note_root_at_upgrade(&mut self, id: NodeId) {
+        let record = &self.nodes[&id];
+        let is_news = record.former_disks.root_at_upgrade.is_none();
+        let is_news = is_news && self.format() >= FormatVersion::V5;
+        let Some(root) = record.keys.root_at_upgrade.filter(|_| is_news) else { return };
+        self.nodes[&id].former_disks.root_at_upgrade = Some(root);
+        let roots = self.nodes.iter();
+        let roots = roots.filter_map(|(id, it)| Some((*id, it.former_disks.root_at_upgrade?)));
+        let mut sharing =
+            Vec::from_iter(roots.filter(|(_, it)| it.fingerprint == root.fingerprint));
+        match sharing.len() {
+            1 => return,
+            2 => {}
+            // The others are listed already.
+            _ => sharing = vec![(id, root)],
+        }
+        for (id, _) in sharing.into_iter().filter(|(_, root)| root.is_only_proof) {
+            _ = self.note_other_keys_folder(id);
+        }
     }
 
     /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten

@@ -49,6 +49,8 @@ impl State {
             }
             Step::EvictSilent(node) => self.evict_silent(node),
             Step::SetBehind(nodes) => self.mark(&nodes, |condition| &mut condition.behind),
+            Step::SetLimping(limps) => self.set_limping(&limps),
+            Step::SetRestless(grades) => self.set_restless(&grades),
             Step::Pair(next) => self.pair_anew(next),
             Step::SetAhead(nodes) => self.mark(&nodes, |condition| &mut condition.ahead),
         }

@@ -1,8 +1,9 @@
-//! What each node can do, by its own word, and for how long it has been unable to.
+//! What each node can do, by its own word and its peers', and for how long it has been unable to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keyfall_proto::limping::Limp;
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Condition;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
@@ -51,7 +52,8 @@ impl State {
 
     pub(super) fn note_standing(&mut self, id: NodeId, standing: Standing) {
         self.change_condition(id, |condition| {
-            (condition.sick, condition.full) = (standing.is_sick(), standing.is_full());
+            condition.sick = standing.is_sick() || condition.limp.is_some_and(|it| it.is_sickness);
+            condition.full = standing.is_full();
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
         if standing.is_full() || standing.fill_failure.is_some() {
@@ -65,6 +67,19 @@ impl State {
             record.capacity_bytes = standing.capacity_bytes;
         }
         record.standing = Some(standing);
+    }
+
+    /// A node becomes sick or well by this with its next renewal, as it does by its own word.
+    pub(super) fn set_limping(&mut self, limps: &BTreeMap<NodeId, Limp>) {
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.change_condition(id, |condition| condition.limp = limps.get(&id).copied());
+        }
+    }
+
+    pub(super) fn set_restless(&mut self, grades: &BTreeMap<NodeId, u8>) {
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.change_condition(id, |it| it.restlessness = grades.get(&id).copied().unwrap_or(0));
+        }
     }
 
     /// Call this whenever the node may have become fit or unfit.
@@ -114,8 +129,12 @@ impl State {
         }
     }
 
-    /// Compares the nodes that ran through the whole of a large job, for placement.
+    /// Compares the nodes that ran through the whole of a large job. Only a leader of format 4
+    /// places groups by that, but its state must stay the same on every voter.
     pub(super) fn time_sweeps(&mut self, tenant: TenantId) {
+        if self.format() >= FormatVersion::V5 {
+            return;
+        }
         let job = &self.jobs[&tenant];
         // A pause, or a wait for keys, would count against the nodes that had yet to finish.
         let was_unfit = |id| self.nodes[&id].interrupted_at >= job.started_at;

@@ -65,6 +65,7 @@ impl JobRecord {
 impl State {
     /// A further revocation joins the open job, whose evidence then starts afresh.
     pub(super) fn open_job(&mut self, tenant: TenantId) {
+        self.note_exposing_versions(tenant);
         let deadline = self.now.plus(self.view.settings.job_deadline);
         let (id, started_at) = if let Some(job) = self.jobs.get(&tenant) {
             let earlier = (job.id, job.started_at);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::Order;
-use keyfall_proto::view::{KeyState, LiveKey};
+use keyfall_proto::view::{Act, KeyState, LiveKey};
 use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
 use super::{About, FreshKey, KeyOrder, State, VersionRecord, invalid};
@@ -141,6 +141,7 @@ impl State {
     fn prune(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
         let versions = self.retired_among(id, chosen);
         let earlier = self.view.tenants[&id].exposure.clone();
+        let exposing = self.tenants[&id].exposing_versions.clone();
         self.revoke(order, id, &versions, fresh);
         for version in versions {
             self.destroy_version_on_proof(order, "prune", id, version);
@@ -148,6 +149,7 @@ impl State {
         // Nothing has leaked, so the list of what the last leak exposed stays.
         if earlier.is_some() {
             self.tenant_mut(id).exposure = earlier;
+            self.record_mut(id).exposing_versions = exposing;
         }
     }
 
@@ -158,8 +160,10 @@ impl State {
         version: KeyVersion,
         detail: &str,
     ) {
-        self.audit(&order.actor, "revoke", About::Key(id, version), detail);
-        self.record_mut(id).versions[&version].revoked = Some(self.act(order));
+        let incident = order.incident.clone();
+        let cause = incident.as_ref().map(ToString::to_string).unwrap_or_default();
+        self.audit(&order.actor, "revoke", About::Key(id, version), format!("{detail}{cause}"));
+        self.record_mut(id).versions[&version].revoked = Some(Act { incident, ..self.act(order) });
         self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
     }
 

@@ -49,6 +49,7 @@ impl State {
                     .iter()
                     .any(|(version, key)| self.is_unidentified(id, *version, key))
         };
+        memory.view.take_if(|view| !self.is_news(view));
         let tenant = |id: &TenantId| self.view.tenants.get(id);
         memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(*id, known, it)));
         // One with copies stays, to show that the disk has any.

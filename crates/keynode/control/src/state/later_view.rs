@@ -90,7 +90,8 @@ impl State {
         for (id, key) in self.view.access_keys.clone() {
             // One whose rights have changed is withdrawn too. Disks store no salts.
             let is_changed = later.access_keys.get(&id).is_some_and(|theirs| {
-                self.format() >= FormatVersion::V5 && key != AccessKey { salt: key.salt, ..*theirs }
+                self.format() >= FormatVersion::V5
+                    && key != AccessKey { salt: key.salt, ..theirs.clone() }
             });
             if (valid.remove(&id).is_none() || is_changed)
                 && (waits || recall.access_keys.contains(&id))
@@ -116,11 +117,15 @@ impl State {
             };
             if is_withdrawn && (waits || recall.admins.get(name).is_none_or(|it| Some(it) == mine))
             {
-                self.set_admin(name, None);
-                let detail = format!("{name}, {source}");
-                self.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
+                self.withdraw_admin(name, source);
             }
         }
+    }
+
+    pub(super) fn withdraw_admin(&mut self, name: &str, source: &str) {
+        self.set_admin(name, None);
+        let detail = format!("{name}, {source}");
+        self.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
     }
 
     /// The catalog has noted deleted versions under the job's number, so a job that runs again keeps it.
@@ -145,6 +150,7 @@ impl State {
     }
 
     fn take_nodes_and_groups(&mut self, later: &ClusterView) {
+        let voters = Vec::from_iter(self.view.key_voters());
         for (&id, node) in &later.nodes {
             if !self.nodes.contains_key(&id) {
                 self.add_later_node(id, node);
@@ -154,22 +160,25 @@ impl State {
             self.cohorts.push(self.next_group());
         }
         self.view.groups = later.groups.clone();
-        for (&id, node) in &later.nodes {
+        for id in later.nodes.keys() {
             // The voters have abandoned one since, and the others have told control better.
-            if self.recalls_lost_end() && self.view.key_voters().any(|voter| voter == id) {
-                continue;
+            if !(self.recalls_lost_end() && voters.contains(id)) {
+                self.take_whole_node(*id, later);
             }
-            // A departure goes by some marks, and clears others, so they are taken on both sides of it.
-            self.take_condition(id, later);
-            match node.kind {
-                NodeKind::Storage => self.take_storage_node(id, later),
-                _ if later.is_evicted(id) => self.take_former_key_node(id),
-                _ => {}
-            }
-            self.take_condition(id, later);
-            self.take_node(id, later);
         }
         self.void_surveys();
+    }
+
+    pub(super) fn take_whole_node(&mut self, id: NodeId, later: &ClusterView) {
+        // A departure goes by some marks, and clears others, so they are taken on both sides of it.
+        self.take_condition(id, later);
+        match later.nodes[&id].kind {
+            NodeKind::Storage => self.take_storage_node(id, later),
+            _ if later.is_evicted(id) => self.take_former_key_node(id),
+            _ => {}
+        }
+        self.take_condition(id, later);
+        self.take_node(id, later);
     }
 
     fn take_condition(&mut self, id: NodeId, later: &ClusterView) {
@@ -193,7 +202,7 @@ impl State {
     }
 
     /// It may hold keys or copies, so proofs wait for it and certificates name it.
-    fn add_later_node(&mut self, id: NodeId, theirs: &Node) {
+    pub(super) fn add_later_node(&mut self, id: NodeId, theirs: &Node) {
         let voters = self.view.key_voters().map(|id| self.view.nodes[&id].incarnation);
         let (of_voters, revision) = (voters.max().unwrap_or_default(), self.next_revision());
         let Node { name, kind, address, zone, .. } = theirs.clone();

@@ -24,6 +24,7 @@ mod key_orders;
 mod known_keys;
 mod later_keys;
 mod later_view;
+mod log_bounds;
 mod nodes;
 mod orders;
 mod orders_of_format_4;
@@ -35,6 +36,7 @@ mod safety;
 mod surveys;
 mod tenants;
 mod tokens;
+mod write_offs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -147,6 +149,9 @@ pub struct State {
     pub founded_in: FormatVersion,
     #[serde(default, with = "keyfall_types::since_v5")]
     lost_ends: Vec<recall::LostEnd>,
+    /// About when each access key was last used.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub key_uses: OrdMap<String, Timestamp>,
 }
 
 impl State {
@@ -154,7 +159,11 @@ impl State {
     pub fn apply(&mut self, time: Timestamp, command: Command) -> ControlResult<Outcome> {
         self.now = time;
         let before = self.view.clone();
+        let decided = self.lost_orders_decided_by(&command);
         let outcome = self.dispatch_once(command);
+        if outcome.is_ok() {
+            self.forget_lost_orders(decided);
+        }
         self.note_changes_since(&before);
         let view = &mut self.view;
         // Founding sets the settings, which is no order.
@@ -248,6 +257,7 @@ impl State {
             Command::Keys(command) => return self.key_command(command),
             Command::Recall(piece) => self.recall_from(piece)?,
             Command::ShowRevision(revision) => self.recall_if_forgotten(revision),
+            Command::KeysUsed(ids) => self.note_key_uses(ids),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

@@ -86,6 +86,9 @@ pub struct NodeRecord {
     /// That eviction ended a drain, so the operator has not said that the node is not to be trusted.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) was_drained: bool,
+    /// Its first start, and when that was.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) joined: Option<(Start, Timestamp)>,
 }
 
 impl State {
@@ -237,13 +240,18 @@ impl State {
             // A disk that has run may have joined after the backup that control was restored from.
             if self.view.nodes[&id].start == Start(0) && disk.is_none() {
                 record.former_groups.get_or_insert_default();
+                let is_noted = self.view.format >= FormatVersion::V5;
+                record.joined = is_noted.then_some((self.least_start.next(), self.now));
             }
         }
     }
 
     pub(super) fn renew(&mut self, renewals: Vec<(NodeId, Renewal)>) -> Outcome {
-        for (_, renewal) in &renewals {
-            self.recall_if_forgotten(renewal.fenced);
+        for (id, renewal) in &renewals {
+            // Any other sender is refused, and shows its disk as it starts again.
+            if self.has_forgotten(renewal.fenced) && self.is_present_start(*id, renewal.start) {
+                self.recall_if_forgotten(renewal.fenced);
+            }
         }
         let (mut reported, conditions) = (BTreeSet::new(), self.view.conditions.clone());
         let keys_reported = renewals.iter().any(|(_, renewal)| renewal.keys.is_some());
@@ -267,7 +275,7 @@ impl State {
         mut renewal: Renewal,
         reported: &mut BTreeSet<TenantId>,
     ) -> bool {
-        if !self.is_present_start(id, renewal.start) {
+        if !self.is_present_start(id, renewal.start) || self.is_ahead(renewal.fenced) {
             return false;
         }
         let record = &mut self.nodes[&id];
@@ -299,6 +307,7 @@ impl State {
             }
             None => {}
         }
+        self.note_root_at_upgrade(id);
         if !self.is_up(id) {
             self.view.nodes[&id].up = true;
         }

@@ -14,6 +14,7 @@
 
 mod clock;
 mod lost_ends;
+mod lost_views;
 mod unconfirmed;
 mod unverified_keys;
 
@@ -77,9 +78,15 @@ pub struct Recall {
     /// The uptime until which a node may have a lease from before the clock was set back.
     #[serde(default, with = "keyfall_types::since_v5")]
     old_clock_until: Duration,
-    /// The revisions that control made after it had lost the end of its log, and before it noticed.
+    /// The gaps in control's log that came before this recall, oldest first. None after a restore.
     #[serde(default, with = "keyfall_types::since_v5")]
-    own_revisions: Option<(Revision, Revision)>,
+    lost_ends: Vec<LostEnd>,
+    /// The latest that a disk has had. It may have noted that era, and stored no view of it.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    latest_era: Start,
+    /// Advice on each lost order that control has not taken back.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    lost_orders: OrdMap<lost_views::Subject, String>,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -174,7 +181,7 @@ impl State {
                 .map(|_| self.last_serial)),
             ..Recall::default()
         });
-        self.view.restoration.awaits_disks = true;
+        (self.view.restoration.awaits_disks, self.view.restoration.recalled_by) = (true, None);
         self.suspend_destructions();
         self.count_answers();
     }
@@ -183,11 +190,17 @@ impl State {
         self.recall.as_mut().expect("control was restored")
     }
 
-    /// Whether control must read this disk before the node starts, and if so the newest view that it has.
+    /// Such a disk's node is refused as it registers, but its memory is read before that.
+    pub fn is_of_another_cluster(&self, disk: Option<DiskMark>) -> bool {
+        disk.is_some_and(|mark| Some(mark.cluster) != self.cluster)
+    }
+
+    /// Whether control must read this disk before the node starts, and if so above which revision.
     pub fn wants_memory(&self, node: NodeId, request: &Register) -> Option<Revision> {
         let recall = self.recall.as_ref().filter(|_| request.kind == NodeKind::Storage)?;
         let has_answered = recall.answers.get(&node).is_some_and(|it| it.0 == request.nonce);
         let is_wanted = match request.disk {
+            disk if self.is_of_another_cluster(disk) => false,
             // Only the first disk with the newest view is read, and its evictions of key nodes need a voter.
             _ if recall.is_gathering && !self.has_a_started_voter() => false,
             // The next view may show that it is a member again.
@@ -195,7 +208,8 @@ impl State {
             Some(mark) => mark.era != self.least_start,
             None => recall.awaited.contains_key(&node),
         };
-        (is_wanted && !has_answered).then_some(recall.newest)
+        (is_wanted && !has_answered)
+            .then(|| self.first_lost_end().into_iter().fold(recall.newest, Revision::min))
     }
 
     pub(super) fn has_started_since_restore(&self, node: NodeId) -> bool {
@@ -253,6 +267,11 @@ impl State {
         }
         let incarnation = disk.map_or(NO_DISK, |mark| mark.incarnation);
         let recall = self.recall_mut();
+        if let Some(mark) =
+            disk.filter(|it| !recall.lost_ends.is_empty() && it.era.0 < lost_ends::HIGHEST_BELIEVED)
+        {
+            recall.latest_era = recall.latest_era.max(mark.era);
+        }
         let is_first = recall.answers.insert(node, (nonce, incarnation)).is_none();
         if recall.awaited.get(&node).is_some_and(|awaited| *awaited <= incarnation) {
             recall.awaited.remove(&node);
@@ -268,14 +287,21 @@ impl State {
         Ok(())
     }
 
+    /// Whether a disk's view of this revision is later than all that control has read, and not its own.
+    fn is_newest(&self, revision: Revision) -> bool {
+        let is_our_own = !self.is_gathering() && revision.0 > self.least_start.0
+            || self.first_lost_end().is_some_and(|last| revision > last)
+                && self.baseline_of(revision).is_none();
+        !is_our_own && self.recall.iter().all(|recall| revision > recall.newest)
+    }
+
+    pub(super) fn is_news(&self, view: &ClusterView) -> bool {
+        self.is_newest(view.revision) || self.adds_to_newest_view(view)
+    }
+
     fn take_memory(&mut self, node: NodeId, Memory { view, keys, traces }: Memory) {
-        let (newest, is_gathering) = (self.recall_mut().newest, self.is_gathering());
-        let unaware = self.recall_mut().own_revisions;
-        let is_our_own = |revision: Revision| {
-            !is_gathering && revision.0 > self.least_start.0
-                || unaware.is_some_and(|(first, end)| (first..end).contains(&revision))
-        };
-        let view = view.filter(|view| view.revision > newest && !is_our_own(view.revision));
+        let lost = view.filter(|view| self.is_news(view));
+        let view = lost.clone().filter(|view| self.is_newest(view.revision));
         let nodes = view.iter().map(|view| &view.nodes).chain([&self.view.nodes]);
         let name = nodes.filter_map(|nodes| nodes.get(&node)).map(|node| node.name.clone()).next();
         let source = format!("as {} remembers", name.unwrap_or_else(|| format!("node {node}")));
@@ -285,6 +311,7 @@ impl State {
             self.recall_mut().newest = view.revision;
             self.take_later_view(view, &source);
         }
+        lost.iter().for_each(|view| self.merge_lost_view(view, &source));
         self.recall_traces(traces, &source);
         self.recall_history(&before, view.as_ref());
     }
@@ -292,7 +319,7 @@ impl State {
     /// Ends each wait that has no more reason.
     fn count_answers(&mut self) {
         let Some(mut recall) = self.recall.clone() else { return };
-        let was_gathering = recall.is_gathering;
+        let (was_gathering, before) = (recall.is_gathering, self.view.revision);
         let is_excused =
             |id: &NodeId| recall.given_up.contains(id) || self.view.condition(*id).barred;
         if recall.is_gathering {
@@ -313,7 +340,7 @@ impl State {
             recall.is_gathering = !(all_answered && is_enough) || is_unconfirmed;
             if !recall.is_gathering {
                 self.end_verification(&mut recall);
-                self.jump_past(recall.newest);
+                self.jump_past(recall.newest.max(Revision(recall.latest_era.0)));
             }
         } else {
             recall.awaited = recall.awaited.into_iter().filter(|(id, _)| !is_excused(id)).collect();
@@ -327,6 +354,7 @@ impl State {
         self.recall = Some(recall);
         if was_gathering && !self.is_gathering() {
             self.begin_own_clock();
+            self.note_jump_from(before);
         }
     }
 

@@ -115,6 +115,8 @@ impl State {
                     gaps.insert(Gap::Unverified(survey));
                 }
                 gaps.extend(self.new_key_gaps(tenant));
+                // It may know of a cancellation, or of a node that the certificate must name.
+                gaps.extend(self.unheard_since_gap().map(Gap::DiskUnreported));
             }
         }
         gaps.into_iter().collect()

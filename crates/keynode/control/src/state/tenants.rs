@@ -67,7 +67,7 @@ pub struct TenantRecord {
     /// When each was made, oldest first.
     pub access_keys: Vec<(String, Timestamp)>,
     /// The latest few, so that revoking one again is no error.
-    revoked_access_keys: Vec<String>,
+    pub(super) revoked_access_keys: Vec<String>,
     pub rotate_every_s: Option<u64>,
     /// The active version that the last revocation of every version made.
     pub(super) clean_start: Option<KeyVersion>,
@@ -83,6 +83,9 @@ pub struct TenantRecord {
     /// The ids of the latest orders about it in format 4, oldest first.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub(super) orders: Vec<u64>,
+    /// The versions whose revocations made its list of exposed objects.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) exposing_versions: std::collections::BTreeSet<KeyVersion>,
 }
 
 impl TenantRecord {
@@ -134,7 +137,7 @@ impl State {
     }
 
     pub(super) fn act(&self, order: &Order) -> Act {
-        Act { actor: order.actor.clone(), time: self.now }
+        Act { actor: order.actor.clone(), time: self.now, incident: None }
     }
 
     pub fn newest_key_revision(&self) -> Revision {
@@ -182,7 +185,7 @@ impl State {
                 order,
                 id,
                 access_key,
-                Rights { write: true, release_locks: true },
+                Rights { write: true, release_locks: true, terms: None },
                 salt,
             )?;
         }
@@ -218,7 +221,13 @@ impl State {
             None => {}
         }
         let now = self.now;
-        self.audit(&order.actor, "add-access-key", About::Tenant(tenant), &access_key);
+        let terms = rights.terms.as_ref().map(ToString::to_string).unwrap_or_default();
+        self.audit(
+            &order.actor,
+            "add-access-key",
+            About::Tenant(tenant),
+            format!("{access_key}{terms}"),
+        );
         self.record_mut(tenant).access_keys.push((access_key.clone(), now));
         let credential_version =
             Some(self.view.credential_version()).filter(|v| *v > KeyVersion::FIRST);
@@ -226,6 +235,11 @@ impl State {
             .access_keys
             .insert(access_key, AccessKey { tenant, rights, salt, credential_version });
         Ok(())
+    }
+
+    pub(super) fn note_key_uses(&mut self, mut ids: Vec<String>) {
+        ids.retain(|id| self.view.access_keys.contains_key(id));
+        self.key_uses.extend(ids.into_iter().map(|id| (id, self.now)));
     }
 
     /// Whether it was revoked lately, or lost in a restore.
@@ -264,6 +278,7 @@ impl State {
         record.revoked_access_keys.insert(0, access_key.into());
         record.revoked_access_keys.truncate(MAX_ACCESS_KEYS);
         self.view.access_keys.remove(access_key);
+        self.key_uses.remove(access_key);
         self.view.restoration.lost_access_keys.remove(access_key);
         Ok(())
     }

@@ -15,7 +15,7 @@ async fn each_secret_that_a_repeated_order_shows_is_audited() {
     let cluster = Cluster::new().await;
     let create = CreateTenants { order: order(), names: vec!["new".into()] };
     let first = cluster.call(create.clone()).await.unwrap().remove(0).access_key.unwrap();
-    let rights = Rights { write: true, release_locks: false };
+    let rights = Rights { write: true, release_locks: false, terms: None };
     let add = AddAccessKey { order: order(), tenant: "new".into(), rights };
     let later = cluster.call(add.clone()).await.unwrap().access_key;
     let revoke = RevokeAccessKey { order: order(), tenant: "new".into(), access_key: first };

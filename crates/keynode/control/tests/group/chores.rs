@@ -109,7 +109,7 @@ async fn a_count_that_does_not_end_holds_up_no_other_quota() {
     let names: Vec<_> = (0..10).map(|number| format!("tenant-{number}")).collect();
     cluster.call(CreateTenants { order: order(), names: names.clone() }).await.unwrap();
     for tenant in names {
-        let quota = Quota { bytes: Some(1), objects: None };
+        let quota = Quota { bytes: Some(1), objects: None, ..Quota::default() };
         let change = Administration::SetQuota { tenant, quota };
         cluster.call(Administer { order: order(), change }).await.unwrap();
         sleep(Duration::from_millis(200)).await;

@@ -16,6 +16,11 @@ use crate::cluster::{Cluster, STORAGE, eventually, order};
 async fn storage_nodes_that_cannot_reach_the_leader_start_and_report_through_other_voters() {
     let mut cluster = Cluster::new().await;
     let leader = cluster.leader().await;
+    // No probe of any voter is answered, or the leader would stand out and hand over.
+    cluster.network.watch(|message| {
+        let is_lost = message.method == "member.probe" && !STORAGE.contains(&message.to.0);
+        Duration::from_hours(is_lost.into())
+    });
     for id in STORAGE {
         cluster.network.cut(NodeId(id), NodeId(leader));
     }

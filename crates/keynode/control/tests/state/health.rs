@@ -1,20 +1,18 @@
 //! Nodes that are sick, full, small, slow or emptied.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_control::planner;
 use keyfall_control::state::{Command, Outcome};
-use keyfall_proto::control::{NodeLoad, SweepProgress, SweepTotals};
+use keyfall_proto::control::SweepTotals;
 use keyfall_proto::lease::{CleanReport, Register};
-use keyfall_proto::operator::{Blocker, NodeChange, Steer};
+use keyfall_proto::operator::{Blocker, NodeChange};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::NodeId;
 
-use crate::world::{KEY_NODES, TENANT, World, order};
+use crate::world::{KEY_NODES, TENANT, World};
 
 const MINUTE: Duration = Duration::from_mins(1);
 
@@ -184,7 +182,7 @@ fn groups_follow_capacity_but_not_its_small_changes() {
 }
 
 #[test]
-fn after_a_job_a_slow_node_holds_less_but_one_that_was_down_does_not() {
+fn a_node_that_was_slow_in_a_job_keeps_its_share_afterwards() {
     let mut world = World::new(12);
     world.now = world.now.plus(MINUTE);
     world.reprotect();
@@ -198,53 +196,8 @@ fn after_a_job_a_slow_node_holds_less_but_one_that_was_down_does_not() {
     }
     assert_eq!(world.finish_group_moves(), 0);
     world.pass_surveys();
-    world.finish_group_moves();
-    assert!((15..=16).contains(&groups_on(&world, 11)) && groups_on(&world, 12) >= 31);
-}
-
-#[test]
-fn a_job_that_was_paused_or_waited_for_the_key_nodes_moves_no_groups() {
-    let steer = |steer| Command::Steer { order: order(), tenants: vec![TENANT], steer };
-    for is_paused in [true, false] {
-        let mut world = World::new(12);
-        world.now = world.now.plus(MINUTE);
-        world.reprotect();
-        world.report_keys(&KEY_NODES);
-        let totals = SweepTotals { bytes: 10 << 30, ..SweepTotals::default() };
-        let report = CleanReport { totals, ..world.clean_report() };
-        world.pass(MINUTE);
-        (12..23).for_each(|id| _ = world.renew(id, vec![report.clone()], None));
-        if is_paused {
-            world.apply(steer(Steer::Pause)).unwrap();
-            world.pass(MINUTE);
-            world.apply(steer(Steer::Resume)).unwrap();
-        } else {
-            [1, 2].into_iter().for_each(|id| world.stand(id, troubled(Work::Audit)));
-            world.pass(MINUTE);
-            [1, 2].into_iter().for_each(|id| world.stand(id, Standing::default()));
-        }
-        world.renew(11, vec![report], None);
-        world.pass_surveys();
-        assert!(world.state.jobs.is_empty());
-        assert_eq!(world.finish_group_moves(), 0, "paused: {is_paused}");
-    }
-}
-
-#[test]
-fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
-    let world = World::new(8);
-    let behind = |megabytes_left: [u64; 8]| {
-        let loads = (11..).zip(megabytes_left).map(|(id, left)| {
-            let sweep =
-                SweepProgress { bytes_left: left << 20, bytes_done: 1 << 30, ..Default::default() };
-            let (sweep_bytes_per_s, sweeps) = (10 << 20, vec![(TENANT, sweep)]);
-            (NodeId(id), Arc::new(NodeLoad { sweep_bytes_per_s, sweeps, ..NodeLoad::default() }))
-        });
-        Vec::from_iter(planner::nodes_behind(&world.state, &loads.collect()).iter().map(|id| id.0))
-    };
-    assert_eq!(behind([1000, 1200, 1000, 2000, 900, 1000, 1000, 1000]), [14]);
-    assert_eq!(behind([500, 600, 700, 0, 0, 0, 0, 0]), [12, 13]);
-    assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), [0; 0]);
+    assert!(world.state.jobs.is_empty());
+    assert_eq!(world.finish_group_moves(), 0);
 }
 
 #[test]

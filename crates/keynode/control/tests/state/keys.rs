@@ -130,7 +130,7 @@ fn an_access_key_id_that_was_made_again_can_be_revoked_again() {
     let (tenant, access_key) = (TENANT, String::from("KEY"));
     let revoke =
         Command::RevokeAccessKey { order: order(), tenant, access_key: access_key.clone() };
-    let rights = world.state.view.access_keys["KEY"].rights;
+    let rights = world.state.view.access_keys["KEY"].rights.clone();
     let add = Command::AddAccessKey { order: order(), tenant, access_key, rights, salt: [1; 16] };
     for command in [revoke.clone(), add, revoke] {
         world.apply(command).unwrap();

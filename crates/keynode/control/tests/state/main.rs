@@ -1,13 +1,17 @@
 //! The state machine and the planner, with no network and no clock.
 
 mod catalog;
+mod client_waits;
 mod destruction;
 mod disks;
 mod early_surveys;
+mod finish_line;
 mod health;
 mod heirs;
+mod job_model;
 mod key_nodes;
 mod keys;
+mod limping;
 mod nodes;
 mod orders;
 mod outages;

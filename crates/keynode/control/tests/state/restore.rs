@@ -3,6 +3,7 @@
 mod clock;
 mod later_keys;
 mod later_orders;
+mod lost_ends;
 mod recall;
 mod registry;
 mod unconfirmed;

@@ -1,7 +1,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_control::planner;
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, Destroyed, KeyOrder};
 use keyfall_proto::catalog::{ObjectName, Span};
@@ -24,8 +23,8 @@ fn reporter(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> Reporter {
         (NodeId(node), Arc::new(load))
     });
     let (state, now) = (world.state.clone(), world.now.plus(Duration::from_secs(10)));
-    let (silences, voters) = Default::default();
-    Reporter { state, now, leader: NodeId(1), loads: loads.collect(), silences, voters }
+    let (waits, silences, voters) = Default::default();
+    Reporter { state, now, leader: NodeId(1), loads: loads.collect(), waits, silences, voters }
 }
 
 fn left(bytes_left: u64) -> SweepProgress {
@@ -48,23 +47,6 @@ fn the_slowest_node_sets_the_time_left_and_the_warning() {
     assert_eq!((&*early.nodes[0].node, early.seconds_left), ("node-13", Some(20)));
     assert!(!early.deadline_at_risk);
     assert!(status(&world, vec![(12, 1, left(1 << 20)), (13, 100, left(1))]).deadline_at_risk);
-}
-
-#[test]
-fn nodes_are_ahead_only_while_the_median_has_much_longer_to_go() {
-    let mut world = World::new(5);
-    let mut ahead = |bytes_left: [u64; 5]| {
-        let sweeps = (11..).zip(bytes_left).filter(|(_, bytes)| *bytes > 0);
-        let loads =
-            reporter(&world, sweeps.map(|(id, bytes)| (id, 10, left(bytes))).collect()).loads;
-        world.apply(Command::Plan(planner::finish_line_steps(&world.state, &loads))).unwrap();
-        assert_eq!(planner::finish_line_steps(&world.state, &loads), []);
-        Vec::from_iter((11..16).filter(|id| world.state.view.condition(NodeId(*id)).ahead))
-    };
-    assert_eq!(ahead([700, 850, 1000, 1000, 5000]), [11]);
-    assert_eq!(ahead([850, 850, 1000, 1000, 5000]), [11]);
-    assert_eq!(ahead([950, 850, 1000, 1000, 5000]), [0; 0]);
-    assert_eq!(ahead([10, 10, 90, 90, 5000]), [0; 0]);
 }
 
 #[test]

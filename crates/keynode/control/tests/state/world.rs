@@ -162,7 +162,8 @@ impl World {
     }
 
     pub fn add_access_key(&mut self, tenant: TenantId, id: &str) -> ControlResult<Outcome> {
-        let (access_key, rights) = (id.into(), Rights { write: true, release_locks: false });
+        let (access_key, rights) =
+            (id.into(), Rights { write: true, release_locks: false, terms: None });
         self.apply(Command::AddAccessKey {
             order: order(),
             tenant,
@@ -233,10 +234,10 @@ impl World {
     }
 
     pub fn reporter(&self) -> Reporter {
-        let (state, (loads, silences)) = (self.state.clone(), Default::default());
+        let (state, (loads, waits, silences)) = (self.state.clone(), Default::default());
         let voters = state.view.key_voters().map(|id| (id, state.view.nodes[&id].incarnation));
         let voters = voters.collect();
-        Reporter { state, now: self.now, leader: NodeId(1), loads, silences, voters }
+        Reporter { state, now: self.now, leader: NodeId(1), loads, waits, silences, voters }
     }
 
     pub fn info(&self, id: u32) -> NodeInfo {

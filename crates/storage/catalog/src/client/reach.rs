@@ -3,10 +3,12 @@
 //! A slow replica is never waited out. The call stays open there while another replica is asked,
 //! which either answers, names a new leader, or starts to check on the old one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use keyfall_net::{Ask, Lane, Miss, Request};
 use keyfall_raft::RaftError;
 use keyfall_types::NodeId;
@@ -14,10 +16,10 @@ use tokio::time::Instant;
 
 use super::Client;
 use super::directory::Route;
-use crate::wire::{Declined, Judge, Outcome, RangeReply, Read, Write};
+use crate::wire::{Batch, Declined, Judge, Outcome, RangeReply, Read, Write};
 
 /// Another replica needs the leader too, so a hedge is only for finding a new one.
-pub const LOOKUP: Ask = Ask {
+const LOOKUP: Ask = Ask {
     name: "catalog lookup",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(60),
@@ -26,8 +28,10 @@ pub const LOOKUP: Ask = Ask {
     // Requests whose callers have left by then are dropped from the call.
     limit: Duration::from_secs(4),
 };
-pub const SCAN: Ask = Ask { name: "catalog scan", ..LOOKUP };
-pub const COMMIT: Ask = Ask { name: "catalog commit", ..LOOKUP };
+const SCAN: Ask = Ask { name: "catalog scan", ..LOOKUP };
+const COMMIT: Ask = Ask { name: "catalog commit", ..LOOKUP };
+/// Each copy of a commit is logged, so a leader that is only crowded must not get one after 700 ms.
+const COMMIT_IN_CROWD: Ask = Ask { resend_after: Duration::from_secs(3), ..COMMIT };
 pub const JUDGEMENT: Ask = Ask {
     name: "catalog judgement",
     lane: Lane::Background,
@@ -38,18 +42,8 @@ pub const JUDGEMENT: Ask = Ask {
 /// After this long, the range may have moved to nodes that this client has not heard of.
 const ASK_CONTROL_AFTER: Duration = Duration::from_millis(250);
 
-pub enum Asked {
-    Leader,
-    AnyVoter,
-    Follower,
-}
-
 pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
     type Answer: Send;
-
-    fn first_asked(&self) -> Asked {
-        Asked::Leader
-    }
 
     /// Whether this node's own replica, if it has one, is asked first.
     fn starts_here(&self, _: &Route) -> bool {
@@ -66,10 +60,6 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
 impl RangeCall for Read {
     type Answer = Vec<Outcome>;
 
-    fn first_asked(&self) -> Asked {
-        if self.spread { Asked::AnyVoter } else { Asked::Leader }
-    }
-
     /// Of three voters this one and the leader are a majority, so a read is one call, unless the
     /// replica must first be sent new entries.
     fn starts_here(&self, route: &Route) -> bool {
@@ -80,18 +70,16 @@ impl RangeCall for Read {
 impl RangeCall for Write {
     type Answer = Vec<Outcome>;
 
-    fn first_asked(&self) -> Asked {
-        if self.may_relay { Asked::Follower } else { Asked::Leader }
-    }
-
     fn note_unanswered_send(outcomes: &mut Vec<Outcome>) {
-        for outcome in outcomes.iter_mut().filter(|outcome| outcome.may_refuse_what_applied()) {
+        // After a split, the next range might refuse what this one had applied.
+        let is_refusal = |it: &Outcome| it.may_refuse_what_applied() || *it == Outcome::Elsewhere;
+        for outcome in outcomes.iter_mut().filter(|outcome| is_refusal(outcome)) {
             *outcome = Outcome::Again;
         }
     }
 
     fn go_around_leader(&mut self) {
-        self.may_relay = true;
+        self.may_forward = true;
     }
 }
 
@@ -99,11 +87,58 @@ impl RangeCall for Judge {
     type Answer = Vec<Option<bool>>;
 
     fn go_around_leader(&mut self) {
-        self.may_relay = true;
+        self.may_forward = true;
     }
 }
 
 impl Client {
+    /// Asks the range's own replicas. One outcome for each request, or `None` if nobody answered.
+    pub(super) async fn call_range(
+        self: &Arc<Self>,
+        route: &Route,
+        batch: Batch,
+    ) -> Option<Vec<Outcome>> {
+        match batch {
+            Batch::Lookups(queries) => self.read(route, queries, &LOOKUP).await,
+            Batch::Listings(queries) => self.read(route, queries, &SCAN).await,
+            Batch::Commits(submissions) => {
+                let write = Write { target: route.target(), submissions, may_forward: false };
+                self.reach(
+                    route,
+                    write,
+                    if self.is_relayed(route) { &COMMIT_IN_CROWD } else { &COMMIT },
+                )
+                .await
+            }
+        }
+    }
+
+    /// Equal queries are sent once.
+    async fn read(
+        self: &Arc<Self>,
+        route: &Route,
+        all: Vec<Bytes>,
+        ask: &Ask,
+    ) -> Option<Vec<Outcome>> {
+        let (mut queries, mut slots) = (Vec::new(), HashMap::new());
+        let slot_of = |query| {
+            *slots.entry(query).or_insert_with_key(|query: &Bytes| {
+                queries.push(query.clone());
+                queries.len() - 1
+            })
+        };
+        let slots: Vec<_> = all.into_iter().map(slot_of).collect();
+        let merged = (slots.len() - queries.len()) as u32;
+        let outcomes = match self.read_from_voters(route, &queries, merged).await {
+            Some(outcomes) => outcomes,
+            None => {
+                let read = Read { merged, ..Read::of(route.target(), queries) };
+                Box::pin(self.reach(route, read, ask)).await?
+            }
+        };
+        slots.into_iter().map(|slot| outcomes.get(slot).cloned()).collect()
+    }
+
     /// The replicas in the order to ask, from the `turn`-th voter on.
     fn replicas(&self, route: &Route, request: &impl RangeCall, turn: usize) -> Vec<NodeId> {
         let (mut voters, leader) = (route.voters(), route.likely_leader());
@@ -115,14 +150,7 @@ impl Client {
         let view = self.member.view();
         voters.retain(|node| !view.is_denied_names(*node));
         let here = request.starts_here(route).then_some(self.net.me());
-        voters.sort_by_key(|node| {
-            let is_later = match request.first_asked() {
-                Asked::Leader => Some(*node) != leader,
-                Asked::AnyVoter => false,
-                Asked::Follower => Some(*node) == leader,
-            };
-            (Some(*node) != here, is_later)
-        });
+        voters.sort_by_key(|node| (Some(*node) != here, Some(*node) != leader));
         voters
     }
 
@@ -143,7 +171,11 @@ impl Client {
         let unanswered_sends = &AtomicUsize::new(0);
         let attempt = |node, left| {
             let mut request = request.clone();
-            if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader)) {
+            // A crowded leader seems silent too, and other relays are a way around it.
+            let may_go_around = ask.lane == Lane::Background || !self.is_relayed(route);
+            if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader))
+                && may_go_around
+            {
                 request.go_around_leader();
             }
             async move {

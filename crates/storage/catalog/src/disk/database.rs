@@ -106,10 +106,6 @@ impl Database {
         Ok(())
     }
 
-    pub fn is_in_memory(&self) -> bool {
-        self.store.is_in_memory()
-    }
-
     pub fn write_back_soon(&self) {
         self.write_back_due.notify_one();
     }
@@ -127,7 +123,7 @@ impl Database {
 
     /// Reads every row, and so checks every block's checksum.
     pub fn verify(&self) -> io::Result<()> {
-        self.view().scan(Vec::new()..vec![0xFF]).try_for_each(|row| row.map(drop))
+        self.view().verify()
     }
 
     /// Makes every committed batch durable.
@@ -146,7 +142,7 @@ impl Database {
 
 impl Layers {
     /// The rows whose keys start with `prefix`, without it.
-    pub fn under(&self, prefix: &[u8]) -> io::Result<Vec<(Bytes, Bytes)>> {
+    pub fn under(self: &Arc<Self>, prefix: &[u8]) -> io::Result<Vec<(Bytes, Bytes)>> {
         let span = keyfall_proto::catalog::Span::starting_with(prefix.to_vec());
         let end = span.end.expect("a key starts with a letter").0.to_vec();
         // Copied, so that a small row does not keep its whole block in memory.

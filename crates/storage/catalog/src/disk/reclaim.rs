@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::Space;
+use keyfall_disk::{Class, Disk};
 
 use super::{LocalReplicas, Replica};
 
@@ -12,20 +12,18 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// With this much space, the rows in memory are too few to be worth counting.
 const AMPLE_BYTES: u64 = 256 << 20;
 
-/// For writes that can wait. The rest is for those that would end the node if they failed.
-fn usable_bytes(space: Space) -> u64 {
-    space.free_bytes.saturating_sub(space.headroom_bytes() / 16)
-}
-
 impl LocalReplicas {
-    /// Of the catalog's own volume. It blocks.
-    pub fn space(&self) -> io::Result<Space> {
-        self.database.disk().space()
+    /// It may be a volume of its own.
+    pub fn folder(&self) -> &Arc<dyn Disk> {
+        self.database.disk()
     }
 
     /// The usable bytes that the rows in memory will leave. It blocks.
     pub fn bytes_left(&self) -> u64 {
-        let usable = self.space().map_or(0, usable_bytes);
+        let usable = self.folder().balance().map_or(0, |balance| {
+            // The second floor is for the log, which goes on meanwhile.
+            balance.bytes_for(Class::Recovery).saturating_sub(balance.floor_bytes())
+        });
         let unflushed =
             if usable < AMPLE_BYTES { self.database.store.unflushed_bytes() } else { 0 };
         usable.saturating_sub(unflushed)
@@ -39,9 +37,8 @@ impl LocalReplicas {
             || may_help() && self.database.sync().is_ok() && bytes <= self.bytes_left()
     }
 
-    /// Returns whether it freed anything. Deletes free nothing while `replicas` or the store hold them
-    /// in memory, so those are synced first.
-    pub async fn reclaim(self: &Arc<Self>, replicas: Vec<Replica>) -> io::Result<bool> {
+    /// Deletes free nothing while `replicas` or the store hold them in memory, so those are synced first.
+    pub async fn reclaim(self: &Arc<Self>, replicas: Vec<Replica>) -> io::Result<()> {
         let (home, store) = (self.clone(), &self.database.store);
         let is_due = move || {
             let store = &home.database.store;
@@ -53,16 +50,13 @@ impl LocalReplicas {
             // A sync may fail, and be made again.
             Ok(store.is_worth_reclaiming().unwrap_or(false) && home.database.sync().is_ok())
         };
-        if !self.blocking(is_due).await? {
-            return Ok(false);
+        if self.blocking(is_due).await? {
+            store.begin_reclaiming();
         }
-        store.begin_reclaiming();
-        loop {
+        while store.is_reclaiming() {
             self.database.write_back_soon();
             tokio::time::sleep(CHECK_EVERY).await;
-            if let Some(has_freed) = store.reclaimed() {
-                return Ok(has_freed);
-            }
         }
+        Ok(())
     }
 }

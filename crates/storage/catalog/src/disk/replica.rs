@@ -29,12 +29,15 @@ use super::{LocalReplicas, confined, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
 use crate::machine::merge::Offer;
 use crate::machine::{Child, Range, RangeOrder, Shape};
+use crate::store::{needs_disk, try_inline};
 use crate::wire::{Progress, decode, encode};
 
 /// Waking another thread and being woken by it costs more than applying this much.
 const INLINE_BYTES: u64 = 16 << 10;
 /// Of entries and the rows that they made.
 const WRITE_OUT_BYTES: u64 = 256 << 10;
+/// Only the database can seek past deletes, so few may wait in the overlay.
+const DELETE_WEIGHT: u64 = 4;
 /// Past this, entries wait for the database.
 const MAX_UNWRITTEN_BYTES: u64 = 4 << 20;
 
@@ -96,8 +99,7 @@ struct Applying {
     ledger: Ledger,
     /// Zero only if the database has everything, or is being given it.
     unwritten_bytes: u64,
-    /// An apply failed, and took the ledger with it. Rows that were written without their replies
-    /// and floors would not be applied again, so nothing more may be written (rules 7 and 9).
+    /// An apply failed, so nothing more may be written until the state is replaced (rules 7 and 9).
     is_torn: bool,
 }
 
@@ -139,15 +141,18 @@ impl Reader {
     fn read<T>(&self, look: impl FnOnce(&dyn Rows) -> T) -> io::Result<T> {
         let rows = ShelfRows::new(self.view.clone(), self.header.shelf, self.overlay.clone());
         let seen = look(&rows);
-        self.home.watch_over(rows.check()).map(|()| seen)
+        rows.check().map(|()| seen)
     }
 
-    /// For a row or two, which in memory cost less than a change of threads.
+    /// For a row or two, which in memory cost less than a change of threads. `look` may run twice.
     pub async fn look_up<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
+        look: impl FnOnce(&dyn Rows) -> T + Clone + Send + 'static,
     ) -> io::Result<T> {
-        if self.home.database.is_in_memory() { self.read(look) } else { self.scan(look).await }
+        match try_inline(|| self.read(look.clone())) {
+            Some(seen) => self.home.watch_over(seen),
+            None => self.scan(look).await,
+        }
     }
 
     /// Reads off the async threads.
@@ -311,9 +316,7 @@ impl Replica {
         let Some(Reader { header, view, overlay, .. }) = self.reader() else {
             return Err(io::Error::other(format!("range {} has no state to apply to", self.0.id)));
         };
-        let ledger = std::mem::take(&mut state.ledger);
-        state.is_torn = true;
-        let mut range = Range { shape: header.shape.clone(), ledger };
+        let mut range = Range { shape: header.shape.clone(), ledger: state.ledger.clone() };
         let mut rows = ShelfRows::new(view, header.shelf, overlay);
         let (mut replies, mut reshaped) = (Vec::with_capacity(orders.len()), Reshaped::default());
         let mut unwritten_bytes = state.unwritten_bytes + bytes.max(1);
@@ -333,14 +336,15 @@ impl Replica {
             let (outcomes, child) = range.apply(&mut rows, index, order);
             let bytes_put = rows.take_bytes_put();
             range.shape.bytes += bytes_put;
-            unwritten_bytes += bytes_put;
+            unwritten_bytes += bytes_put + DELETE_WEIGHT * rows.take_bytes_deleted();
             replies.push(encode(&Some(outcomes)));
             reshaped.children.extend(child.map(|child| (child, rows.shelf())));
         }
         let has_frozen = range.shape.is_frozen() && !header.shape.is_frozen();
         let birth = header.birth.as_ref().map(|it| Birth { founders: Vec::new(), ..*it });
         let header = Header { shape: range.shape, applied, shelf: rows.shelf(), birth };
-        let overlay = rows.into_overlay()?;
+        let overlay =
+            rows.into_overlay().inspect_err(|error| state.is_torn |= !needs_disk(error))?;
         *self.0.published.lock() =
             Published { header: Some(Arc::new(header)), overlay, before_replace: None };
         if state.unwritten_bytes < WRITE_OUT_BYTES && unwritten_bytes >= WRITE_OUT_BYTES {
@@ -462,6 +466,7 @@ pub(super) struct Reshaped {
     pub orphaned: Vec<Orphaned>,
 }
 
+#[derive(Clone)]
 struct Work {
     /// With their indexes and terms.
     orders: Vec<(u64, u64, RangeOrder)>,
@@ -491,8 +496,10 @@ impl Machine for Replica {
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await
-        } else if bytes <= INLINE_BYTES && home.database.is_in_memory() {
-            Ok(home.watch_over(self.apply_now(work))?.0)
+        } else if bytes <= INLINE_BYTES
+            && let Some(done) = try_inline(|| self.apply_now(work.clone()))
+        {
+            Ok(home.watch_over(done)?.0)
         } else {
             Ok(home.promptly(move || replica.apply_now(work)).await?.0)
         }

@@ -276,7 +276,7 @@ impl LocalReplicas {
     ) -> io::Result<()> {
         let work = move || match work() {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                Ok(Err(io::Error::new(error.kind(), NoSpace(error))))
+                Ok(Err(NoSpace::if_full(error)))
             }
             done => done.map(Ok),
         };

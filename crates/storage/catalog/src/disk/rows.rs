@@ -43,12 +43,13 @@ pub struct ShelfRows {
     shelf: Shelf,
     overlay: Overlay,
     bytes_put: u64,
+    bytes_deleted: u64,
     failure: RefCell<Option<io::Error>>,
 }
 
 impl ShelfRows {
     pub fn new(view: View, shelf: Shelf, overlay: Overlay) -> Self {
-        Self { view, shelf, overlay, bytes_put: 0, failure: RefCell::new(None) }
+        Self { view, shelf, overlay, bytes_put: 0, bytes_deleted: 0, failure: RefCell::new(None) }
     }
 
     pub fn check(&self) -> io::Result<()> {
@@ -57,6 +58,11 @@ impl ShelfRows {
 
     pub fn take_bytes_put(&mut self) -> u64 {
         std::mem::take(&mut self.bytes_put)
+    }
+
+    /// Of keys. A delete takes memory and slows scans until it is written out.
+    pub fn take_bytes_deleted(&mut self) -> u64 {
+        std::mem::take(&mut self.bytes_deleted)
     }
 
     pub fn shelf(&self) -> Shelf {
@@ -146,6 +152,7 @@ impl RowsMut for ShelfRows {
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
+        self.bytes_deleted += key.len() as u64;
         self.set(table, key, None);
     }
 }

@@ -107,6 +107,23 @@ async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
 }
 
 #[tokio::test]
+async fn a_commit_whose_rows_are_only_on_the_disk_is_applied_whole() {
+    let (home, replica) = found();
+    for number in 1..=2000 {
+        install(&replica, bucket(number), number).await;
+    }
+    replica.make_durable().await.unwrap();
+    home.database.store.empty_cache();
+    install(&replica, bucket(1000), 2001).await;
+    home.database.store.empty_cache();
+    let reader = replica.reader().unwrap();
+    assert_eq!(epoch_in(&reader, bucket(1000)).await, Some(2001));
+    assert_eq!(epoch_in(&reader, bucket(1001)).await, Some(1001));
+    replica.make_durable().await.unwrap();
+    home.close().await;
+}
+
+#[tokio::test]
 async fn rule_9_after_a_failed_apply_no_rows_are_written_without_their_ledger() {
     let disk = MemoryDisk::new(1 << 30);
     let (home, replica) = found_in(open_on(&disk));
@@ -325,7 +342,7 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
         }
     };
     tokio::select! {
-        has_freed = home.reclaim(Vec::new()) => assert!(has_freed.unwrap()),
+        reclaimed = home.reclaim(Vec::new()) => reclaimed.unwrap(),
         () = write_back => {}
     }
     assert!(disk.space().unwrap().free_bytes > 400_000);

@@ -12,6 +12,7 @@ const SPLIT_REQUESTS_PER_S: u64 = 300;
 const WINDOWS: usize = 3;
 /// The least of the load that each half must get.
 const FAIR_SHARE: f64 = 0.2;
+const MOST_DRIFT: f64 = 0.15;
 /// The middle of a range is found to within this part of its size.
 const MARKS_PER_RANGE: u64 = 1024;
 
@@ -41,7 +42,9 @@ impl History {
         let shares = cuts.map(|cut| (smaller_share(oldest, &cut), cut));
         let (_, cut) = shares.max_by(|a, b| a.0.total_cmp(&b.0))?;
         let fair = |window: &Window| smaller_share(&window.samples, &cut) >= FAIR_SHARE;
-        self.0.iter().all(fair).then_some(cut)
+        // In a backlog, ascending names arrive so mixed that each window alone looks fair.
+        let drift = left_share(oldest, &cut) - left_share(&self.0.back()?.samples, &cut);
+        (self.0.iter().all(fair) && drift <= MOST_DRIFT).then_some(cut)
     }
 
     /// Where new names are being appended, if most writes lie beyond all those of a moment ago.
@@ -58,9 +61,14 @@ impl History {
 }
 
 fn smaller_share(samples: &[Sample], cut: &Position) -> f64 {
+    let left = left_share(samples, cut);
+    left.min(1.0 - left)
+}
+
+fn left_share(samples: &[Sample], cut: &Position) -> f64 {
     let all: u64 = samples.iter().map(|sample| sample.requests).sum();
     let left: u64 = samples.iter().filter(|s| s.position < *cut).map(|s| s.requests).sum();
-    left.min(all - left) as f64 / all.max(1) as f64
+    left as f64 / all.max(1) as f64
 }
 
 /// How a range's bytes lie over its span.

@@ -1,5 +1,8 @@
 //! Merges a small, idle range into the one before it, if that is small and idle too. So between any
 //! two large ranges at most one small one lasts. `machine::merge` has the rules.
+//!
+//! A frozen range waits for its neighbour's answer. So it first moves to that neighbour's voters, and
+//! the two then have a majority together or not at all.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -13,11 +16,12 @@ use keyfall_raft::RaftError;
 use keyfall_types::{Backoff, NodeId};
 use tokio::time::sleep;
 
+use super::voters::is_only_on;
 use crate::jittered;
 use crate::machine::RangeOrder;
 use crate::machine::merge::MAX_MERGED_BYTES;
 use crate::server::{Hosted, Server};
-use crate::wire::{Absorb, AskToMerge, Declined, Outcome, RangeReply, Target};
+use crate::wire::{Absorb, AskToMerge, Declined, Hint, Outcome, RangeReply, Target};
 
 const PERIOD: Duration = Duration::from_secs(10);
 /// A range that its neighbour turns down asks less and less often.
@@ -49,17 +53,45 @@ pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
             !range.incarnations.contains(&NO_REPLICA) && hosted.group.status().learners.is_empty()
         });
         let Some(right) = right else { continue };
-        let ask = |left| AskToMerge { left, right: right.clone() };
-        let left = match ask_left(server, &right, ask).await {
-            Some(Some(left)) if fits_an_offer(hosted).await.unwrap_or(false) => left,
-            _ => {
-                period = (period * 2).min(LONGEST_PERIOD);
-                continue;
-            }
+        let Some(left) = find_left(server, &right).await else { continue };
+        // The next range is moving here to merge. To follow the other would keep all three moving.
+        if hosted.pin.voters(&server.member.view()).is_some() && !is_only_on(hosted, &left.voters) {
+            continue;
+        }
+        let Some(left) = agree_to_merge(server, hosted, &left, &right).await else {
+            period = (period * 2).min(LONGEST_PERIOD);
+            continue;
         };
         // Whatever the answer, it may have committed.
         _ = hosted.commit(&RangeOrder::Freeze(left)).await;
         see_offer_through(server, hosted).await;
+    }
+}
+
+/// Pins the range to its neighbour's voters if the two may merge. Gives what to freeze for once it is there.
+async fn agree_to_merge(
+    server: &Server,
+    hosted: &Hosted,
+    left: &RangeDescriptor,
+    right: &RangeDescriptor,
+) -> Option<Target> {
+    // With no generation, the reply names the neighbour's present voters.
+    let unknown = Target { range: left.id, generation: 0 };
+    let ask = AskToMerge { left: unknown, right: right.clone() };
+    let (target, hint) = ask_left(server, left, ask).await?;
+    let (target, voters) = (target?, &hint.ranges.first()?.voters);
+    let is_agreed = fits_an_offer(hosted).await.unwrap_or(false) && hosted.pin.set(voters);
+    (is_agreed && is_only_on(hosted, voters)).then_some(target)
+}
+
+/// A move to the neighbour's voters mostly brings a new leader, which control would send away again.
+pub async fn pin_if_moved_to_merge(server: &Server, hosted: &Hosted) {
+    let header = hosted.replica.header().filter(|at| at.shape.bytes <= small_bytes(server));
+    if let Some(right) = header.as_ref().map(|header| &header.shape.descriptor)
+        && let Some(left) = find_left(server, right).await
+        && left.voters.iter().all(|voter| right.voters.contains(voter))
+    {
+        agree_to_merge(server, hosted, &left, right).await;
     }
 }
 
@@ -122,19 +154,17 @@ async fn offer(server: &Server, hosted: &Hosted) -> Option<()> {
     hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await.ok()?;
     let Some(offer) = hosted.replica.offer().await.ok()? else { return Some(()) };
     let (right, frozen_for) = (&offer.shape.descriptor, offer.shape.frozen_for?);
-    let outcomes =
-        ask_left(server, right, |left| Absorb { left, offer: offer.clone().into() }).await?;
+    let left = find_left(server, right).await?;
+    let target = Target { range: left.id, generation: left.generation };
+    let (outcomes, _) =
+        ask_left(server, &left, Absorb { left: target, offer: offer.into() }).await?;
     if outcomes == [Outcome::Closed] {
         hosted.commit(&RangeOrder::Thaw(frozen_for)).await.ok()?;
     }
     None
 }
 
-async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
-    server: &Server,
-    right: &RangeDescriptor,
-    request: impl Fn(Target) -> R,
-) -> Option<T> {
+async fn find_left(server: &Server, right: &RangeDescriptor) -> Option<RangeDescriptor> {
     // Clients begin their search at the founding ranges, so those stay.
     if server.member.view().first_ranges.iter().any(|first| first.id == right.id) {
         return None;
@@ -142,11 +172,18 @@ async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
     // Where a range was cut, a name ends. No name lies between that and one byte less.
     let start = &right.span.start.0;
     let find = FindRanges { from: Position(start.slice(..start.len().checked_sub(1)?)), limit: 1 };
-    let left = server.member.call_control(find).await.ok()?.into_iter().next()?;
-    let target = Target { range: left.id, generation: left.generation };
+    server.member.call_control(find).await.ok()?.into_iter().next()
+}
+
+async fn ask_left<T, R: Request<Reply = RangeReply<T>> + Clone>(
+    server: &Server,
+    left: &RangeDescriptor,
+    request: R,
+) -> Option<(T, Hint)> {
     let attempt = |node, time_left| {
-        let call = server.net.call(node, request(target), time_left);
-        async { call.await.ok().and_then(|reply| reply.result.ok()).ok_or(Miss::Elsewhere(())) }
+        let call = server.net.call(node, request.clone(), time_left);
+        let answer = |reply: RangeReply<T>| Some((reply.result.ok()?, reply.hint));
+        async move { call.await.ok().and_then(answer).ok_or(Miss::Elsewhere(())) }
     };
     let voters = || askable(&server.member.view(), &left.voters);
     server.net.ask(&QUESTION, voters, attempt).await.ok()
@@ -168,7 +205,9 @@ pub async fn may_merge(
     let is_willing = shape.borders(right) && shape.bytes <= small_bytes(server) && is_idle(hosted);
     // A survey would have to read both again.
     let is_due = is_willing && server.member.view().surveys.is_empty();
-    Ok(is_due.then(|| shape.target_as_of(reader.applied().index())))
+    let voters = &shape.descriptor.voters;
+    let stays = is_due && is_only_on(hosted, voters) && hosted.pin.set(voters);
+    Ok(stays.then(|| shape.target_as_of(reader.applied().index())))
 }
 
 pub async fn absorb(
@@ -187,6 +226,7 @@ pub async fn absorb(
     // Clients of the frozen range wait until control knows.
     if let (Some(range), [Outcome::Done(_)]) = (super::shaping::describe(hosted), &outcomes[..]) {
         tracing::info!(range = %range.id, "merged the next range into this one");
+        hosted.pin.clear();
         server.leaders.descriptors.post(range.id, range);
     }
     Ok(outcomes)

@@ -1,5 +1,6 @@
 //! Asks the members of placement groups which chunks they hold, and has those that lack one fetch it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ const CALLS_AT_ONCE: usize = 8;
 struct Tally {
     asked: u8,
     confirmed: u8,
+    denied: u8,
 }
 
 impl Tally {
@@ -34,6 +36,7 @@ impl Tally {
 type Questions = BTreeMap<NodeId, Vec<(usize, u8)>>;
 
 /// The indexes of the chunks that have too few good copies even after mending, and how many they have.
+/// One that is written off is left out, unless a copy may have come back.
 pub async fn find_lacking(
     net: &Net,
     member: &Member,
@@ -48,7 +51,11 @@ pub async fn find_lacking(
     if poll.mend().await {
         poll.confirm().await;
     }
-    poll.short().map(|index| (index, poll.tallies[index].good_copies())).collect()
+    let written_off = LazyCell::new(|| view.written_off_chunks());
+    let is_excused =
+        |index| poll.is_denied_by_all(index) && written_off.contains(&chunks[index].id);
+    let lacking = poll.short().filter(|index| !is_excused(*index));
+    lacking.map(|index| (index, poll.tallies[index].good_copies())).collect()
 }
 
 struct Poll<'a> {
@@ -63,6 +70,11 @@ impl Poll<'_> {
     fn short(&self) -> impl Iterator<Item = usize> + '_ {
         let needed = self.survey.copies_needed;
         (0..self.chunks.len()).filter(move |index| self.tallies[*index].good_copies() < needed)
+    }
+
+    fn is_denied_by_all(&self, index: usize) -> bool {
+        let Tally { confirmed, denied, .. } = self.tallies[index];
+        confirmed == 0 && denied.count_ones() as usize == COPIES
     }
 
     /// Asks only as many witnesses as are needed, and the rest only about what those lack.
@@ -80,8 +92,10 @@ impl Poll<'_> {
                 let held = answer.and_then(Result::ok).unwrap_or_default();
                 for (nth, (index, bit)) in asked.iter().enumerate() {
                     self.tallies[*index].asked |= bit;
-                    if held.get(nth) == Some(&true) {
-                        self.tallies[*index].confirmed |= bit;
+                    match held.get(nth) {
+                        Some(true) => self.tallies[*index].confirmed |= bit,
+                        Some(false) => self.tallies[*index].denied |= bit,
+                        None => {}
                     }
                 }
             }

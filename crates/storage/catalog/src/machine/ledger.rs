@@ -9,8 +9,10 @@
 //! | `node (4), sequence (8)` | The reply to that commit of the node's latest start |
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use imbl::OrdMap;
 use keyfall_proto::chunk::WriteId;
 use keyfall_types::{NodeId, Start};
 
@@ -25,11 +27,12 @@ struct Account {
     replies: BTreeMap<u64, Bytes>,
 }
 
+/// A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
-    accounts: BTreeMap<NodeId, Account>,
+    accounts: OrdMap<NodeId, Arc<Account>>,
     /// The accounts that have changed, as the disk has them. Most replies never get there.
-    written: BTreeMap<NodeId, Account>,
+    written: OrdMap<NodeId, Arc<Account>>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -55,6 +58,7 @@ impl Ledger {
         for (key, value) in rows {
             let (node, rest) = key.split_first_chunk()?;
             let account = ledger.accounts.entry(NodeId(u32::from_be_bytes(*node))).or_default();
+            let account = Arc::make_mut(account);
             if rest.is_empty() {
                 account.progress = decode(&value).ok()?;
             } else {
@@ -75,13 +79,14 @@ impl Ledger {
     /// A copy for the other half of a split, with every row still to be written.
     #[must_use]
     pub fn duplicate(&self) -> Self {
-        let written = self.accounts.keys().map(|node| (*node, Account::default())).collect();
+        let written = self.accounts.keys().map(|node| (*node, Arc::<Account>::default())).collect();
         Self { accounts: self.accounts.clone(), written }
     }
 
     /// Takes in the ledger of a range that merges into this one.
     pub fn absorb(&mut self, other: Self) {
-        for (node, Account { progress, replies }) in other.accounts {
+        for (node, account) in other.accounts {
+            let Account { progress, replies } = Arc::unwrap_or_clone(account);
             let start = progress.start;
             self.advance(node, progress);
             let mine = self.change(node);
@@ -93,7 +98,7 @@ impl Ledger {
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = Changes::new();
         for (node, written) in std::mem::take(&mut self.written) {
-            let Account { progress, replies } = &self.accounts[&node];
+            let Account { progress, replies } = &*self.accounts[&node];
             changes.extend(written.replies.keys().map(|at| (reply_key(node, *at), None)));
             changes.extend(replies.iter().map(|(at, r)| (reply_key(node, *at), Some(r.clone()))));
             changes.insert(progress_key(node), Some(encode(progress)));
@@ -104,7 +109,7 @@ impl Ledger {
     fn change(&mut self, node: NodeId) -> &mut Account {
         let account = self.accounts.entry(node).or_default();
         self.written.entry(node).or_insert_with(|| account.clone());
-        account
+        Arc::make_mut(account)
     }
 
     /// Raises `node`'s floors, which never fall, and forgets the replies below them.
@@ -122,7 +127,7 @@ impl Ledger {
 
     /// Call [`Self::advance`] with the sender's progress first.
     pub fn seen(&self, node: NodeId, start: Start, sequence: u64) -> Seen {
-        let Some(Account { progress, replies }) = self.accounts.get(&node) else {
+        let Some(Account { progress, replies }) = self.accounts.get(&node).map(Arc::as_ref) else {
             return Seen::Never;
         };
         if (start, sequence) < (progress.start, progress.commit_floor) {

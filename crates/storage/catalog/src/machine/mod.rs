@@ -1,5 +1,6 @@
 //! What a log entry does to a range. Every replica computes the same from the same entries.
 
+pub mod changes;
 pub mod ledger;
 pub mod merge;
 mod permit;

@@ -31,6 +31,7 @@ fn written(owner: &Owner) -> Written {
 
 fn put(owner: Owner) -> Command {
     let body = Body {
+        second_checksum: None,
         written: written(&owner),
         md5: [0; 16],
         checksum: None,

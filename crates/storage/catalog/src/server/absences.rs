@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_raft::{Absence, PossibleHolders};
+use keyfall_raft::Absence;
 use keyfall_types::{NodeId, RangeId, Start};
 
 use super::Server;
@@ -20,11 +20,11 @@ pub fn absence(view: &ClusterView, node: NodeId) -> Absence {
 }
 
 /// An evicted node has no replica that any range still counts, and one that has never started has none.
-pub fn possible_holders(view: &ClusterView) -> PossibleHolders {
+pub fn possible_holders(view: &ClusterView) -> Vec<NodeId> {
     let members = view.nodes.iter().filter(|(id, node)| {
         node.kind == NodeKind::Storage && node.start > Start(0) && !view.is_evicted(**id)
     });
-    PossibleHolders { awaited: members.map(|(id, _)| *id).collect(), others: Vec::new() }
+    members.map(|(id, _)| *id).collect()
 }
 
 impl Server {

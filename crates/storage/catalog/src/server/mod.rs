@@ -2,18 +2,19 @@
 //! its birth to its removal.
 
 mod absences;
-mod ballast;
 mod calls;
 mod earlier;
+mod expiry;
 mod exposure;
+mod forward;
 pub mod load;
 mod log_key;
 mod mending;
 mod reclaiming;
-mod relay;
 mod space;
 mod tending;
 mod unfinished_buckets;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -23,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::{Member, VolumeKind};
-use keyfall_net::{Net, Queue, Role};
+use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
@@ -41,7 +42,7 @@ use crate::disk::{self, Database, FOLDER, LOG_FOLDER, LocalReplicas, Reader, Rep
 use crate::leader::{self, Leaders};
 use crate::machine::RangeOrder;
 use crate::store::Sealed;
-use crate::wire::{Declined, Outcome, Submission, decode};
+use crate::wire::{Declined, Outcome, decode};
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -70,10 +71,11 @@ pub struct Hosted {
     pub meter: Meter,
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
+    pub pin: leader::Pin,
     /// It is empty, and the last search of control's directory did not find its range.
     is_unlisted: AtomicBool,
-    relayed: Queue<Submission, Vec<Outcome>>,
     proposing: exposure::Proposing,
+    vouching: vouching::Vouching,
 }
 
 impl Ranges {
@@ -108,7 +110,10 @@ impl Ranges {
     ) -> io::Result<Self> {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || {
-            io::Result::Ok((ballast::prepare(&*disk)?, open_replicas(&founder, disk, runtime)?))
+            io::Result::Ok((
+                space::open_own_ballast(&*disk)?,
+                open_replicas(&founder, disk, runtime)?,
+            ))
         };
         let (own_volume, (log, replicas, arrivals)) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
@@ -117,7 +122,8 @@ impl Ranges {
         let viewer = member.clone();
         config.absence = Arc::new(move |id| absences::absence(&viewer.view(), id));
         let viewer = member.clone();
-        config.possible_holders = Arc::new(move || absences::possible_holders(&viewer.view()));
+        config.possible_holders =
+            Arc::new(move || Some(absences::possible_holders(&viewer.view())));
         let viewer = member.clone();
         config.memory = memory;
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
@@ -166,7 +172,9 @@ impl Ranges {
         server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
-        own_volume.into_iter().for_each(|folder| server.spawn(ballast::keep(folder)));
+        if let Some(ballast) = own_volume {
+            server.spawn(space::tend_own_volume(server.clone(), ballast));
+        }
         exposure::keep_fences(&server);
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })

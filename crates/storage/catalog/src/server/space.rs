@@ -2,18 +2,20 @@
 //! of space, and a voter that is short alone falls behind until it has space again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_disk::{Queue, Space};
+use keyfall_disk::{Balance, Ballast, Class, Disk, Queue};
 use keyfall_objects::{Command, Growth, growth};
+use keyfall_proto::standing::Work;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{NodeId, RangeId};
+use keyfall_types::{FormatVersion, NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Hosted, Server};
+use super::{FOLDER, Hosted, Server};
 use crate::disk::LocalReplicas;
 use crate::wire::{Declined, ShortOfSpace, SpaceLevel, Submission, decode};
 
@@ -21,8 +23,7 @@ const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const TELL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node that has stopped complaining for this long has space again.
 const BELIEVED_FOR: Duration = Duration::from_secs(2);
-/// An entry takes space in the log, and again as rows.
-const DISK_BYTES_PER_LOG_BYTE: u64 = 3;
+const SEGMENTS: &str = "segments";
 
 #[derive(Default)]
 pub struct Spaces {
@@ -32,18 +33,31 @@ pub struct Spaces {
     pub paused: Arc<Mutex<BTreeSet<RangeId>>>,
 }
 
-/// New copies stop at the headroom. Metadata may take a quarter of it, and a sweep needs the rest.
-fn level_of_disk(space: Space) -> SpaceLevel {
-    match space.free_bytes {
-        free if free < space.headroom_bytes() / 2 => SpaceLevel::Critical,
-        free if free < space.headroom_bytes() / 4 * 3 => SpaceLevel::Low,
-        _ => SpaceLevel::Enough,
+fn level_of_disk(balance: Balance) -> SpaceLevel {
+    if !balance.allows(Class::Deferrable, 0) {
+        SpaceLevel::Critical
+    } else if !balance.allows(Class::Metadata, 0) {
+        SpaceLevel::Low
+    } else {
+        SpaceLevel::Enough
     }
 }
 
-/// A smaller log is not worth rewriting.
-fn least_log_bytes(space: Space) -> u64 {
-    space.headroom_bytes() / 8
+/// The store tends the ballast of the segments' volume, so this is only for one of the catalog's own. Blocks.
+pub fn open_own_ballast(data_dir: &dyn Disk) -> io::Result<Option<Arc<Ballast>>> {
+    let is_apart = !data_dir.share_a_volume(FOLDER, SEGMENTS);
+    is_apart.then(|| Ballast::open(&data_dir.folder(FOLDER)?)).transpose()
+}
+
+/// The store reports only on its own volume, so this names the catalog's.
+pub async fn tend_own_volume(server: Arc<Server>, ballast: Arc<Ballast>) {
+    let cause = format!("{} is full", server.data_dir.path().join(FOLDER).display());
+    let report = |balance: io::Result<Balance>| {
+        let is_full = balance.is_ok_and(|it| level_of_disk(it) > SpaceLevel::Enough);
+        let is_told = is_full && server.member.view().format >= FormatVersion::V5;
+        server.member.report_trouble(Work::CatalogSpace, is_told.then(|| cause.clone()));
+    };
+    ballast.keep(report).await;
 }
 
 impl Spaces {
@@ -134,35 +148,17 @@ fn keeps_up(server: &Server, hosted: &Hosted, voter: ReplicaId) -> bool {
 
 pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
     loop {
-        let replicas = replicas.clone();
-        let measure = move || {
-            let space = replicas.space().ok();
-            let level = space.map_or(SpaceLevel::Enough, level_of_disk);
-            // A purge of the log comes after a sync of the rows.
-            let can_purge = level == SpaceLevel::Critical && replicas.bytes_left() > 0;
-            (level, space.filter(|_| can_purge).map(least_log_bytes))
-        };
-        let (level, log_bytes) = server.data_dir.run(Queue::Reads, measure).await;
+        let folder = replicas.folder().clone();
+        let measure = move || folder.balance().map_or(SpaceLevel::Enough, level_of_disk);
+        let level = server.data_dir.run(Queue::Reads, measure).await;
         let led_here = ranges_that_do_without(&server, server.net.me(), level);
         let paused = if level == SpaceLevel::Enough {
             BTreeSet::new()
         } else {
             tell_leaders(&server, level).await
         };
-        // Its log may be all that makes it fuller than the others. Once it is behind, it gets no deletes.
-        server.host.shrink_log_to(log_bytes.filter(|_| !paused.is_empty()));
         *server.spaces.paused.lock() = paused;
         join_all(led_here.into_iter().map(|range| hand_over(&server, range))).await;
-        sleep(MEASURE_EVERY).await;
-    }
-}
-
-/// A voter that has fallen behind takes no more of what it missed than fits, even if its range needs it.
-pub async fn ration_backlogs(server: &Server, replicas: &Arc<LocalReplicas>) {
-    loop {
-        let (replicas, unapplied) = (replicas.clone(), server.host.unapplied_bytes());
-        let bytes_left = server.data_dir.run(Queue::Reads, move || replicas.bytes_left()).await;
-        server.host.allow_backlog(bytes_left.saturating_sub(unapplied) / DISK_BYTES_PER_LOG_BYTE);
         sleep(MEASURE_EVERY).await;
     }
 }

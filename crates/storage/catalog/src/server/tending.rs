@@ -55,15 +55,16 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let (meter, changing_voters, is_unlisted, relayed, proposing) = Default::default();
+    let (meter, changing_voters, is_unlisted, proposing) = Default::default();
     let hosted = Arc::new(Hosted {
         replica,
         group,
         meter,
         changing_voters,
+        pin: leader::Pin::default(),
         is_unlisted,
-        relayed,
         proposing,
+        vouching: Default::default(),
     });
     super::exposure::gate_reads(&server, &hosted);
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());

@@ -90,7 +90,10 @@ impl Sealed {
 
     /// From now on these blocks read as empty, so rows that they had hidden may show again.
     pub fn write_off(&self, blocks: Vec<(u64, usize)>) {
-        self.change(|layers| Arc::make_mut(&mut layers.written_off).extend(blocks));
+        self.change(|layers| {
+            Arc::make_mut(&mut layers.written_off).extend(blocks);
+            layers.gaps.forget();
+        });
     }
 
     /// No key with this prefix has been written yet. Reads within it pass the known bad blocks by.

@@ -7,7 +7,8 @@
 
 mod block;
 mod damage;
-mod holes;
+mod gaps;
+mod inline;
 mod reclaim;
 mod run;
 #[cfg(test)]
@@ -16,18 +17,20 @@ pub(crate) mod tests;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use keyfall_crypto::SealingKey;
-use keyfall_disk::{Disk, Format, Space};
+use keyfall_disk::{Class, Disk, Earmark, Format};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::block::Row;
 pub use self::damage::Scrub;
-use self::holes::Hole;
-use self::reclaim::{Purge, Reclaiming};
-use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName, WrittenOff};
+use self::gaps::{Gaps, LiveRows};
+pub use self::inline::{needs_disk, try_inline};
+use self::reclaim::Reclaiming;
+use self::run::{Draft, Folder, KeyHash, Run, RunName, WrittenOff};
 use crate::disk::{damage, is_confined};
 
 /// In an incarnation's folder.
@@ -40,6 +43,7 @@ const FLUSH_BYTES: usize = 8 << 20;
 const STALL_BYTES: usize = 4 * FLUSH_BYTES;
 /// Of rows that found no space. It is more than a file of a snapshot's spool, whose space they may need.
 const MOST_WAITING_BYTES: usize = 3 * STALL_BYTES;
+const SCRUBBED_AT_START_BYTES: u64 = 8 << 20;
 /// What a row takes in memory beside its bytes.
 const ROW_OVERHEAD_BYTES: usize = 128;
 const MERGE_STEP_BYTES: usize = if cfg!(test) { 64 << 10 } else { 1 << 20 };
@@ -73,6 +77,7 @@ pub struct Layers {
     runs: Vec<Arc<Run>>,
     /// Not in the runs, since an older view may have a replica that needs those blocks.
     written_off: WrittenOff,
+    gaps: Gaps,
 }
 
 /// A crash keeps the batches up to the last sync or a later point, each whole.
@@ -88,6 +93,9 @@ pub struct Sealed {
     /// Under way, each of newer runs than the one before it. The last goes first.
     merges: Mutex<Vec<Merge>>,
     reclaiming: Mutex<Reclaiming>,
+    earmark: Earmark,
+    /// What the merges under way have written.
+    merged_bytes: AtomicU64,
 }
 
 struct Files {
@@ -95,8 +103,6 @@ struct Files {
     has_manifest: bool,
     /// To remove after the next manifest.
     unwanted: Vec<String>,
-    /// Oldest first.
-    holes: Vec<Hole>,
 }
 
 struct Merge {
@@ -105,7 +111,7 @@ struct Merge {
     rows: Source,
     draft: Draft,
     /// It goes on for as long as its output fits, however large its inputs are.
-    purge: Option<Purge>,
+    reclaims: bool,
 }
 
 impl Sealed {
@@ -124,16 +130,18 @@ impl Sealed {
             .retain(|file| file.ends_with(".run") && names.iter().all(|n| n.file_name() != *file));
         let runs: Vec<_> =
             names.iter().map(|name| Run::open(&folder, *name)).collect::<Result<_, _>>()?;
-        let holes = runs.iter().filter_map(Hole::left_in).collect();
         let store = Self {
             folder,
             layers: RwLock::new(Arc::new(Layers { runs, ..Layers::default() })),
             changing: Mutex::default(),
-            files: Mutex::new(Files { has_manifest, unwanted, holes }),
+            files: Mutex::new(Files { has_manifest, unwanted }),
             merges: Mutex::default(),
             reclaiming: Mutex::default(),
+            earmark: disk.ledger().earmark(),
+            merged_bytes: 0.into(),
         };
-        if store.is_in_memory() {
+        store.update_earmark();
+        if store.view().run_bytes() <= SCRUBBED_AT_START_BYTES {
             let mut scrub = store.scrub();
             while scrub.step()? {}
         }
@@ -192,7 +200,7 @@ impl Sealed {
         drop((files, layers));
         match flushed {
             Ok(()) => self.merge_some(),
-            // A purge may free the space that it lacks.
+            // A merge may free the space that it lacks.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 if self.merge_some()? {
                     Ok(true)
@@ -204,18 +212,13 @@ impl Sealed {
         }
     }
 
-    /// Whether no read will wait for the disk. Runs are compressed, and the cache is not.
-    pub fn is_in_memory(&self) -> bool {
-        self.layers.read().runs.iter().map(|run| run.name.kept_bytes()).sum::<u64>()
-            <= CACHE_BYTES / 4
-    }
-
     fn change<T>(&self, change: impl FnOnce(&mut Layers) -> T) -> T {
         let changing = self.changing.lock();
         let old = self.view();
         let mut new = Layers::clone(&old);
         let outcome = change(&mut new);
         *self.layers.write() = Arc::new(new);
+        self.update_earmark();
         // Freeing `old` may take long.
         drop(changing);
         outcome
@@ -225,6 +228,7 @@ impl Sealed {
     fn insert(&self, writes: Writes) -> usize {
         self.note_deletes(&writes);
         self.change(|layers| {
+            layers.gaps.advance(&writes);
             for (key, value) in writes {
                 layers.recent_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
                 layers.recent_bytes += ROW_OVERHEAD_BYTES;
@@ -275,7 +279,6 @@ impl Sealed {
         // A save that fails may still have put it in place.
         files.has_manifest = true;
         self.folder.disk.save(MANIFEST, &Manifest { key_id: self.folder.key.id(), runs })?;
-        files.holes.iter_mut().for_each(|hole| hole.is_in_manifest = true);
         self.remove_unwanted(files)
     }
 
@@ -283,23 +286,33 @@ impl Sealed {
         files.unwanted.drain(..).try_for_each(|file| self.folder.disk.remove(&file))
     }
 
-    /// Returns whether any merge is under way or may be due.
     #[cfg(test)]
     pub fn pause_merges(&self) -> impl Sized + '_ {
         self.merges.lock()
     }
 
+    /// Returns whether any merge is under way or may be due.
     fn merge_some(&self) -> io::Result<bool> {
         let mut merges = self.merges.lock();
-        self.punch_holes();
-        let spare_bytes = spare_bytes(self.folder.disk.space()?);
-        if merges.is_empty() {
-            merges.extend(self.next_purge()?);
+        let has_more = self.step_merge(&mut merges);
+        self.merged_bytes
+            .store(merges.iter().map(|it| it.draft.name.bytes).sum(), Ordering::Relaxed);
+        self.update_earmark();
+        if !merges.iter().any(|merge| merge.reclaims) {
+            self.end_reclaiming();
         }
-        self.start_due_merge(&mut merges, spare_bytes)?;
+        has_more
+    }
+
+    fn step_merge(&self, merges: &mut Vec<Merge>) -> io::Result<bool> {
+        let balance = self.folder.disk.balance()?;
+        // Small runs are merged even on a full volume, or they would pile up.
+        let spare_bytes =
+            balance.bytes_for(Class::Deferrable).max(balance.bytes_for(Class::Recovery) / 8);
+        self.start_due_merge(merges, spare_bytes)?;
         let Some(mut merge) = merges.pop() else { return Ok(false) };
         let input_bytes: u64 = merge.inputs.iter().map(RunName::kept_bytes).sum();
-        if merge.purge.is_none() && input_bytes > merge.draft.name.bytes + spare_bytes {
+        if !merge.reclaims && input_bytes > merge.draft.name.bytes + spare_bytes {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| false);
         }
         let mut has_ended = false;
@@ -312,7 +325,7 @@ impl Sealed {
                 None => has_ended = true,
             }
         }
-        if !self.has_space_for(&merge)? {
+        if merge.reclaims && !self.may_go_on_reclaiming(&merge.draft, balance) {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
         } else if has_ended {
             return self.finish(merge).map(|()| true);
@@ -333,7 +346,12 @@ impl Sealed {
             inputs[..*count].iter().map(RunName::kept_bytes).sum::<u64>() <= spare_bytes
         };
         let rewritten = flawed.map(|nth| nth + 1).filter(fits).unwrap_or(0);
-        inputs.truncate(due_runs(&inputs, inputs.len() == runs.len(), spare_bytes).max(rewritten));
+        let reclaims = merges.is_empty() && self.take_call_to_reclaim();
+        if !reclaims {
+            inputs.truncate(
+                due_runs(&inputs, inputs.len() == runs.len(), spare_bytes).max(rewritten),
+            );
+        }
         if !inputs.is_empty() {
             let sources =
                 runs[..inputs.len()].iter().map(|run| layers.source(run, Bytes::new(), None));
@@ -342,43 +360,31 @@ impl Sealed {
                 move |row: &io::Result<Row>| hides_older || !matches!(row, Ok((_, None)));
             let rows = Box::new(newest_of(sources.collect(), None).filter(is_needed));
             let draft = Draft::create(&self.folder, inputs.iter().map(|input| input.rows).sum())?;
-            merges.push(Merge { inputs, rows, draft, purge: None });
+            merges.push(Merge { inputs, rows, draft, reclaims });
         }
         Ok(())
     }
 
-    fn finish(&self, Merge { inputs, draft, purge, .. }: Merge) -> io::Result<()> {
+    fn finish(&self, Merge { inputs, draft, .. }: Merge) -> io::Result<()> {
         let (name, is_empty) = (draft.name.file_name(), draft.name.rows == 0);
         let merged = match is_empty {
             true => self.folder.disk.remove(&name).map(|()| None)?,
             false => Some(draft.finish()?),
         };
-        purge.inspect(|purge| self.note_purged(inputs[0].id, *purge));
         // Closing them frees their blocks, which no sync should wait for.
         let _replaced = self.view();
         let mut files = self.files.lock();
-        let cut_at = purge.and_then(|purge| purge.end_block);
         self.change(|layers| {
             let first = layers.runs.iter().position(|run| run.name.id == inputs[0].id);
             let first = first.expect("only its merge replaces a run");
-            let rest = cut_at.map(|nth| layers.runs[first].cut(nth));
-            match &rest {
-                Some(rest) => files.holes.push(Hole::between(&layers.runs[first], rest)),
-                None => files.unwanted.extend(inputs.iter().map(RunName::file_name)),
-            }
-            // A piece and the rest have no key in common.
-            layers.runs.splice(first..first + inputs.len(), merged.into_iter().chain(rest));
+            layers.runs.splice(first..first + inputs.len(), merged);
         });
+        files.unwanted.extend(inputs.iter().map(RunName::file_name));
         match files.has_manifest {
             true => self.save_manifest(&mut files),
             false => self.remove_unwanted(&mut files),
         }
     }
-}
-
-/// What the inputs of an ordinary merge may come to.
-fn spare_bytes(space: Space) -> u64 {
-    space.free_bytes.saturating_sub(space.headroom_bytes()).max(space.free_bytes / 8)
 }
 
 /// How many of the newest `runs` to merge. A run joins the newer ones once they have twice its rows,
@@ -398,6 +404,10 @@ fn due_runs(runs: &[RunName], has_oldest: bool, spare_bytes: u64) -> usize {
 }
 
 impl Layers {
+    fn run_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.name.kept_bytes()).sum()
+    }
+
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         if let Some(value) = self.recent.get(key).or_else(|| self.flushing.get(key)) {
             return Ok(value.clone());
@@ -408,13 +418,19 @@ impl Layers {
         Ok(row.transpose()?.and_then(|(_, value)| value))
     }
 
-    pub fn scan(&self, keys: Range<Vec<u8>>) -> RowScan {
-        let from = Bytes::from(keys.start);
-        let changes = [&self.recent, &self.flushing].map(|rows| changes_from(rows, &from));
-        let end = Bytes::from(keys.end);
-        let runs = self.runs.iter().map(|run| self.source(run, from.clone(), Some(end.clone())));
-        let rows = newest_of(changes.into_iter().chain(runs).collect(), Some(end));
-        Box::new(rows.filter_map(|row| row.map(|(key, value)| Some((key, value?))).transpose()))
+    pub fn scan(self: &Arc<Self>, keys: Range<Vec<u8>>) -> RowScan {
+        Box::new(LiveRows::new(self.clone(), keys.start.into()..keys.end.into()))
+    }
+
+    /// Reads every row, and so checks every block's checksum.
+    pub fn verify(&self) -> io::Result<()> {
+        self.with_deletes(Bytes::new()..vec![0xFF].into()).try_for_each(|row| row.map(drop))
+    }
+
+    fn with_deletes(&self, Range { start, end }: Range<Bytes>) -> Source {
+        let changes = [&self.recent, &self.flushing].map(|rows| changes_from(rows, &start));
+        let runs = self.runs.iter().map(|run| self.source(run, start.clone(), Some(end.clone())));
+        Box::new(newest_of(changes.into_iter().chain(runs).collect(), Some(end)))
     }
 
     /// Whether a block that is known to be bad may hold some of these keys.

@@ -4,7 +4,7 @@
 //! block but not past its first, and where the block lies. Index and filter stay in memory, and
 //! so does each block that may have other rows than objects'. No start can do without these parts.
 //!
-//! A purge may *cut* the first blocks off a run. They are then no part of it, and may be a hole.
+//! Format 4 could *cut* the first blocks off a run. They are then no part of it, and may be a hole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use keyfall_crypto::SealingKey;
-use keyfall_disk::{Access, Disk, File};
+use keyfall_disk::{Access, Class, Disk, File};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -24,7 +24,7 @@ use super::block::{Block, Builder, Row};
 use crate::disk::{OBJECT_ROWS, confined, damage, is_confined, is_damage};
 
 const BLOCK_BYTES: usize = 8 << 10;
-pub const CACHE_BYTES: u64 = 32 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
 /// With these, a run is read for about one in a hundred of the keys that it lacks.
 const FILTER_BITS_PER_ROW: u64 = 10;
 const FILTER_PROBES: u32 = 6;
@@ -104,7 +104,7 @@ impl KeyHash {
 pub struct Run {
     pub name: RunName,
     folder: Arc<Folder>,
-    pub file: Arc<dyn File>,
+    file: Arc<dyn File>,
     index: Block,
     first_block: usize,
     filter: Bytes,
@@ -170,7 +170,7 @@ impl Run {
 
     fn read(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (span.end - span.start) as usize];
-        self.file.read_at(&mut bytes, span.start)?;
+        super::inline::read_at(&*self.file, &mut bytes, span.start)?;
         self.unseal(bytes, span.start)
     }
 
@@ -187,36 +187,9 @@ impl Run {
         self.first_block..self.index.len()
     }
 
-    /// The size of the blocks before the `nth`, and about how many rows they have.
-    pub fn size_before(&self, nth: usize) -> (u64, u64) {
-        let blocks = self.blocks();
-        let rows = self.name.rows * (nth - blocks.start) as u64 / blocks.len() as u64;
-        (self.span_of(nth).start - self.name.cut_at, rows)
-    }
-
-    /// This run from its `nth` block on.
-    pub fn cut(&self, nth: usize) -> Arc<Self> {
-        let (cut_at, rows) = (self.span_of(nth).start, self.name.rows - self.size_before(nth).1);
-        Arc::new(Self {
-            name: RunName { cut_at, rows, ..self.name },
-            folder: self.folder.clone(),
-            file: self.file.clone(),
-            index: self.index.clone(),
-            first_block: nth,
-            filter: self.filter.clone(),
-            vital_blocks: self.vital_blocks.clone().split_off(&nth),
-            flaws: Mutex::default(),
-        })
-    }
-
-    fn span_of(&self, nth: usize) -> Range<u64> {
+    pub(super) fn span_of(&self, nth: usize) -> Range<u64> {
         let mut place = self.index.value(nth).expect("an index has no deleted row");
         place.get_u64_le()..place.get_u64_le()
-    }
-
-    /// Past every row before that block, and not past its first.
-    pub fn block_key(&self, nth: usize) -> Bytes {
-        Bytes::copy_from_slice(self.index.key(nth))
     }
 
     fn read_nth(&self, nth: usize) -> io::Result<Block> {
@@ -434,10 +407,7 @@ impl Draft {
     }
 
     fn write_and_sync(&mut self) -> io::Result<()> {
-        // A write that fails half way would leave the Raft log no space meanwhile.
-        if self.unwritten.len() as u64 > self.folder.disk.space()?.free_bytes {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        self.folder.disk.admit(Class::Recovery, self.unwritten.len() as u64)?;
         self.file.write_at(&self.unwritten, self.name.bytes - self.unwritten.len() as u64)?;
         self.unwritten.clear();
         self.file.sync()

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use keyfall_disk::MemoryDisk;
+use keyfall_disk::{Access, Ballast, MemoryDisk};
 use keyfall_proto::keys::KeyMaterial;
 use rand::prelude::*;
 
@@ -187,69 +187,48 @@ fn a_merge_after_a_failed_first_sync_keeps_the_runs_that_a_manifest_lists() {
     }
 }
 
-#[test]
-fn purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row() {
+/// As many rows as the volume admits, of which every `one_in`th is then deleted.
+fn filled_and_deleted(one_in: usize) -> (MemoryDisk, Arc<Ballast>, Sealed, Model) {
     let memory = MemoryDisk::new(8 << 20);
-    let disk: Arc<dyn Disk> = Arc::new(memory.clone());
-    let store = Sealed::open(&disk, &sealing_key(1)).unwrap();
+    let (ballast, store) = open_with_ballast(&memory);
     let (mut model, mut rng) = (Model::new(), StdRng::seed_from_u64(5));
-    let free = || disk.space().unwrap().free_bytes;
     let write = |writes: Writes| {
         store.commit(writes).unwrap();
         store.sync().unwrap();
-        while store.write_back().unwrap() {}
     };
-    while free() > disk.space().unwrap().headroom_bytes() {
+    while ballast.tend().unwrap().allows(Class::Metadata, 0) {
         let mut row = || {
             let value: Bytes = (0..1000).map(|_| rng.random::<u8>()).collect();
-            (some_key(&mut rng, 100_000), value)
+            let key = [crate::disk::OBJECT_ROWS.start, &rng.random::<[u8; 4]>()].concat();
+            (Bytes::from(key), value)
         };
         let rows: Model = (0..50).map(|_| row()).collect();
         model.extend(rows.clone());
         write(rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
+        while store.write_back().unwrap() {}
     }
-    let doomed: Vec<_> = model.keys().filter(|key| !key.ends_with(b"0")).cloned().collect();
+    let doomed: Vec<_> = model.keys().skip(1).step_by(one_in).cloned().collect();
     doomed.iter().for_each(|key| _ = model.remove(key));
     write(doomed.into_iter().map(|key| (key, None)).collect());
-    let before = free();
-
-    while store.is_cramped().unwrap() && store.is_worth_reclaiming().unwrap() {
-        store.begin_reclaiming();
-        while store.reclaimed().is_none() {
-            store.write_back().unwrap();
-            let after_cut: Arc<dyn Disk> = Arc::new(memory.image().power_loss(rng.random()));
-            let reopened = Sealed::open(&after_cut, &sealing_key(1)).unwrap();
-            assert!(everything(&reopened) == model);
-        }
-    }
-    assert!(free() > before + (5 << 20), "from {before} to {}", free());
-    assert!(everything(&store) == model);
+    (memory, ballast, store, model)
 }
 
-/// One run takes most of the disk, and every third of its rows is deleted.
-fn with_a_third_deleted() -> (MemoryDisk, Sealed, Model) {
-    let (memory, mut rng) = (MemoryDisk::new(4 << 20), StdRng::seed_from_u64(7));
-    let store = Sealed::open(&(Arc::new(memory.clone()) as _), &sealing_key(1)).unwrap();
-    let mut row = |number: u32| {
-        let value: Bytes = (0..1000).map(|_| rng.random::<u8>()).collect();
-        (Bytes::from([crate::disk::OBJECT_ROWS.start, &number.to_be_bytes()].concat()), value)
-    };
-    let mut model: Model = (0..3600).map(&mut row).collect();
-    store.commit(model.clone().into_iter().map(|(key, row)| (key, Some(row))).collect()).unwrap();
-    store.sync().unwrap();
-    let doomed: Vec<_> = model.keys().step_by(3).cloned().collect();
-    doomed.iter().for_each(|key| _ = model.remove(key));
-    store.commit(doomed.into_iter().map(|key| (key, None)).collect()).unwrap();
-    store.sync().unwrap();
-    (memory, store, model)
+fn open_with_ballast(memory: &MemoryDisk) -> (Arc<Ballast>, Sealed) {
+    let disk: Arc<dyn Disk> = Arc::new(memory.clone());
+    (Ballast::open(&disk).unwrap(), Sealed::open(&disk, &sealing_key(1)).unwrap())
 }
 
 fn reclaim(store: &Sealed) -> io::Result<()> {
     store.begin_reclaiming();
-    while store.reclaimed().is_none() {
+    while store.is_reclaiming() {
         store.write_back()?;
     }
     Ok(())
+}
+
+fn run_bytes(disk: &MemoryDisk) -> usize {
+    let files = disk.shared_files().into_iter();
+    files.filter(|(name, _)| name.ends_with(".run")).map(|(_, bytes)| bytes.len()).sum()
 }
 
 fn free_bytes(disk: &MemoryDisk) -> u64 {
@@ -266,66 +245,86 @@ fn assert_holds(store: &Sealed, model: &Model) {
 }
 
 #[test]
-fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces() {
-    let (disk, store, model) = with_a_third_deleted();
-    let before = free_bytes(&disk);
+fn deletes_free_a_volume_that_rows_and_then_another_program_have_filled() {
+    let (disk, _ballast, store, model) = filled_and_deleted(3);
+    disk.create("stranger", Access::Cached).unwrap().allocate(free_bytes(&disk)).unwrap();
+    let before = run_bytes(&disk);
+    assert!(store.is_cramped().unwrap() && store.is_worth_reclaiming().unwrap());
     reclaim(&store).unwrap();
-    assert!(free_bytes(&disk) > before + (1 << 20), "from {before} to {}", free_bytes(&disk));
+    assert!(run_bytes(&disk) < before - (1 << 20), "from {before} to {}", run_bytes(&disk));
+    assert!(!store.is_worth_reclaiming().unwrap());
     assert_holds(&store, &model);
 }
 
 #[test]
-fn a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_space_for_them() {
-    let (disk, store, mut model) = with_a_third_deleted();
-    let value: Bytes = (0..free_bytes(&disk)).map(|_| rand::random::<u8>()).collect();
-    model.insert("late".into(), value.clone());
-    store.commit([("late".into(), Some(value))].into()).unwrap();
-    assert_eq!(store.sync().unwrap_err().kind(), io::ErrorKind::StorageFull);
-    reclaim(&store).unwrap();
-    store.sync().unwrap();
-    let disk: Arc<dyn Disk> = Arc::new(disk.power_loss(0));
-    assert_holds(&Sealed::open(&disk, &sealing_key(1)).unwrap(), &model);
-}
-
-#[test]
-fn the_blocks_of_a_piece_stay_while_an_older_view_may_read_them() {
-    let (disk, store, model) = with_a_third_deleted();
-    let (before, view) = (free_bytes(&disk), store.view());
-    for _ in 0..5 {
-        reclaim(&store).unwrap();
+fn without_its_reserve_a_merge_goes_on_only_while_its_output_fits() {
+    for one_in in [1, 3] {
+        let (disk, _ballast, store, model) = filled_and_deleted(one_in);
+        (&disk as &dyn Disk).release_ballast().unwrap();
+        let stranger = disk.create("stranger", Access::Cached).unwrap();
+        stranger.allocate(free_bytes(&disk) - 400_000).unwrap();
+        let before = run_bytes(&disk);
+        store.begin_reclaiming();
+        while store.is_reclaiming() {
+            store.write_back().unwrap();
+            assert!(free_bytes(&disk) > 100_000);
+        }
+        assert_eq!(run_bytes(&disk) < before - (1 << 20), one_in == 1);
+        assert!(!store.is_worth_reclaiming().unwrap());
+        stranger.truncate(0).unwrap();
+        assert_eq!(store.is_worth_reclaiming().unwrap(), one_in == 3);
+        assert_holds(&store, &model);
     }
-    assert!((before / 2..before).contains(&free_bytes(&disk)));
-    assert!(view.scan(Vec::new()..vec![0xFF]).map(Result::unwrap).eq(model.clone()));
-    assert_holds(&store, &model);
-    drop(view);
-    assert!(store.is_worth_reclaiming().unwrap());
-    reclaim(&store).unwrap();
-    assert!(free_bytes(&disk) > before + (1 << 20));
 }
 
 #[test]
-fn a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step() {
-    let (full, _, model) = with_a_third_deleted();
-    let open =
-        |disk: &MemoryDisk| Sealed::open(&(Arc::new(disk.clone()) as _), &sealing_key(1)).unwrap();
-    for (steps, goes_on) in (0..30).flat_map(|steps| [(steps, false), (steps, true)]) {
+fn reclaiming_outlasts_a_failure_or_a_power_cut_at_any_step() {
+    let (full, _, _, model) = filled_and_deleted(3);
+    let mut has_ended = false;
+    for (steps, goes_on) in (0..140).flat_map(|steps| [(steps, false), (steps, true)]) {
         let disk = full.image();
-        let store = open(&disk);
+        let (_ballast, store) = open_with_ballast(&disk);
         disk.stop_after(steps);
-        _ = reclaim(&store);
+        has_ended = reclaim(&store).is_ok();
         if goes_on {
             disk.end_failures();
             store.write_back().unwrap();
             assert_holds(&store, &model);
         }
         let disk = disk.power_loss(steps);
-        let store = open(&disk);
+        let (_ballast, store) = open_with_ballast(&disk);
         assert_holds(&store, &model);
         store.sync().unwrap();
         reclaim(&store).unwrap();
-        assert!(free_bytes(&disk) > free_bytes(&full) + (1 << 20), "after {steps} steps");
+        assert!(run_bytes(&disk) < run_bytes(&full) - (1 << 20), "after {steps} steps");
         assert_holds(&store, &model);
     }
+    assert!(has_ended, "the last steps were not tried");
+}
+
+#[test]
+fn a_run_that_format_4_has_cut_opens_and_merges_without_its_first_blocks() {
+    let disk = MemoryDisk::new(1 << 30);
+    let store = open_with_ballast(&disk).1;
+    let row = |number: u32| {
+        let value: Bytes = (0..9000).map(|_| rand::random::<u8>()).collect();
+        (Bytes::from([crate::disk::OBJECT_ROWS.start, &number.to_be_bytes()].concat()), value)
+    };
+    let mut model: Model = (0..20).map(row).collect();
+    store.commit(model.clone().into_iter().map(|(key, row)| (key, Some(row))).collect()).unwrap();
+    store.sync().unwrap();
+    // Each row fills a block.
+    let (run, model) = (store.view().runs[0].clone(), model.split_off(&row(5).0));
+    let mut name = run.name;
+    name.cut_at = run.span_of(5).start;
+    let manifest = Manifest { key_id: sealing_key(1).id(), runs: vec![name] };
+    (&disk as &dyn Disk).save(MANIFEST, &manifest).unwrap();
+    disk.open(&name.file_name(), Access::Cached).unwrap().punch_hole(0..40_960).unwrap();
+
+    let store = open_with_ballast(&disk.crash()).1;
+    assert_holds(&store, &model);
+    reclaim(&store).unwrap();
+    assert_holds(&store, &model);
 }
 
 fn short_key(rng: &mut StdRng) -> Vec<u8> {
@@ -386,4 +385,65 @@ fn a_crash_keeps_whole_batches_in_order_and_all_that_were_synced() {
         disk = disk.power_loss(seed);
     }
     assert!(lost_some, "no crash lost anything, so a missing sync would go unnoticed");
+}
+
+fn numbered(number: u32) -> Bytes {
+    format!("{NAME} {number:08}").into()
+}
+
+fn set(store: &Sealed, model: &mut Model, numbers: Range<u32>, is_live: bool) {
+    for key in numbers.clone().map(numbered) {
+        _ = if is_live { model.insert(key, Bytes::new()) } else { model.remove(&key) };
+    }
+    store
+        .commit(numbers.map(|number| (numbered(number), is_live.then(Bytes::new))).collect())
+        .unwrap();
+}
+
+#[test]
+fn deleted_rows_are_walked_once_though_rows_come_and_go_among_them() {
+    let (store, mut model) = (open_store(&MemoryDisk::new(1 << 30), 1).unwrap(), Model::new());
+    set(&store, &mut model, 0..30_000, true);
+    store.sync().unwrap();
+    set(&store, &mut model, 0..10_000, false);
+    store.sync().unwrap();
+    set(&store, &mut model, 10_000..20_000, false);
+    let deletes_walked_to = |number| {
+        let (view, before) = (store.view(), store.view().gaps.looks());
+        assert_eq!(view.scan(Vec::new()..vec![0xFF]).next().unwrap().unwrap().0, numbered(number));
+        (view.gaps.looks() - before) * gaps::DELETES_PER_LOOK
+    };
+    assert!(deletes_walked_to(20_000) > 19_000);
+    for head in (20_000..25_000).step_by(50) {
+        for is_live in [true, false] {
+            set(&store, &mut model, head % 7000..head % 7000 + 1, is_live);
+        }
+        set(&store, &mut model, head..head + 50, false);
+        assert!(deletes_walked_to(head + 50) < 300);
+    }
+}
+
+#[test]
+fn old_and_new_views_that_share_gaps_each_see_their_own_rows() {
+    for seed in 0..20 {
+        let (store, mut model) = (open_store(&MemoryDisk::new(1 << 30), 1).unwrap(), Model::new());
+        let (mut rng, mut views) = (StdRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..200 {
+            let (first, is_live) = (rng.random_range(0..1500), rng.random_bool(0.7));
+            let most = if is_live { *[2, 2, 60, 300].choose(&mut rng).unwrap() } else { 900 };
+            set(&store, &mut model, first..first + rng.random_range(1..most), is_live);
+            if rng.random_bool(0.05) {
+                store.sync().unwrap();
+                store.write_back().unwrap();
+            }
+            views.truncate(8);
+            views.insert(0, (store.view(), model.clone()));
+            for (view, model) in [views.choose(&mut rng).unwrap(), &views[0]] {
+                let first = rng.random_range(0..1500);
+                let [from, to] = [first, first + rng.random_range(0..1500)].map(numbered);
+                let found = view.scan(from.to_vec()..to.to_vec()).map(|row| row.unwrap().0);
+                assert!(found.eq(model.range(from..to).map(|row| row.0.clone())), "seed {seed}");
+            }
+        }
+    }
 }

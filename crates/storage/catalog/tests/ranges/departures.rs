@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use keyfall_catalog::wire::{Read, Write};
+use keyfall_catalog::wire::{LookUp, Read, Write};
 use keyfall_net::Request;
 use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::Span;
@@ -205,7 +205,7 @@ async fn a_barred_voter_is_asked_nothing_by_gateways() {
     let counted = calls.clone();
     cluster.network.watch(move |message| {
         let is_to_barred = (message.from, message.to) == (GATEWAY, barred);
-        let has_names = [Read::METHOD, Write::METHOD].contains(&message.method);
+        let has_names = [LookUp::METHOD, Read::METHOD, Write::METHOD].contains(&message.method);
         counted.fetch_add((is_to_barred && has_names).into(), Ordering::Relaxed);
         Duration::ZERO
     });
@@ -214,6 +214,7 @@ async fn a_barred_voter_is_asked_nothing_by_gateways() {
         cluster.network.cut(GATEWAY, node);
     }
     put_padded(&cluster.catalog, "b", 1).await.err().unwrap();
+    cluster.catalog.read(crate::majority::query_of("a")).await.unwrap_err();
     assert_eq!(calls.load(Ordering::Relaxed), 0);
     cluster.stop().await;
 }

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use keyfall_catalog::proven_outcomes;
 use keyfall_key_client::FakeKeyService;
 use keyfall_objects::{Clock, Query};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::exposure::{ExposedPage, Exposure};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{JobId, KeyVersion, Timestamp};
-use tokio::time::sleep;
+use keyfall_types::{JobId, KeyVersion, NodeId, RangeId, Timestamp};
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, nodes};
-use crate::traffic::{TENANT, all_versions, delete, put};
+use crate::cluster::{Cluster, GATEWAY, nodes};
+use crate::majority::{ask_all, led_by_the_first, query_of};
+use crate::traffic::{TENANT, all_versions, delete, newest, put};
 
 fn exposure() -> Exposure {
     Exposure { job: JobId(1), through: KeyVersion(1), ..Exposure::default() }
@@ -101,4 +103,41 @@ async fn no_read_after_a_fence_shows_a_version_whose_unlisted_delete_is_still_un
         assert_eq!((seen, listed(&cluster).await), (vec![], vec![]), "{leader_has_heard}");
         cluster.stop().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_13_followers_show_no_version_after_a_fence_that_their_leader_has_missed() {
+    let (cluster, _) = led_by_the_first(5, 5).await;
+    let (stored, leader) = (put(&cluster.catalog, "deleted").await, NodeId(1));
+    for node in nodes(2..=5).into_iter().chain([GATEWAY]) {
+        cluster.network.delay_one_way(leader, node, Duration::from_millis(200));
+    }
+    let revoke_and_read = async {
+        sleep(Duration::from_millis(10)).await;
+        cluster.handle(leader).set_lease(false);
+        cluster.gateway.set_view(revoked(&cluster)).await.unwrap();
+        cluster.catalog.read(query_of("deleted")).await.unwrap()
+    };
+    let ((), seen) = tokio::join!(delete(&cluster.catalog, &stored), revoke_and_read);
+    assert!(!listed(&cluster).await.contains(&true), "not set up");
+    assert!(seen.is_err(), "a version that is on no list was read after the fence");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_13_followers_answer_after_a_fence_only_in_the_term_of_a_leader_that_has_stored_it() {
+    let (cluster, reader) = led_by_the_first(5, 5).await;
+    let view = revoked(&cluster);
+    cluster.gateway.set_view(view.clone()).await.unwrap();
+    cluster.handle(NodeId(1)).set_view(view.clone()).await.unwrap();
+    let version = newest(&cluster.catalog, "key").await;
+    cluster.network.isolate(NodeId(1));
+    let read = timeout(Duration::from_millis(20), newest(&cluster.catalog, "key")).await;
+    assert_eq!(read, Ok(version));
+
+    cluster.network.heal();
+    cluster.lead_at(RangeId(1), NodeId(2)).await;
+    let mut replies = ask_all(&reader, RangeId(1), "key", None).await;
+    replies.retain(|reply| reply.vouch.replica.node != NodeId(2));
+    assert!(proven_outcomes(&replies, &[None]).is_some());
+    assert_eq!(proven_outcomes(&replies, &[Some(view.revision)]), None);
 }

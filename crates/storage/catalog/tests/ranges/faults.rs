@@ -183,7 +183,8 @@ async fn a_start_finishes_the_removal_of_an_earlier_catalog() {
 #[tokio::test(start_paused = true)]
 async fn a_write_whose_answer_was_lost_is_not_refused_once_its_access_key_is_revoked() {
     let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
-    let (catalog, rights) = (cluster.catalog.clone(), Rights { write: true, release_locks: false });
+    let (catalog, rights) =
+        (cluster.catalog.clone(), Rights { write: true, release_locks: false, terms: None });
     let key =
         AccessKey { tenant: bucket().tenant, rights, salt: [0; 16], credential_version: None };
     cluster.change_view(|view| _ = view.access_keys.insert("id".into(), key));

@@ -1,16 +1,23 @@
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use keyfall_catalog::wire::{AskProgress, Progress};
 use keyfall_catalog::{CatalogError, higher_floors};
 use keyfall_member::Member;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
+use keyfall_objects::{Command, ObjectChange};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::settings::Settings;
-use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind};
-use keyfall_types::{ChunkId, Digest, Incarnation, NodeId, Start};
+use keyfall_proto::store::DropCopies;
+use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
+use keyfall_types::{ChunkId, Digest, GroupEpoch, GroupId, Incarnation, NodeId, Start};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually, nodes};
-use crate::traffic::{bucket, delete, put, put_command, put_many, reference};
+use crate::traffic::{Stored, bucket, delete, newest, put, put_command, put_many, reference};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rule_7_a_chunk_is_condemned_only_once_its_write_can_never_commit() {
@@ -110,5 +117,77 @@ async fn an_open_write_holds_only_its_own_chunks() {
     let asked = vec![(reference(chunk), open), (reference(ChunkId::random()), given_up)];
     assert_eq!(catalog.condemned(asked).await.unwrap(), [false, true]);
     catalog.write(put_command("slow", slow.id(), chunk)).await.unwrap().unwrap();
+    cluster.stop().await;
+}
+
+/// 600 more nodes, which each take 5 ms for a call. The first 30 of them never answer.
+struct Crowd(Arc<Mutex<Vec<Instant>>>);
+
+impl Crowd {
+    const IDS: std::ops::Range<u32> = 1000..1600;
+
+    fn join(cluster: &mut Cluster) -> Self {
+        let arrivals = Arc::<Mutex<Vec<Instant>>>::default();
+        for id in Self::IDS {
+            let (net, arrivals) =
+                (cluster.network.join(NodeId(id), Role::Storage), arrivals.clone());
+            let work = move || {
+                arrivals.lock().push(Instant::now());
+                sleep(Duration::from_millis(if id < 1030 { 60_000 } else { 5 }))
+            };
+            let same = work.clone();
+            net.handle(move |_, _: DropCopies| work().map(Ok));
+            net.handle(move |_, AskProgress| same().map(|()| Progress::default()));
+        }
+        cluster.change_view(|view| {
+            let node = view.nodes[&NodeId(1)].clone();
+            view.nodes.extend(Self::IDS.map(|id| (NodeId(id), node.clone())));
+            for id in Self::IDS.step_by(3) {
+                let members =
+                    [0, 1, 2].map(|nth| GroupMember { node: NodeId(id + nth), filled: true });
+                view.groups
+                    .insert(GroupId(id), Group { epoch: GroupEpoch(1), members, moving: None });
+            }
+        });
+        Self(arrivals)
+    }
+
+    fn assert_called_in_turn(&self) {
+        let arrivals = self.0.lock();
+        assert_eq!(arrivals.len(), Self::IDS.len());
+        let most_at_once = arrivals.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap();
+        assert!(most_at_once <= 8, "{most_at_once} calls at once");
+        assert!(*arrivals.last().unwrap() - arrivals[0] < Duration::from_secs(4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_are_told_a_few_at_a_time_and_silent_ones_hold_up_no_others() {
+    let settings = Settings { delete_grace: Duration::from_secs(2), ..Settings::default() };
+    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    let (crowd, catalog) = (Crowd::join(&mut cluster), &cluster.catalog);
+    let (ticket, chunk) = (catalog.begin_write(), ChunkId::random());
+    let mut command = put_command("large", ticket.id(), chunk);
+    if let Command::Object(_, ObjectChange::Put { body, .. }) = &mut command {
+        let in_group = |id| ChunkRef { group: GroupId(id), ..reference(ChunkId::random()) };
+        body.written.chunks = Crowd::IDS.step_by(3).map(in_group).collect();
+    }
+    catalog.write(command).await.unwrap().unwrap();
+    let owner = Owner { object: bucket().object("large"), write: ticket.id() };
+    drop(ticket);
+    delete(catalog, &Stored { chunk, owner, version: newest(catalog, "large").await }).await;
+    sleep(Duration::from_mins(1)).await;
+    crowd.assert_called_in_turn();
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateways_are_asked_for_their_floors_a_few_at_a_time() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let (crowd, net) = (Crowd::join(&mut cluster), cluster.network.join(NodeId(1), Role::Storage));
+    let (member, _) = Member::fake(NodeId(1), cluster.view().clone());
+    let open = Crowd::IDS.map(|id| WriteId { node: NodeId(id), start: Start(1), sequence: 0 });
+    higher_floors(&net, &member, &open.collect()).await;
+    crowd.assert_called_in_turn();
     cluster.stop().await;
 }

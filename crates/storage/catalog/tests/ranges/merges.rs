@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use keyfall_catalog::machine::RangeOrder;
-use keyfall_catalog::wire::{Absorb, Target};
+use keyfall_catalog::wire::{Absorb, AskToMerge, Target};
 use keyfall_net::Request;
 use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::settings::Settings;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, RangeId};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually, nodes};
@@ -114,34 +114,50 @@ async fn a_large_range_whose_estimate_is_too_low_is_not_frozen() {
     cluster.stop().await;
 }
 
-/// An open bug: see the README's known issues.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a range with all its voters does not serve")]
-async fn a_merging_range_serves_while_its_neighbour_has_no_majority() {
-    let (mut cluster, ..) = neighbours_among(5).await;
-    let mut ranges = cluster.ranges_on(NodeId(1));
-    ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
-    let [.., left, right] = &ranges[..] else { panic!("no split") };
-    cluster.world.lock().placed_apart.insert(right.id, nodes(3..=5));
-    let has_moved = |(range, _): &Led| {
-        range.id == right.id && nodes(1..=2).iter().all(|node| !range.voters.contains(node))
-    };
-    eventually("the move", || cluster.leaders().iter().any(has_moved)).await;
+/// Two ranges that have just become small enough to merge, on nodes 1 to 3 and 3 to 5. Gives the second.
+async fn small_neighbours_apart() -> (Cluster, RangeId) {
+    let settings = Settings { range_split_bytes: 40_000, ..Settings::default() };
+    let mut cluster = Cluster::in_memory(5, 3, settings).await;
+    for number in 0..10 {
+        put_padded(&cluster.catalog, &format!("key-{number}"), 5000).await.unwrap();
+    }
     sleep(Duration::from_secs(5)).await;
+    let [_, right] = &cluster.ranges_on(NodeId(1))[..] else { panic!("not one split") };
+    cluster.world.lock().placed_apart.insert(right.id, nodes(3..=5));
+    let has_moved = |(range, _): &Led| range.id == right.id && range.voters == nodes(3..=5);
+    eventually("the move", || cluster.leaders().iter().any(has_moved)).await;
+    cluster.lead_at(right.id, NodeId(5)).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.change_view(|view| view.settings = Settings::default());
+    (cluster, right.id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merging_range_serves_while_its_neighbour_has_no_majority() {
+    let (mut cluster, _) = small_neighbours_apart().await;
+    let (agreed, mut has_agreed) = tokio::sync::watch::channel(false);
+    cluster.network.watch(move |message| {
+        let is_agreement = message.method == AskToMerge::METHOD && message.is_reply;
+        agreed.send_modify(|agreed| *agreed |= is_agreement && message.from == NodeId(3));
+        Duration::from_millis(50) * u32::from(is_agreement)
+    });
+    cluster.lead_at(RangeId(1), NodeId(3)).await;
+    has_agreed.wait_for(|agreed| *agreed).await.unwrap();
     for node in nodes(1..=2) {
         cluster.kill(node).await;
     }
-    let (name, bytes) = (bucket().object("z"), Wanted::Nothing);
-    let query = Query::Version { name, version: None, bytes };
-    cluster.catalog.read(query.clone()).await.unwrap().unwrap_err();
+    for _ in 0..60 {
+        sleep(Duration::from_secs(1)).await;
+        let (name, bytes) = (bucket().object("z"), Wanted::Nothing);
+        let read = cluster.catalog.read(Query::Version { name, version: None, bytes }).await;
+        assert!(read.is_ok(), "a range with all its voters does not serve");
+    }
+}
 
-    // The left range had agreed just before.
-    let (_, leader) = cluster.leaders().into_iter().find(has_moved).unwrap();
-    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
-    cluster.ranges(leader).replica(right.id).commit(&freeze).await.unwrap();
-    cluster.lead_at(right.id, NodeId(if leader == NodeId(4) { 5 } else { 4 })).await;
-    assert!(
-        cluster.catalog.read(query).await.is_ok(),
-        "a range with all its voters does not serve"
-    );
+#[tokio::test(start_paused = true)]
+async fn ranges_merge_though_control_places_them_apart() {
+    let (cluster, right) = small_neighbours_apart().await;
+    eventually("the merge", || cluster.leaders().iter().all(|(range, _)| range.id != right)).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 10);
+    cluster.stop().await;
 }

@@ -1,11 +1,14 @@
 use std::time::Duration;
 
+use futures::future::try_join_all;
+use keyfall_catalog::wire::{Read, Target};
+use keyfall_net::Role;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::Membership;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, RangeId};
 
-use crate::cluster::{Cluster, eventually, nodes};
+use crate::cluster::{Cluster, GATEWAY, eventually, nodes};
 use crate::traffic::{Stored, Traffic, all_versions, delete, newest, put_many};
 
 fn drain(cluster: &mut Cluster, leaving: &[NodeId], placement: Vec<NodeId>) {
@@ -246,5 +249,25 @@ async fn a_replica_that_missed_a_merge_stays_while_the_merged_range_has_no_major
     }
     tokio::time::sleep(Duration::from_mins(5)).await;
     assert_eq!(cluster.replicas_on(away), 1);
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_a_move_has_dropped_hold_no_read() {
+    let mut cluster = Cluster::in_memory(10, 5, Settings::default()).await;
+    cluster.network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+    let (leader, mut dropped) = (cluster.a_leader().await, nodes(1..=5));
+    dropped.retain(|node| *node != leader);
+    drain(&mut cluster, &dropped, [vec![leader], nodes(6..=9)].concat());
+    let (net, target) =
+        (cluster.network.join(GATEWAY, Role::Storage), Target { range: RangeId(1), generation: 0 });
+    for _ in 0..500 {
+        let read = |node: &NodeId| {
+            net.call(*node, Read::of(target, Vec::new()), Duration::from_millis(100))
+        };
+        try_join_all(dropped.iter().map(read)).await.expect("each answers or declines");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(cluster.leaders()[0].0.voters.iter().all(|voter| !dropped.contains(voter)));
     cluster.stop().await;
 }

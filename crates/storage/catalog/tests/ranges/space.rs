@@ -231,7 +231,7 @@ async fn a_full_voter_takes_deletes_while_another_awaits_a_snapshot_that_does_no
     leave_free(&cluster, behind, HEADROOM_BYTES / 16 * 13).await;
     cluster.open_node(behind, true).await.unwrap();
     sleep(Duration::from_secs(10)).await;
-    leave_free(&cluster, full, HEADROOM_BYTES / 4).await;
+    keep_full(&cluster, full, HEADROOM_BYTES / 4).await;
 
     delete(&cluster.catalog, &doomed).await;
     assert_eq!(put_padded(&cluster.catalog, "new", 10).await.err(), Some(CatalogError::Full));

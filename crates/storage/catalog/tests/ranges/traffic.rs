@@ -29,6 +29,7 @@ pub fn reference(chunk: ChunkId) -> ChunkRef {
 pub fn put_command(key: &str, write: WriteId, chunk: ChunkId) -> Command {
     let chunks = vec![reference(chunk)];
     let body = Body {
+        second_checksum: None,
         written: Written { write, chunks },
         md5: [0; 16],
         checksum: None,

@@ -8,7 +8,7 @@ use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
 use keyfall_proto::view::ClusterView;
 use keyfall_store::{Admission, all_records};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, NodeId, TenantId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -298,6 +298,22 @@ async fn a_sweep_obeys_pause_and_limit_and_takes_the_most_read_segment_first() {
     assert_eq!(node.progress(), paused);
     node.set_view(view(2)).await;
     node.swept(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_does_not_go_on_with_the_copies_of_a_group_that_was_handed_over() {
+    let node = Node::start(MemoryDisk::new(64 << 20), view(1)).await;
+    node.fill(2000, 2000).await;
+    let mut slow = steered(2, false, Some(20_000));
+    node.set_view(slow.clone()).await;
+    until(|| node.progress().bytes_done > 0).await;
+
+    slow.groups[&GROUP].members[0].node = NodeId(4);
+    node.set_view(slow).await;
+    node.store.drop_group(GROUP).await;
+    let began = Instant::now();
+    node.swept(2).await;
+    assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
 }
 
 fn small_tenants() -> impl Iterator<Item = TenantId> {

@@ -63,8 +63,18 @@ impl Caller {
     ) -> S3Result<Option<String>> {
         let (prefix, region) = (input.prefix.as_deref().unwrap_or_default(), &self.backend.region);
         let after = after.map(|name| name + "\0").unwrap_or_default();
-        let from = self.bucket(prefix.max(&after)).home();
-        let mut homes = self.backend.homes(self.tenant, from, page_size as u32 + 1).await?;
+        let homes_from =
+            |name: &str, count| self.backend.homes(self.tenant, self.bucket(name).home(), count);
+        let (first, mut homes) = (prefix.max(&after), Vec::new());
+        match self.rights.buckets() {
+            None => homes = homes_from(first, page_size as u32 + 1).await?,
+            // Each is looked up alone, since a page's token would name another bucket.
+            Some(own) => {
+                for name in own.range(first..) {
+                    homes.extend(homes_from(name, 1).await?.into_iter().filter(|it| it.0 == *name));
+                }
+            }
+        }
         let in_region = input.bucket_region.as_ref().is_none_or(|asked| asked == region);
         homes.retain(|(name, _)| in_region && name.starts_with(prefix));
         let last = (homes.len() > page_size).then(|| homes[page_size - 1].0.clone());

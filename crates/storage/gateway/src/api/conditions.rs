@@ -18,16 +18,23 @@ impl Caller {
     pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
         let member = &self.backend.member;
         let sent = retention_start(Timestamp::now(), member.control_clock(), member.steady_clock());
-        Commit { nonce: rand::random(), sent, conditions, exposure: None }
+        Commit {
+            nonce: rand::random(),
+            sent,
+            conditions,
+            keeps_steady_time: self.has_format_5(),
+            ..Commit::default()
+        }
     }
 
-    /// A commit under the request's `If-Match` and `If-None-Match`.
+    /// A commit under the request's `If-Match` and `If-None-Match`, with any origin that it gives.
     pub(super) fn conditional_commit(&self, headers: &HeaderMap) -> S3Result<Commit> {
         let excluded = etags(headers, "if-none-match", Comparison::Weak).into_iter().flatten();
         let excluded = excluded
             .map(|etag| if etag == ANY { Condition::Absent } else { Condition::NotEtag(etag) });
-        Ok(self
-            .commit(required_etag(headers)?.map(must_match).into_iter().chain(excluded).collect()))
+        let conditions =
+            required_etag(headers)?.map(must_match).into_iter().chain(excluded).collect();
+        self.with_origin(self.commit(conditions), headers)
     }
 }
 

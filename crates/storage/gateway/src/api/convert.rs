@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Checksum, Etag, Found, Refusal, Version};
+use keyfall_proto::import::version_named;
 use keyfall_types::{Timestamp, UploadId, VersionId};
 use s3s::{S3Error, S3Result, dto, s3_error};
 
@@ -72,18 +73,17 @@ pub(super) fn body_etag(md5: [u8; 16]) -> Option<dto::ETag> {
 }
 
 pub(super) fn version_text(id: VersionId) -> String {
-    if id == VersionId::NULL { "null".into() } else { id.to_string() }
+    keyfall_objects::shown_id(id, None)
 }
 
 /// A bucket that never had versioning shows no version ids.
 pub(super) fn shown_version(found: &Found) -> Option<String> {
-    found.versioned.then(|| version_text(found.version.id))
+    found.versioned.then(|| found.version.shown_id())
 }
 
 pub(super) fn parse_version(text: Option<&str>) -> S3Result<Option<VersionId>> {
-    let parse = |text: &str| if text == "null" { Ok(VersionId::NULL) } else { text.parse() };
-    let invalid = |_| s3_error!(InvalidArgument, "The version id is not one that Keyfall gave.");
-    text.map(parse).transpose().map_err(invalid)
+    let invalid = || s3_error!(InvalidArgument, "The version id is not one that Keyfall gave.");
+    text.map(|text| version_named(text).ok_or_else(invalid)).transpose()
 }
 
 pub(super) fn parse_upload(text: &str) -> S3Result<UploadId> {
@@ -104,7 +104,7 @@ pub(super) fn delete_marker_error(marker: &Version, asked_by_id: bool) -> S3Erro
     let refusal = if asked_by_id { Refusal::DeleteMarker(marker.id) } else { Refusal::NoSuchKey };
     let mut headers = HeaderMap::new();
     set(&mut headers, "x-amz-delete-marker", "true");
-    set(&mut headers, "x-amz-version-id", version_text(marker.id));
+    set(&mut headers, "x-amz-version-id", marker.shown_id());
     set(&mut headers, "last-modified", http_date(marker.modified));
     with_headers(refused(refusal), headers)
 }

@@ -1,24 +1,31 @@
 //! `CopyObject` and `UploadPartCopy`. A chunk has one owner, so a copy copies bytes (rule 7).
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Wanted,
+    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Versioning, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::view::{Action, Resource};
 use keyfall_types::VersionId;
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
 };
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use tokio::time::timeout;
 
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, number_header, text_header, with_checksum};
+use super::late::{LONGEST_SILENCE, LateBody};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes, is_no_object};
 use crate::checksum::{self, Claims};
 use crate::data::{self, RACE_RETRIES, Staged};
 use crate::error::{lacking, raced, refused};
+
+const SMALL_COPY_BYTES: u64 = 4 << 20;
 
 struct Source {
     name: ObjectName,
@@ -29,6 +36,10 @@ struct Source {
 }
 
 impl Source {
+    fn size(&self) -> u64 {
+        self.selected.bytes.end - self.selected.bytes.start
+    }
+
     /// What keeps a copy onto itself from undoing a write that comes while it runs.
     fn guard(&self, to: &ObjectName) -> Vec<Condition> {
         let object = || self.object.clone().into();
@@ -67,8 +78,7 @@ impl Caller {
         let replaces_metadata = replaces(headers, "x-amz-metadata-directive")?;
         let name = self.object(&input.bucket, &input.key);
         let conditions = || ReadConditions::of_copy_source(headers);
-        let read_source = || self.source(input.copy_source.clone(), conditions(), None);
-        let source = read_source().await?;
+        let source = self.source(input.copy_source.clone(), conditions(), None).await?;
         let changes_something = replaces_metadata
             || source.named_version.is_some()
             || input.storage_class.is_some()
@@ -97,33 +107,51 @@ impl Caller {
         let has_own_conditions = !commit.conditions.is_empty();
         let guard = source.guard(&name);
         commit.conditions.extend(guard.iter().cloned());
-        let staged = self.copy(source, name.clone(), algorithm).await?;
-
         let answer = attributes::encryption_headers(&attributes);
-        let result = CopyObjectResult {
-            e_tag: convert::body_etag(staged.md5),
-            checksum_type: Some(convert::checksum_type(staged.checksum.kind)),
-            ..Default::default()
-        };
-        let mut result = with_checksum!(result, Some(&staged.checksum), 0);
-        let changed = match staged
-            .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
-            .await
-        {
-            Err(error) if !guard.is_empty() && *error.code() == S3ErrorCode::PreconditionFailed => {
-                let is_unchanged = read_source().await?.guard(&name) == guard;
-                return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
-            }
-            changed => changed?,
-        };
-        result.last_modified = convert::modified(changed.modified);
-        let output = CopyObjectOutput {
-            copy_object_result: Some(result),
+        let (staging, is_late) = self.begin_copy(source, name.clone(), algorithm).await?;
+        if is_late {
+            let home = self.backend.home(&self.bucket(&name.bucket)).await?;
+            let has_ids = home.state.config.versioning == Versioning::Enabled;
+            commit.chosen_id = has_ids.then(|| VersionId(rand::random()));
+        }
+        let output = |version: Option<VersionId>, copy_object_result| CopyObjectOutput {
+            copy_object_result,
             copy_source_version_id,
-            version_id: changed.version.map(convert::version_text),
+            version_id: version.map(convert::version_text),
             ..Default::default()
         };
-        Ok(Some(S3Response::with_headers(output, answer)))
+        let (caller, chosen_id, conditions) = (self.clone(), commit.chosen_id, conditions());
+        let finish = async move {
+            let staged = staging.await?;
+            let result = CopyObjectResult {
+                e_tag: convert::body_etag(staged.md5),
+                checksum_type: Some(convert::checksum_type(staged.checksum.kind)),
+                ..Default::default()
+            };
+            let mut result = with_checksum!(result, Some(&staged.checksum), 0);
+            let change = |body| ObjectChange::Put { body, attributes, commit };
+            let changed = match staged.commit(caller.warrant(), change).await {
+                Err(error)
+                    if !guard.is_empty() && *error.code() == S3ErrorCode::PreconditionFailed =>
+                {
+                    let source = caller.source(input.copy_source, conditions, None).await?;
+                    let is_unchanged = source.guard(&name) == guard;
+                    return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
+                }
+                changed => changed?,
+            };
+            result.last_modified = convert::modified(changed.modified);
+            Ok(Some((changed.version, result)))
+        };
+        if is_late {
+            let mut response = S3Response::with_headers(output(chosen_id, None), answer);
+            let result = async { Ok(finish.await?.ok_or_else(raced)?.1) };
+            response.extensions.insert(LateBody::new(result));
+            return Ok(Some(response));
+        }
+        let respond =
+            |(version, result)| S3Response::with_headers(output(version, Some(result)), answer);
+        Ok(finish.await?.map(respond))
     }
 
     pub(super) async fn upload_part_copy(
@@ -141,20 +169,46 @@ impl Caller {
         let source =
             self.source(source, ReadConditions::of_copy_source(&request.headers), range).await?;
         let copy_source_version_id = source.shown_version.clone();
-        let staged = self.copy(source, name, started.checksum.map(|kind| kind.algorithm)).await?;
-
-        let result = CopyPartResult { e_tag: convert::body_etag(staged.md5), ..Default::default() };
-        let mut result = with_checksum!(result, started.checksum.map(|_| &staged.checksum), 0);
-        let changed = staged
-            .commit(self.warrant(), |body| ObjectChange::PutPart { upload, number, body })
-            .await?;
-        result.last_modified = convert::modified(changed.modified);
-        let output = UploadPartCopyOutput {
-            copy_part_result: Some(result),
-            copy_source_version_id,
-            ..Default::default()
+        let algorithm = started.checksum.map(|kind| kind.algorithm);
+        let (staging, is_late) = self.begin_copy(source, name, algorithm).await?;
+        let finish = async move {
+            let staged = staging.await?;
+            let result =
+                CopyPartResult { e_tag: convert::body_etag(staged.md5), ..Default::default() };
+            let mut result = with_checksum!(result, algorithm.map(|_| &staged.checksum), 0);
+            let change = |body| ObjectChange::PutPart { upload, number, body };
+            result.last_modified =
+                convert::modified(staged.commit(self.warrant(), change).await?.modified);
+            Ok(result)
         };
-        Ok(S3Response::with_headers(output, attributes::encryption_headers(&started.attributes)))
+        let output = UploadPartCopyOutput { copy_source_version_id, ..Default::default() };
+        let mut response =
+            S3Response::with_headers(output, attributes::encryption_headers(&started.attributes));
+        if is_late {
+            response.extensions.insert(LateBody::new(finish));
+        } else {
+            response.output.copy_part_result = Some(finish.await?);
+        }
+        Ok(response)
+    }
+
+    /// Copies for as long as a client may be kept waiting. Returns the copy, and whether it is still
+    /// under way. A small one is slow only by a fault, which a status tells better than a late error.
+    async fn begin_copy(
+        &self,
+        source: Source,
+        to: ObjectName,
+        algorithm: Option<Algorithm>,
+    ) -> S3Result<(BoxFuture<'static, S3Result<Staged>>, bool)> {
+        let may_be_late = source.size() > SMALL_COPY_BYTES && self.has_format_5();
+        let caller = self.clone();
+        let mut staging = async move { caller.copy(source, to, algorithm).await }.boxed();
+        let staged = match timeout(LONGEST_SILENCE, &mut staging).await {
+            Ok(staged) => staged?,
+            Err(_) if may_be_late => return Ok((staging, true)),
+            Err(_) => staging.await?,
+        };
+        Ok((async { Ok(staged) }.boxed(), false))
     }
 
     /// Some clients write a space in the source as a plus, and others leave a plus unescaped. s3s
@@ -175,6 +229,9 @@ impl Caller {
 
     async fn exists(&self, source: &CopySource) -> S3Result<bool> {
         let (name, version) = self.named_by(source)?;
+        if self.authorize(Action::Read, Resource::Keys(&name.bucket, &name.key)).is_err() {
+            return Ok(false);
+        }
         match self.find(name, version, Wanted::Nothing).await {
             Err(error) if is_no_object(&error) => Ok(false),
             found => found.map(|_| true),
@@ -196,12 +253,15 @@ impl Caller {
         range: Option<(u64, u64)>,
     ) -> S3Result<Source> {
         let (name, version) = self.named_by(&source)?;
+        self.authorize(Action::Read, Resource::Keys(&name.bucket, &name.key))?;
         let selection = range
             .map_or(Selection::All, |(first, last)| Selection::Range { first, last: Some(last) });
         let (object, found) = self.find(name.clone(), version, Wanted::Chunks(selection)).await?;
         if conditions.judge(object.etag, found.version.modified) != Verdict::Proceed {
             return Err(refused(Refusal::PreconditionFailed));
         }
+        let version_id = Some(found.version.shown_id());
+        self.touched.note_object(&name.bucket, &name.key, version_id);
         let shown_version = convert::shown_version(&found);
         let selected =
             (found.selected.filter(|_| range.is_none_or(|(_, last)| last < object.size)))
@@ -221,7 +281,7 @@ impl Caller {
         to: ObjectName,
         algorithm: Option<Algorithm>,
     ) -> S3Result<Staged> {
-        let size = source.selected.bytes.end - source.selected.bytes.start;
+        let size = source.size();
         check_body_size(size)?;
         // At once, or copies that each held one part would wait for each other.
         let for_reads = data::download_bytes(&source.selected);

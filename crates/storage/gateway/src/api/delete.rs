@@ -1,7 +1,9 @@
 //! `DeleteObject` and `DeleteObjects`. The catalog checks holds, not this code (rule 8).
 
 use futures::{StreamExt, stream};
+use http::HeaderMap;
 use keyfall_objects::{Changed, Condition, ObjectChange};
+use keyfall_proto::view::{Action, Resource};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ObjectIdentifier,
@@ -32,11 +34,12 @@ impl Caller {
             last_modified_time: modified.transpose()?,
             size: input.if_match_size,
         };
-        let changed =
-            self.delete(&input.bucket, &target, input.bypass_governance_retention).await?;
+        let changed = self
+            .delete(&input.bucket, &target, input.bypass_governance_retention, &headers)
+            .await?;
         Ok(S3Response::new(DeleteObjectOutput {
             delete_marker: changed.delete_marker.then_some(true),
-            version_id: changed.version.map(convert::version_text),
+            version_id: changed.shown_id(),
             ..Default::default()
         }))
     }
@@ -54,7 +57,17 @@ impl Caller {
             .map(|mut target| async {
                 // Some clients send the element for every key.
                 target.version_id.take_if(|id| id.is_empty());
-                let outcome = self.delete(&bucket, &target, bypass_governance_retention).await;
+                if target.key.len() <= MAX_KEY_BYTES {
+                    let is_id = |id: &String| convert::parse_version(Some(id)).is_ok();
+                    self.touched.note_object(
+                        &bucket,
+                        &target.key,
+                        target.version_id.clone().filter(is_id),
+                    );
+                }
+                let outcome = self
+                    .delete(&bucket, &target, bypass_governance_retention, &HeaderMap::new())
+                    .await;
                 (target, outcome)
             })
             .buffered(DELETES_IN_FLIGHT);
@@ -63,13 +76,11 @@ impl Caller {
         {
             match outcome {
                 Ok(_) if delete.quiet == Some(true) => {}
-                Ok(Changed { version, delete_marker, .. }) => deleted.push(DeletedObject {
+                Ok(changed) => deleted.push(DeletedObject {
                     key: convert::echoed_key(key),
                     version_id,
-                    delete_marker: delete_marker.then_some(true),
-                    delete_marker_version_id: version
-                        .filter(|_| delete_marker)
-                        .map(convert::version_text),
+                    delete_marker: changed.delete_marker.then_some(true),
+                    delete_marker_version_id: changed.shown_id().filter(|_| changed.delete_marker),
                 }),
                 Err(error) => errors.push(dto::Error {
                     key: convert::echoed_key(key),
@@ -88,18 +99,25 @@ impl Caller {
         bucket: &str,
         target: &ObjectIdentifier,
         bypass: Option<bool>,
+        headers: &HeaderMap,
     ) -> S3Result<Changed> {
         if !(1..=MAX_KEY_BYTES).contains(&target.key.len()) {
             return Err(s3_error!(InvalidArgument, "A key has 1 to {MAX_KEY_BYTES} bytes."));
         }
+        let action =
+            if target.version_id.is_some() { Action::DeleteVersion } else { Action::Delete };
+        self.authorize(action, Resource::Keys(bucket, &target.key))?;
         let conditions = [
             target.e_tag.clone().map(dto::ETag::into_value).map(conditions::must_match),
             target.last_modified_time.clone().map(convert::timestamp).map(Condition::Modified),
             target.size.map(|size| Condition::Size(size as u64)),
         ];
-        let change = |version, bypass_governance| {
-            let commit = self.commit(conditions.iter().flatten().cloned().collect());
-            ObjectChange::Delete { version, bypass_governance, commit }
+        let commit =
+            self.with_origin(self.commit(conditions.into_iter().flatten().collect()), headers)?;
+        let change = |version, bypass_governance| ObjectChange::Delete {
+            version,
+            bypass_governance,
+            commit: commit.clone(),
         };
         let name = self.object(bucket, &target.key);
         self.change_bypassing(name, target.version_id.as_deref(), bypass, change).await

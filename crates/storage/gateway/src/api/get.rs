@@ -98,6 +98,14 @@ impl Caller {
         }
         let selected = found.selected.ok_or_else(|| unsatisfiable(selection, object.size))?;
         describe_selection(&mut headers, &object, selection, &selected, read.with_checksum);
+        let current = (object.size, &object.attributes.tags, found.version.modified);
+        self.add_expiration(
+            &mut headers,
+            &read.name,
+            found.lifecycle.filter(|_| version.is_none()),
+            current,
+        )
+        .await;
         for (name, value) in request {
             let name = name.as_str().strip_prefix("response-");
             if let Some(name) =

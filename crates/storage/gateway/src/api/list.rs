@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use keyfall_objects::{Entry, Item, Listed, Listing};
+use keyfall_objects::{Entry, Item, Listed, Listing, shown_id};
+use keyfall_proto::view::{Action, Resource};
+use keyfall_types::UploadId;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{
     self, CommonPrefix, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
@@ -124,11 +126,15 @@ impl Caller {
         marker: Option<&str>,
         id_marker: Option<[u8; 16]>,
     ) -> S3Result<Page> {
-        if ask.encoding.is_some_and(|encoding| encoding.as_str() != EncodingType::URL) {
+        if ask
+            .encoding
+            .is_some_and(|encoding| !encoding.as_str().eq_ignore_ascii_case(EncodingType::URL))
+        {
             return Err(s3_error!(InvalidArgument, "The only encoding type is url."));
         }
         let size = convert::page_size(size)?;
         let (bucket, prefix) = (self.bucket(ask.bucket), ask.prefix.unwrap_or_default());
+        self.authorize(Action::List, Resource::Keys(ask.bucket, prefix))?;
         let mut listing = Listing {
             from: bucket.span(prefix).start,
             bucket,
@@ -248,8 +254,12 @@ impl Caller {
     fn versions(&self, ask: &Ask<'_>, page: &Page) -> S3Result<Elements> {
         let mut elements = Elements::default();
         for entry in &page.entries {
-            let Item::Version { id, latest, modified, object, .. } = entry.item else { continue };
-            let (key, version_id) = (ask.encode(&entry.name), Some(convert::version_text(id)));
+            let Item::Version { id, latest, modified, object, ref imported_id, .. } = entry.item
+            else {
+                continue;
+            };
+            let (key, version_id) =
+                (ask.encode(&entry.name), Some(shown_id(id, imported_id.as_deref())));
             let (is_latest, last_modified, owner) =
                 (Some(latest), convert::modified(modified), self.owner());
             let Some(object) = object else {
@@ -285,7 +295,7 @@ impl Caller {
         let input = &request.input;
         let (ask, marker) = (ask!(input), input.key_marker.as_deref());
         let id_marker = input.upload_id_marker.as_deref().filter(|id| !id.is_empty());
-        let id_marker = id_marker.map(convert::parse_upload).transpose()?.map(|id| id.0);
+        let id_marker = id_marker.map(last_upload_up_to);
         let page = self.page(Listed::Uploads, &ask, input.max_uploads, marker, id_marker).await?;
         let describe = |entry: &Entry| {
             let Item::Upload { id, started, checksum } = entry.item else { return None };
@@ -317,6 +327,13 @@ impl Caller {
         };
         Ok(page.respond(output))
     }
+}
+
+/// The greatest upload id whose text is not after `marker`, which may be any text. No id is zero.
+fn last_upload_up_to(marker: &str) -> [u8; 16] {
+    let fits = |id: &u128| *UploadId(id.to_be_bytes()).to_string() <= *marker;
+    let with_bit = |id: u128, bit| Some(id | 1u128 << bit).filter(fits).unwrap_or(id);
+    (0..u128::BITS).rev().fold(0, with_bit).to_be_bytes()
 }
 
 pub(super) fn token_after(name: &str) -> String {

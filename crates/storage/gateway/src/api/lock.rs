@@ -1,12 +1,16 @@
 //! Object Lock: bucket defaults, retention and legal holds.
 
+use std::pin::pin;
+
 use http::{HeaderMap, StatusCode};
 use keyfall_objects::{
     Amendment, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
     Retention, RetentionMode, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::Timestamp;
+use keyfall_proto::operator::RecordLockChange;
+use keyfall_proto::view::{Action, Resource};
+use keyfall_types::{FormatVersion, Timestamp};
 use s3s::dto::{
     self, GetObjectLegalHoldInput, GetObjectLegalHoldOutput, GetObjectLockConfigurationInput,
     GetObjectLockConfigurationOutput, GetObjectRetentionInput, GetObjectRetentionOutput,
@@ -18,7 +22,8 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::convert::{self, set, text_header};
 use super::{Caller, Reply};
-use crate::error::{custom, refused};
+use crate::error::{custom, refused, unavailable};
+use crate::panics::uncontained;
 
 const MODE: &str = "x-amz-object-lock-mode";
 pub(super) const UNTIL: &str = "x-amz-object-lock-retain-until-date";
@@ -63,11 +68,29 @@ impl Caller {
         }
         let default =
             config.rule.map(|rule| parse_default(rule.default_retention.unwrap_or_default()));
-        let change = HomeChange::SetObjectLock(default.transpose()?);
-        self.backend
-            .change_bucket(self.warrant(), &self.bucket(&request.input.bucket), change)
-            .await?;
+        let (default, bucket) = (default.transpose()?, self.bucket(&request.input.bucket));
+        // Control of the previous release does not know this call.
+        if self.backend.member.view().format >= FormatVersion::V5 {
+            self.record_lock_change(self.backend.home(&bucket).await?.created, default).await?;
+        }
+        let change = HomeChange::SetObjectLock(default);
+        self.backend.change_bucket(self.warrant(), &bucket, change).await?;
         Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))
+    }
+
+    async fn record_lock_change(
+        &self,
+        bucket_created: Timestamp,
+        default: Option<DefaultRetention>,
+    ) -> S3Result {
+        let default_retention = default.map_or("none".into(), |it| match it.period {
+            Period::Days(days) => format!("{} for {days} day(s)", mode_name(it.mode)),
+            Period::Years(years) => format!("{} for {years} year(s)", mode_name(it.mode)),
+        });
+        let (tenant, access_key) = (self.tenant, self.access_key.0.clone());
+        let record = RecordLockChange { tenant, access_key, bucket_created, default_retention };
+        let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
+        recorded.map_err(|error| unavailable("audit", error))
     }
 
     pub(super) async fn get_object_retention(
@@ -178,6 +201,10 @@ pub(super) fn from_headers(headers: &HeaderMap, caller: &Caller) -> S3Result<Loc
         }
         _ => return Err(invalid()),
     };
+    if legal_hold.is_some() || retention.is_some() {
+        // The caller has authorized the object's name.
+        caller.authorize(Action::Lock, Resource::Tenant)?;
+    }
     Ok(Lock { legal_hold: legal_hold.transpose()?, retention })
 }
 
@@ -203,7 +230,7 @@ fn retention_until(mode: RetentionMode, until: Timestamp, caller: &Caller) -> S3
     let lag_ms = caller.backend.member.known_downtime().as_millis() as u64;
     let earliest = Timestamp(until.0.saturating_sub(lag_ms));
     retention.steady_until = retention.steady_until.map(|end| end.max(earliest));
-    (until > own).then_some(retention).ok_or_else(past)
+    (until > own || caller.rights.imports()).then_some(retention).ok_or_else(past)
 }
 
 fn parse_default(asked: dto::DefaultRetention) -> S3Result<DefaultRetention> {

@@ -6,15 +6,21 @@ mod buckets;
 mod conditions;
 mod convert;
 mod copy;
+mod cors;
 mod delete;
 mod get;
+mod import;
+mod late;
+mod lifecycle;
 mod list;
 mod lock;
 mod multipart;
 mod private;
 mod put;
 mod release;
+mod rights;
 mod tags;
+mod touched;
 mod unset;
 
 use std::sync::{Arc, OnceLock};
@@ -26,17 +32,18 @@ use keyfall_catalog::Warrant;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{AccessKey, Rights};
-use keyfall_types::{TenantId, Timestamp};
+use keyfall_types::{FormatVersion, TenantId, Timestamp};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response, sole_condition};
 pub(crate) use self::attributes::DESCRIPTIVE;
 pub(crate) use self::convert::number_header;
+pub(crate) use self::touched::Touched;
 
 use crate::budget::Share;
 use crate::data::{Backend, Failure};
-use crate::error::unknown_key;
+use crate::error::{lacking, unknown_key};
 use crate::front::{LEASE_PATIENCE, await_lease};
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -63,11 +70,13 @@ pub(crate) struct Caller {
     /// The headers for which [`parses_header`] holds.
     pub withheld: HeaderMap,
     pub trailers: Trailers,
+    pub touched: Touched,
 }
 
 impl Caller {
     pub fn new(backend: Arc<Backend>, id: &str, key: AccessKey, signed_at: Timestamp) -> Self {
-        let (tenant, rights, (withheld, trailers)) = (key.tenant, key.rights, Default::default());
+        let (tenant, rights, (withheld, trailers)) =
+            (key.tenant, key.rights.clone(), Default::default());
         Self {
             backend,
             tenant,
@@ -76,6 +85,7 @@ impl Caller {
             signed_at,
             withheld,
             trailers,
+            touched: Touched::default(),
         }
     }
 
@@ -88,7 +98,18 @@ impl Caller {
     async fn confirm_access_within(&self, patience: Duration) -> S3Result {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
         await_lease(member, patience).await?;
+        self.check_expiry()?;
         if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
+    }
+
+    fn has_format_5(&self) -> bool {
+        self.backend.member.view().format >= FormatVersion::V5
+    }
+
+    fn require_format_5(&self, feature: &str) -> S3Result {
+        let too_soon =
+            || lacking(format_args!("{feature} until the cluster's upgrade is finished"));
+        self.has_format_5().then_some(()).ok_or_else(too_soon)
     }
 
     fn warrant(&self) -> Warrant {
@@ -131,6 +152,9 @@ impl Caller {
             self.backend.read(Query::Version { name, version, bytes }).await,
             version.is_some(),
         )
+        .inspect(|(_, found)| {
+            self.touched.note_version(found.version.shown_id(), found.version.modified)
+        })
     }
 }
 
@@ -247,6 +271,18 @@ operations! {
     DeleteBucketTagging delete_bucket_tagging(DeleteBucketTaggingInput)
         -> DeleteBucketTaggingOutput, "tagging";
 
+    GetBucketLifecycleConfiguration
+        get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
+        -> GetBucketLifecycleConfigurationOutput, "lifecycle";
+    PutBucketLifecycleConfiguration
+        put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
+        -> PutBucketLifecycleConfigurationOutput, "lifecycle";
+    DeleteBucketLifecycle delete_bucket_lifecycle(DeleteBucketLifecycleInput)
+        -> DeleteBucketLifecycleOutput, "lifecycle";
+    GetBucketCors get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput, "cors";
+    PutBucketCors put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput, "cors";
+    DeleteBucketCors delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput, "cors";
+
     GetBucketAcl get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput, "acl";
     PutBucketAcl put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput, "acl";
     GetObjectAcl get_object_acl(GetObjectAclInput) -> GetObjectAclOutput, "acl versionId";
@@ -265,10 +301,6 @@ operations! {
         -> GetPublicAccessBlockOutput, "publicAccessBlock";
     GetBucketOwnershipControls get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
         -> GetBucketOwnershipControlsOutput, "ownershipControls";
-    GetBucketLifecycleConfiguration
-        get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
-        -> GetBucketLifecycleConfigurationOutput, "lifecycle";
-    GetBucketCors get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput, "cors";
     GetBucketReplication get_bucket_replication(GetBucketReplicationInput)
         -> GetBucketReplicationOutput, "replication";
     GetBucketWebsite get_bucket_website(GetBucketWebsiteInput) -> GetBucketWebsiteOutput, "website";

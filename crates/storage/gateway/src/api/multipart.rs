@@ -43,8 +43,16 @@ impl Caller {
         let answer = attributes::encryption_headers(&attributes);
         // Starts with the time, so that a key's uploads are listed in the order they began.
         let upload = u128::from(Timestamp::now().0) << 80 | rand::random::<u128>() >> 48;
-        let upload = UploadId(upload.to_be_bytes());
-        let change = ObjectChange::StartUpload { upload, checksum, attributes };
+        let mut upload = UploadId(upload.to_be_bytes());
+        if let Some(end) = upload.0.last_chunk_mut().filter(|_| self.rights.imports()) {
+            *end = keyfall_proto::import::UPLOAD_ID_END;
+        }
+        let change = ObjectChange::StartUpload {
+            upload,
+            checksum,
+            attributes,
+            keeps_steady_time: self.has_format_5(),
+        };
         self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         let output = CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
@@ -121,7 +129,7 @@ impl Caller {
                     retries.next().ok_or_else(raced)?;
                     continue;
                 }
-                changed => changed?.version.map(convert::version_text),
+                changed => changed?.shown_id(),
             };
             let headers = attributes::encryption_headers(&upload.attributes);
             return Ok(Completed { etag, size, checksum, version_id, headers });
@@ -247,7 +255,7 @@ fn choose<'a>(uploaded: &'a [Part], listed: &mut [CompletedPart]) -> S3Result<Ve
         let index = uploaded.binary_search_by_key(&listed.part_number?, |part| part.number.into());
         let part = &uploaded[index.ok()?];
         let same_checksum = checksum::algorithms().into_iter().all(|algorithm| {
-            let sum = part.checksum.as_ref().filter(|sum| sum.kind.algorithm == algorithm);
+            let sum = part.checksum_in(algorithm);
             claimed_sum(listed, algorithm)
                 .is_none_or(|claimed| sum.is_some_and(|sum| claimed == checksum::text(sum, 0)))
         });
@@ -296,7 +304,7 @@ fn object_checksum(
             let composite = value.as_ref().is_some_and(|value| value.contains('-'));
             ChecksumKind { algorithm: *algorithm, composite }
         }
-        // A part has one checksum: the one that it was sent with, or else the default.
+        // A part's first checksum is the one that it was sent with, or else the default.
         None => {
             let first = parts.first().and_then(|part| part.checksum.as_ref());
             let algorithm = first.map_or(checksum::DEFAULT, |sum| sum.kind.algorithm);

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
-use keyfall_objects::{Algorithm, ObjectChange, Query, UploadPage};
+use keyfall_objects::{Algorithm, Body, Checksum, ChecksumKind, ObjectChange, Query, UploadPage};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::MAX_CHUNK_BYTES;
 use keyfall_types::UploadId;
@@ -11,7 +11,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::convert::{self, number_header, text_header};
 use super::{Caller, Reply, attributes};
-use crate::checksum::{self, Claims};
+use crate::checksum::{self, Claims, Hasher};
 use crate::config::MAX_BODY_BYTES;
 use crate::data::{self, Staged};
 
@@ -68,8 +68,9 @@ impl Caller {
             .or(text_header(&headers, checksum::ALGORITHM_HEADER))
             .map(checksum::parse);
         let algorithm = offered.claims.algorithm().or(named.transpose()?);
-        let staged =
-            self.receive(self.object(&input.bucket, &input.key), offered, algorithm).await?;
+        let (name, size, tags) =
+            (self.object(&input.bucket, &input.key), offered.size, attributes.tags.clone());
+        let staged = self.receive(name.clone(), offered, algorithm, None).await?;
 
         let mut answer = attributes::encryption_headers(&attributes);
         convert::set_checksum(&mut answer, &staged.checksum, 0);
@@ -82,7 +83,9 @@ impl Caller {
         let changed = staged
             .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
             .await?;
-        let version_id = changed.version.map(convert::version_text);
+        self.add_expiration(&mut answer, &name, changed.lifecycle, (size, &tags, changed.modified))
+            .await;
+        let version_id = changed.shown_id();
         Ok(S3Response::with_headers(PutObjectOutput { version_id, ..output }, answer))
     }
 
@@ -107,7 +110,14 @@ impl Caller {
                 }
                 (wanted, sent) => wanted.or(sent),
             };
-        let staged = self.receive(name, offered, algorithm).await?;
+        // The completion of such an upload may come with the object's default checksum.
+        let needs_second = started.checksum.is_none()
+            && algorithm.is_some_and(|sent| sent != checksum::DEFAULT)
+            && self.has_format_5();
+        let mut second = needs_second.then(|| Hasher::new(checksum::DEFAULT));
+        let staged = self.receive(name, offered, algorithm, second.as_mut()).await?;
+        let kind = ChecksumKind { algorithm: checksum::DEFAULT, composite: false };
+        let second_checksum = second.map(|hasher| Checksum { kind, value: hasher.finish() });
 
         let mut answer = attributes::encryption_headers(&started.attributes);
         if algorithm.is_some() {
@@ -115,9 +125,9 @@ impl Caller {
         }
         let output =
             UploadPartOutput { e_tag: convert::body_etag(staged.md5), ..Default::default() };
-        staged
-            .commit(self.warrant(), |body| ObjectChange::PutPart { upload, number, body })
-            .await?;
+        let change =
+            |body| ObjectChange::PutPart { upload, number, body: Body { second_checksum, ..body } };
+        staged.commit(self.warrant(), change).await?;
         Ok(S3Response::with_headers(output, answer))
     }
 
@@ -140,9 +150,11 @@ impl Caller {
         name: ObjectName,
         offered: Offered,
         algorithm: Option<Algorithm>,
+        mut second: Option<&mut Hasher>,
     ) -> S3Result<Staged> {
         let _buffers = self.buffers(data::window_bytes(offered.size)).await?;
         let body = stream::iter(offered.body).flatten().map_err(|_| incomplete());
+        let body = body.inspect_ok(|bytes| second.iter_mut().for_each(|sum| sum.update(bytes)));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, name, offered.size, algorithm, body).await?;
         let trailers = self.trailers.get().ok_or_else(incomplete)?;

@@ -21,14 +21,14 @@ impl Caller {
         version: Option<&str>,
         bypasses_retention: bool,
     ) -> S3Result<VersionId> {
-        let id = self.find(name.clone(), version, Wanted::Nothing).await?.1.version.id;
+        let found = self.find(name.clone(), version, Wanted::Nothing).await?.1.version;
         let member = &self.backend.member;
         let (tenant, access_key) = (self.tenant, self.access_key.0.clone());
-        let version = convert::version_text(id);
+        let version = found.shown_id();
         let release = RecordLockRelease { tenant, access_key, bypasses_retention, version };
         let recorded = uncontained(pin!(member.call_control(release))).await;
         recorded.map_err(|error| unavailable("audit", error))?;
-        Ok(id)
+        Ok(found.id)
     }
 
     /// `change` takes the version, and whether to bypass its retention. Many clients always ask for

@@ -6,7 +6,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, convert};
 
-const MAX_OBJECT_TAGS: usize = 10;
+pub(super) const MAX_OBJECT_TAGS: usize = 10;
 const MAX_BUCKET_TAGS: usize = 50;
 const MAX_KEY_CHARS: usize = 128;
 const MAX_VALUE_CHARS: usize = 256;
@@ -34,9 +34,7 @@ impl Caller {
         let tags = Amendment::Tags(from_elements(input.tagging, MAX_OBJECT_TAGS)?);
         let changed =
             self.amend(self.object(&input.bucket, &input.key), input.version_id, tags).await?;
-        Ok(S3Response::new(PutObjectTaggingOutput {
-            version_id: changed.version.map(convert::version_text),
-        }))
+        Ok(S3Response::new(PutObjectTaggingOutput { version_id: changed.shown_id() }))
     }
 
     pub(super) async fn delete_object_tagging(
@@ -47,7 +45,7 @@ impl Caller {
         let none = Amendment::Tags(Pairs::new());
         let changed =
             self.amend(self.object(&input.bucket, &input.key), input.version_id, none).await?;
-        let version_id = changed.version.map(convert::version_text);
+        let version_id = changed.shown_id();
         Ok(S3Response::new(DeleteObjectTaggingOutput { version_id }))
     }
 
@@ -89,12 +87,12 @@ pub(super) fn from_header(query: &str) -> S3Result<Pairs> {
     checked(form_urlencoded::parse(query.as_bytes()).into_owned().collect(), MAX_OBJECT_TAGS)
 }
 
-fn from_elements(tagging: Tagging, limit: usize) -> S3Result<Pairs> {
+pub(super) fn from_elements(tagging: Tagging, limit: usize) -> S3Result<Pairs> {
     let pair = |tag: Tag| (tag.key.unwrap_or_default(), tag.value.unwrap_or_default());
     checked(tagging.tag_set.into_iter().map(pair).collect(), limit)
 }
 
-fn to_elements(tags: Pairs) -> Vec<Tag> {
+pub(super) fn to_elements(tags: Pairs) -> Vec<Tag> {
     tags.into_iter().map(|(key, value)| Tag { key: Some(key), value: Some(value) }).collect()
 }
 

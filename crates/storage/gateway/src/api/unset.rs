@@ -43,10 +43,6 @@ answers! {
         -> GetPublicAccessBlockOutput = not_found("NoSuchPublicAccessBlockConfiguration");
     get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
         -> GetBucketOwnershipControlsOutput = not_found("OwnershipControlsNotFoundError");
-    get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
-        -> GetBucketLifecycleConfigurationOutput = not_found("NoSuchLifecycleConfiguration");
-    get_bucket_cors(GetBucketCorsInput)
-        -> GetBucketCorsOutput = not_found("NoSuchCORSConfiguration");
     get_bucket_replication(GetBucketReplicationInput)
         -> GetBucketReplicationOutput = not_found("ReplicationConfigurationNotFoundError");
     get_bucket_website(GetBucketWebsiteInput)

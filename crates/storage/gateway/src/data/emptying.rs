@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_catalog::Warrant;
 use keyfall_objects::{
@@ -21,28 +22,35 @@ use super::{Backend, Failure};
 use crate::error::unavailable;
 
 const TURN: Duration = Duration::from_secs(5);
-const PAGE: u32 = 1000;
+const BUCKETS_AT_ONCE: u32 = 32;
+/// For all those buckets together.
 const DELETES_IN_FLIGHT: usize = 64;
+/// A page takes the time of this many deletes in a row, however many buckets share the turn.
+const ROUNDS_PER_PAGE: usize = 16;
 
 impl Backend {
     pub async fn empty_tenant(&self, tenant: TenantId) -> S3Result<Emptiness> {
         let started = Instant::now();
         while started.elapsed() < TURN {
             let first = BucketName { tenant, name: String::new() }.home();
-            let Some((name, _)) = self.homes(tenant, first, 1).await?.pop() else {
+            let homes = self.homes(tenant, first, BUCKETS_AT_ONCE).await?;
+            let Some(in_flight) = DELETES_IN_FLIGHT.checked_div(homes.len()) else {
                 return Ok(Emptiness::NoBucketLeft);
             };
-            match self.delete_some(BucketName { tenant, name }).await {
-                Ok(()) | Err(Failure::Refused(Refusal::NoSuchBucket)) => {}
-                Err(Failure::Refused(Refusal::Locked)) => return Ok(Emptiness::Locked),
-                Err(failure) => return Err(failure.into()),
+            let delete = |(name, _)| self.delete_some(BucketName { tenant, name }, in_flight);
+            for outcome in join_all(homes.into_iter().map(delete)).await {
+                match outcome {
+                    Ok(()) | Err(Failure::Refused(Refusal::NoSuchBucket)) => {}
+                    Err(Failure::Refused(Refusal::Locked)) => return Ok(Emptiness::Locked),
+                    Err(failure) => return Err(failure.into()),
+                }
             }
         }
         Ok(Emptiness::MoreToDo)
     }
 
     /// A page of versions, or else the bucket, which takes its unfinished uploads along.
-    async fn delete_some(&self, bucket: BucketName) -> Result<(), Failure> {
+    async fn delete_some(&self, bucket: BucketName, in_flight: usize) -> Result<(), Failure> {
         // Before control is asked, so that this is never a later deletion than the one that it means.
         let order = self.member.view().tenants.get(&bucket.tenant).and_then(|it| it.deletion_order);
         self.home(&bucket).await?;
@@ -54,7 +62,7 @@ impl Backend {
             delimiter,
             from,
             after_id: None,
-            limit: PAGE,
+            limit: (in_flight * ROUNDS_PER_PAGE) as u32,
         };
         let entries = self.list(listing).await.map_err(Failure::Unknown)?;
         let goes_on = self.member.call_control(IsBeingEmptied(bucket.tenant)).await;
@@ -75,13 +83,13 @@ impl Backend {
                     nonce: rand::random(),
                     sent: Timestamp::now(),
                     conditions: etag.into_iter().chain([Condition::Modified(modified)]).collect(),
-                    exposure: None,
+                    ..Commit::default()
                 };
                 let change =
                     ObjectChange::Delete { version: Some(id), bypass_governance: false, commit };
                 self.change(warrant(), name, change).await.map(drop)
             }
         };
-        stream::iter(entries).map(delete).buffer_unordered(DELETES_IN_FLIGHT).try_collect().await
+        stream::iter(entries).map(delete).buffer_unordered(in_flight).try_collect().await
     }
 }

@@ -3,6 +3,8 @@
 mod buckets;
 mod download;
 mod emptying;
+mod key_uses;
+mod lifecycles;
 mod quota;
 mod upload;
 
@@ -20,6 +22,7 @@ use keyfall_replicas::Replicas;
 use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::{DOWNLOAD_LEASE_PATIENCE, download, download_bytes};
+pub(crate) use self::lifecycles::Lifecycles;
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
@@ -41,6 +44,8 @@ pub(crate) struct Backend {
     pub buffers: Budget,
     pub region: String,
     pub chunk_bytes: usize,
+    pub key_uses: key_uses::KeyUses,
+    pub lifecycles: Lifecycles,
 }
 
 /// The memory that storing a body of this size holds at most.

@@ -1,6 +1,5 @@
 //! Refuses data at a tenant's quota, and tells control of bytes that no count of the catalog finds yet.
 
-use keyfall_proto::quota::Quota;
 use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
 use s3s::S3Result;
@@ -9,7 +8,7 @@ use super::Backend;
 
 impl Backend {
     pub(super) fn has_quota(&self, tenant: TenantId) -> bool {
-        self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default())
+        self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota.limits_storage())
     }
 
     pub fn check_quota(&self, tenant: TenantId) -> S3Result {

@@ -1,5 +1,7 @@
 //! Cuts a body into chunks and stores them, a few at a time, then commits them.
 
+mod hashing;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,13 +17,10 @@ use keyfall_types::KeyVersion;
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
 
+use self::hashing::Hashing;
 use super::quota::Uploading;
 use super::{Backend, CHUNKS_IN_FLIGHT};
-use crate::checksum::Digests;
 use crate::error::{not_stored, unavailable};
-
-/// MD5 takes about 100 us for this much, which is as long as other requests should have to wait.
-const HASH_STEP_BYTES: usize = 64 << 10;
 
 /// A body whose chunks are stored, but to which nothing refers yet.
 pub(crate) struct Staged {
@@ -60,12 +59,12 @@ pub(crate) async fn stage(
         key_versions: BTreeSet::new(),
         _ticket: ticket,
     };
-    let mut digests = Digests::new(algorithm);
+    let mut digests = Hashing::new(algorithm);
     let mut uploading = Uploading::new(backend, chunks.owner.object.tenant);
     chunks.receive(size, body, &mut digests, &mut uploading).await?;
     chunks.wait_until_storing(0).await?;
     backend.check_quota(chunks.owner.object.tenant)?;
-    let (md5, checksum) = digests.finish();
+    let (md5, checksum) = backend.replicas.stages().time("digests", pin!(digests.finish())).await?;
     Ok(Staged { md5, checksum, chunks })
 }
 
@@ -78,7 +77,13 @@ impl Staged {
         let Chunks { backend, owner, stored, key_versions, .. } = &mut self.chunks;
         let written = Written { write: owner.write, chunks: stored.clone() };
         let key_versions = std::mem::take(key_versions);
-        let body = Body { written, md5: self.md5, checksum: Some(self.checksum), key_versions };
+        let body = Body {
+            written,
+            md5: self.md5,
+            checksum: Some(self.checksum),
+            key_versions,
+            second_checksum: None,
+        };
         let changed = backend.change(warrant, owner.object.clone(), change(body)).await?;
         stored.clear();
         Ok(changed)
@@ -90,7 +95,7 @@ impl Chunks {
         &mut self,
         size: u64,
         body: impl Stream<Item = S3Result<Bytes>>,
-        digests: &mut Digests,
+        digests: &mut Hashing,
         uploading: &mut Uploading<'_>,
     ) -> S3Result {
         let wrong_size = || s3_error!(IncompleteBody, "The body is not of the announced length.");
@@ -120,20 +125,15 @@ impl Chunks {
         Err(wrong_size())
     }
 
-    /// Sends the chunk on its way first, and hashes it while the replicas sync.
-    async fn store(&mut self, chunk: Bytes, digests: &mut Digests) -> S3Result {
+    /// The chunk is hashed while the replicas sync. The task that is started last runs first.
+    async fn store(&mut self, chunk: Bytes, digests: &mut Hashing) -> S3Result {
         self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
         self.backend.check_quota(self.owner.object.tenant)?;
-        let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
+        digests.add(chunk.clone()).await?;
+        let (backend, owner) = (self.backend.clone(), self.owner.clone());
         self.storing.push_back(tokio::spawn(async move {
-            backend.replicas.write(&owner, plain).await.map_err(not_stored)
+            backend.replicas.write(&owner, chunk).await.map_err(not_stored)
         }));
-        for step in chunk.chunks(HASH_STEP_BYTES) {
-            if step.len() == HASH_STEP_BYTES {
-                tokio::task::yield_now().await;
-            }
-            digests.update(step);
-        }
         Ok(())
     }
 

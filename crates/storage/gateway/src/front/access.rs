@@ -15,6 +15,7 @@ use s3s::{S3Result, s3_error};
 use super::body::Exchange;
 use super::documents::{self, Document};
 use super::guards::{self, Parameters};
+use super::logging::Target;
 use super::signature::{Chain, Claim};
 use super::write_headers;
 use crate::api::{self, Caller};
@@ -42,10 +43,11 @@ pub(super) async fn authenticate(
         let appears = views.wait_for(|view| view.access_keys.contains_key(id));
         drop(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await);
     }
-    let key = *member.view().usable_access_key(id).ok_or_else(unknown_key)?;
+    let key = member.view().usable_access_key(id).cloned().ok_or_else(unknown_key)?;
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;
+    backend.key_uses.note(member, id);
     Ok((Caller::new(backend.clone(), id, key, claim.signed_at), chain))
 }
 
@@ -56,6 +58,9 @@ pub(super) struct Rights;
 impl S3Access for Rights {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let caller: Caller = request.extensions_mut().remove().expect("the front adds it");
+        let target = Target::new(Some(request.s3_op().name()), request.s3_path());
+        request.extensions_mut().get::<Exchange>().expect("the front adds it").lock().target =
+            Some(target);
         check_operation(request, &caller)?;
         let operation = request.s3_op().name();
         let is_timed =
@@ -78,9 +83,7 @@ fn check_operation(request: &S3AccessContext<'_>, caller: &Caller) -> S3Result {
     let operation = request.s3_op().name();
     let known = api::parameters_of(operation).ok_or_else(|| lacking(operation))?;
     let writes = !matches!(*request.method(), Method::GET | Method::HEAD);
-    if writes && !caller.rights.write {
-        return Err(s3_error!(AccessDenied, "This access key may only read."));
-    }
+    caller.authorize_operation(operation, request.method(), request.s3_path())?;
     // s3s ignores what it does not know: `DELETE /bucket?versioning` would delete the bucket.
     for (name, value) in guards::parameters(request.uri()) {
         let is_common = name == "x-id"

@@ -92,6 +92,10 @@ impl Decoder {
         chain.check_chunk(hash.as_ref(), &self.signature)
     }
 
+    pub fn has_seen_last_chunk(&self) -> bool {
+        matches!(self.state, State::Trailers)
+    }
+
     /// At the body's end. Returns the trailers.
     pub fn finish(&mut self) -> S3Result<HeaderMap> {
         if self.left_bytes > 0 || !matches!(self.state, State::Trailers) {

@@ -23,6 +23,7 @@ use crate::api::{Trailers, number_header};
 use crate::budget::Share;
 use crate::checksum::Hasher;
 use crate::error::sha256_mismatch;
+use crate::rates::{Pace, Throttle};
 
 /// What the layers on either side of s3s tell each other about one request.
 #[derive(Clone)]
@@ -35,8 +36,12 @@ pub(super) struct ExchangeState {
     /// Once its signature holds.
     pub access_key: Option<String>,
     pub tenant: Option<TenantId>,
+    /// The operation and what it is on, once s3s has read those.
+    pub target: Option<super::logging::Target>,
+    pub touched: Option<crate::api::Touched>,
     pub body_unread: bool,
     pub received_bytes: u64,
+    /// Or for its tenant's rates.
     pub waited_for_client: Duration,
     /// Whether the request's latency counts as the foreground's.
     pub is_timed: bool,
@@ -44,6 +49,10 @@ pub(super) struct ExchangeState {
     pub document: Option<Document>,
     pub document_memory: Option<Share>,
     pub pass: Option<Pass>,
+    pub throttle: Option<Throttle>,
+    /// The request was refused for its tenant's rates, which is no failure of this node.
+    pub is_over_rate: bool,
+    pub cors_headers: Option<HeaderMap>,
 }
 
 impl Exchange {
@@ -60,8 +69,14 @@ impl Exchange {
 /// What the request's signature says of its body.
 pub(super) enum Payload {
     Unsigned,
-    Hashed { sha256: [u8; 32], hasher: Hasher },
+    Hashed {
+        sha256: [u8; 32],
+        hasher: Hasher,
+    },
     Chunked(Box<Decoder>),
+    /// A plain one that calls itself `aws-chunked`, as a copy of an object's headers may. It has a
+    /// decoder for as long as it reads as chunks.
+    MaybeChunked(Box<Self>, Option<Box<Decoder>>),
 }
 
 impl Payload {
@@ -70,9 +85,10 @@ impl Payload {
         const DECODED_LENGTH: &str = "x-amz-decoded-content-length";
         let decoded = number_header(headers, DECODED_LENGTH);
         let sent = number_header(headers, CONTENT_LENGTH.as_str());
-        let has_framing = match decoded {
-            Some(_) => decoded != sent,
-            None => sent > Some(0) && withheld.get(CONTENT_ENCODING).is_some_and(names_aws_chunked),
+        let names_chunks = withheld.get(CONTENT_ENCODING).is_some_and(names_aws_chunked);
+        let plain = |plain| match names_chunks {
+            true => Self::MaybeChunked(Box::new(plain), Some(Decoder::new(None, u64::MAX).into())),
+            false => plain,
         };
         let form = headers.get(PAYLOAD_HEADER).map(|form| form.to_str().unwrap_or_default());
         let chain = match form.unwrap_or(UNSIGNED_PAYLOAD) {
@@ -80,19 +96,13 @@ impl Payload {
             "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" | "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" => {
                 Some(chain)
             }
-            // The chunks' framing would be stored as part of the object.
-            _ if has_framing => {
-                return Err(s3_error!(
-                    InvalidRequest,
-                    "An aws-chunked body needs a STREAMING- value in {PAYLOAD_HEADER}."
-                ));
-            }
-            UNSIGNED_PAYLOAD => return Ok(Self::Unsigned),
+            _ if decoded.is_some() && decoded != sent => return Err(unannounced_chunks()),
+            UNSIGNED_PAYLOAD => return Ok(plain(Self::Unsigned)),
             hash => {
                 let sha256 = hex::FromHex::from_hex(hash).map_err(|_| {
                     s3_error!(InvalidArgument, "{PAYLOAD_HEADER} is no SHA-256, and no known word.")
                 })?;
-                return Ok(Self::Hashed { sha256, hasher: Hasher::new(Algorithm::Sha256) });
+                return Ok(plain(Self::Hashed { sha256, hasher: Hasher::new(Algorithm::Sha256) }));
             }
         };
         let decoded = decoded.ok_or_else(|| {
@@ -105,6 +115,15 @@ impl Payload {
     fn next(&mut self, input: &mut Bytes) -> S3Result<Option<Bytes>> {
         match self {
             Self::Chunked(decoder) => return decoder.next(input),
+            Self::MaybeChunked(plain, decoder) => {
+                let mut copy = input.clone();
+                while let Some(chunks) = decoder.as_mut().filter(|_| !copy.is_empty()) {
+                    if chunks.next(&mut copy).is_err() {
+                        *decoder = None;
+                    }
+                }
+                return plain.next(input);
+            }
             Self::Hashed { hasher, .. } => hasher.update(input),
             Self::Unsigned => {}
         }
@@ -115,12 +134,21 @@ impl Payload {
     fn finish(self) -> S3Result<HeaderMap> {
         match self {
             Self::Chunked(mut decoder) => decoder.finish(),
+            Self::MaybeChunked(_, Some(decoder)) if decoder.has_seen_last_chunk() => {
+                Err(unannounced_chunks())
+            }
+            Self::MaybeChunked(plain, _) => plain.finish(),
             Self::Hashed { sha256, hasher } => {
                 (hasher.finish() == sha256).then(HeaderMap::new).ok_or_else(sha256_mismatch)
             }
             Self::Unsigned => Ok(HeaderMap::new()),
         }
     }
+}
+
+/// The chunks' framing would be stored as part of the object.
+fn unannounced_chunks() -> S3Error {
+    s3_error!(InvalidRequest, "An aws-chunked body needs a STREAMING- value in {PAYLOAD_HEADER}.")
 }
 
 fn names_aws_chunked(encodings: &HeaderValue) -> bool {
@@ -135,6 +163,9 @@ pub(super) struct RequestBody {
     /// `None` after the end.
     payload: Option<Payload>,
     undecoded: Bytes,
+    pace: Option<Pace>,
+    /// They have come, and wait for the pace.
+    received: Option<Bytes>,
     pub trailers: Trailers,
 }
 
@@ -146,7 +177,17 @@ impl RequestBody {
         timeout: Duration,
     ) -> Self {
         let (allowance, (undecoded, trailers)) = (Allowance::new(timeout), Default::default());
-        Self { incoming, exchange, allowance, payload: Some(payload), undecoded, trailers }
+        let pace = exchange.lock().throttle.clone().map(Pace::new);
+        Self {
+            incoming,
+            exchange,
+            allowance,
+            pace,
+            received: None,
+            payload: Some(payload),
+            undecoded,
+            trailers,
+        }
     }
 
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
@@ -158,7 +199,7 @@ impl RequestBody {
                 }
                 continue;
             }
-            if let Some(received) = ready!(self.poll_client(cx))? {
+            if let Some(received) = ready!(self.poll_at_pace(cx))? {
                 self.undecoded = received;
             } else if let Some(payload) = self.payload.take() {
                 let trailers = payload.finish()?;
@@ -169,6 +210,19 @@ impl RequestBody {
             }
         }
         Poll::Ready(Ok(None))
+    }
+
+    fn poll_at_pace(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
+        if self.received.is_none() {
+            self.received = ready!(self.poll_client(cx))?;
+        }
+        if let Some((pace, bytes)) = self.pace.as_mut().zip(self.received.as_ref()) {
+            let (passed, mut state) = (pace.poll_pass(cx, bytes.len()), self.exchange.lock());
+            state.pass.iter_mut().for_each(|pass| pass.set_working(passed.is_ready()));
+            state.waited_for_client += std::mem::take(&mut pace.paused);
+            ready!(passed);
+        }
+        Poll::Ready(Ok(self.received.take()))
     }
 
     fn poll_client(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {

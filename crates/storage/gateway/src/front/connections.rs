@@ -4,18 +4,22 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
-use http::Request;
-use hyper::body::Incoming;
+use http::header::{CONNECTION, CONTENT_LENGTH};
+use http::{HeaderValue, Request};
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keyfall_net::Turnover;
 use rustix::io::Errno;
+use rustls::ProtocolVersion;
+use s3s::HttpResponse;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -24,14 +28,22 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Front;
-use super::slow_clients::WriteTimeout;
+use super::logging::PeerAddress;
+use super::slow_clients::{WriteTimeout, discard_rest};
+use crate::api::number_header;
 use crate::config::{MAX_HEADERS, TlsSource};
 use crate::panics::contain;
 
 /// hyper's buffer in each direction, for each connection.
 const BUFFER_BYTES: usize = 192 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const LINGER: Duration = Duration::from_secs(1);
+/// How long the rest of a refused body is read, even though its connection is wanted for another.
+const LEAST_LINGER: Duration = Duration::from_secs(1);
+const LONGEST_LINGER: Duration = Duration::from_mins(15);
+const TLS_RECORD_BYTES: u64 = 16 << 10;
+/// TLS 1.2 cannot change keys, and breaks off after 2^24 records of AES-GCM. This leaves most of
+/// them to a connection's last answer.
+const TLS_12_RECORDS: u64 = 1 << 20;
 /// As good as for ever. hyper adds it to the time unchecked.
 const LONGEST_IDLE: Duration = Duration::from_hours(10 * 365 * 24);
 /// Past this hyper refuses a request by itself, and its answer has no id.
@@ -40,19 +52,48 @@ const PARSED_HEADERS: usize = 10 * MAX_HEADERS;
 struct Server {
     front: Arc<Front>,
     tls: Option<TlsSource>,
-    stopping: CancellationToken,
+    stop: Stop,
     turnover: Turnover,
+    has_most_connections: AtomicBool,
 }
 
-/// Returns once `stopping` is cancelled and the last connection has closed.
+/// The two steps of a stop.
+#[derive(Clone, Default)]
+pub(crate) struct Stop {
+    /// From then on each connection ends with its next answer.
+    pub announced: Arc<AtomicBool>,
+    /// From then on no request is taken.
+    pub begun: CancellationToken,
+}
+
+/// About how many more TLS records a connection may send before its last answer.
+struct RecordsLeft(AtomicU64);
+
+impl RecordsLeft {
+    fn under(version: Option<ProtocolVersion>) -> Self {
+        let is_limited = version == Some(ProtocolVersion::TLSv1_2);
+        Self(AtomicU64::new(if is_limited { TLS_12_RECORDS } else { u64::MAX }))
+    }
+
+    /// Whether no answer may follow this one.
+    fn end_with(&self, response: &HttpResponse) -> bool {
+        let streamed = || number_header(response.headers(), CONTENT_LENGTH.as_str());
+        let bytes = response.body().size_hint().exact().or_else(streamed).unwrap_or(0);
+        let records = 2 + bytes / TLS_RECORD_BYTES;
+        self.0.fetch_sub(records, Ordering::Relaxed) <= records
+    }
+}
+
+/// Returns once the stop has begun and the last connection has closed.
 pub(crate) async fn serve(
     listener: TcpListener,
     tls: Option<TlsSource>,
     most_connections: usize,
     front: Arc<Front>,
-    stopping: CancellationToken,
+    stop: Stop,
 ) {
-    let server = Arc::new(Server { front, tls, stopping, turnover: Turnover::default() });
+    let (turnover, has_most_connections) = Default::default();
+    let server = Arc::new(Server { front, tls, stop, turnover, has_most_connections });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -67,36 +108,58 @@ pub(crate) async fn serve(
                     continue;
                 }
             };
+            while connections.try_join_next().is_some() {}
+            let is_most = connections.len() > most_connections / 2;
+            server.has_most_connections.store(is_most, Ordering::Relaxed);
             server.turnover.free_a_slot(&mut connections, most_connections).await;
             let server = server.clone();
             // hyper and the body of a response run outside any one request.
             connections.spawn(async move { contain(pin!(server.connect(stream))).await });
         }
     };
-    server.stopping.run_until_cancelled::<_>(accept).await;
+    server.stop.begun.run_until_cancelled::<_>(accept).await;
     drop(listener);
     while connections.join_next().await.is_some() {}
 }
 
 impl Server {
     /// A failure is the client's affair, and ends only its connection.
-    async fn connect(&self, stream: TcpStream) -> io::Result<()> {
+    async fn connect(self: &Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let stream = WriteTimeout::new(stream, self.front.limits.client_timeout);
-        let Some(tls) = &self.tls else { return self.converse(stream).await };
+        let peer = PeerAddress(stream.peer_addr()?.ip());
+        let server = self.clone();
+        let stream = WriteTimeout::new(stream, self.front.limits.client_timeout, move || {
+            server.is_crowded()
+        });
+        let Some(tls) = &self.tls else { return self.converse(stream, peer, None).await };
         let handshake =
             timeout(self.front.limits.client_timeout, TlsAcceptor::from(tls()).accept(stream));
         tokio::select! {
-            stream = handshake => self.converse(stream??).await,
+            stream = handshake => {
+                let stream = stream??;
+                let version = stream.get_ref().1.protocol_version();
+                self.converse(stream, peer, version).await
+            }
             () = self.asked_to_close() => Ok(()),
         }
     }
 
-    async fn converse(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    async fn converse(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        peer: PeerAddress,
+        tls: Option<ProtocolVersion>,
+    ) -> io::Result<()> {
+        let records_left = RecordsLeft::under(tls);
         let has_asked = AtomicBool::new(false);
-        let respond = |request: Request<Incoming>| async {
+        let respond = |mut request: Request<Incoming>| async {
+            request.extensions_mut().insert(peer);
             has_asked.store(true, Ordering::Relaxed);
-            Ok::<_, Infallible>(self.front.handle(request.map(Into::into)).await)
+            let mut response = self.front.handle(request.map(Into::into)).await;
+            if records_left.end_with(&response) || self.stop.announced.load(Ordering::Relaxed) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
         };
         {
             let mut connection = pin!(
@@ -130,10 +193,39 @@ impl Server {
             ended.map_err(io::Error::other)?;
         }
         // Closing with bytes unread resets the connection, and the client would lose the answer.
-        timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await?.map(drop)
+        // Many a client reads nothing until it has sent its whole body.
+        let rest = discard_rest(&mut stream, self.front.limits.client_timeout);
+        tokio::select! {
+            ended = timeout(LONGEST_LINGER, rest) => ended?,
+            _ = join(tokio::time::sleep(LEAST_LINGER), self.asked_to_close()) => Ok(()),
+        }
+    }
+
+    /// Whether others may soon need what a slow client holds.
+    fn is_crowded(&self) -> bool {
+        self.has_most_connections.load(Ordering::Relaxed)
+            || self.stop.begun.is_cancelled()
+            || self.front.backend.buffers.is_half_used()
     }
 
     async fn asked_to_close(&self) {
-        self.stopping.run_until_cancelled(self.turnover.is_wanted()).await;
+        self.stop.begun.run_until_cancelled(self.turnover.is_wanted()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_tls_1_2_connection_ends_for_what_it_has_sent() {
+        let answers_until_the_end = |version, bytes| {
+            let (left, answer) =
+                (RecordsLeft::under(Some(version)), HttpResponse::new(vec![0; bytes].into()));
+            (1..1 << 20).find(|_| left.end_with(&answer))
+        };
+        assert_eq!(answers_until_the_end(ProtocolVersion::TLSv1_2, 16 << 20), Some(1023));
+        assert_eq!(answers_until_the_end(ProtocolVersion::TLSv1_2, 1), Some(1 << 19));
+        assert_eq!(answers_until_the_end(ProtocolVersion::TLSv1_3, 16 << 20), None);
     }
 }

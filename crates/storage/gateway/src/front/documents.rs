@@ -67,8 +67,20 @@ impl Document {
 }
 
 /// The children that Keyfall understands in an element.
-fn children_of(element: &[u8]) -> &'static str {
+fn children_of(root: &[u8], element: &[u8]) -> &'static str {
     match element {
+        b"LifecycleConfiguration" => "Rule",
+        b"Rule" if root == b"LifecycleConfiguration" => {
+            "ID Status Prefix Filter Expiration NoncurrentVersionExpiration \
+             AbortIncompleteMultipartUpload"
+        }
+        b"Filter" => "And Prefix Tag ObjectSizeGreaterThan ObjectSizeLessThan",
+        b"And" => "Prefix Tag ObjectSizeGreaterThan ObjectSizeLessThan",
+        b"Expiration" => "Days Date ExpiredObjectDeleteMarker",
+        b"NoncurrentVersionExpiration" => "NoncurrentDays NewerNoncurrentVersions",
+        b"AbortIncompleteMultipartUpload" => "DaysAfterInitiation",
+        b"CORSConfiguration" => "CORSRule",
+        b"CORSRule" => "ID AllowedOrigin AllowedMethod AllowedHeader ExposeHeader MaxAgeSeconds",
         b"Delete" => "Object Quiet",
         b"Object" => "Key VersionId ETag LastModifiedTime Size",
         b"CompleteMultipartUpload" => "Part",
@@ -110,13 +122,13 @@ struct Open {
 }
 
 impl Open {
-    fn new(element: &[u8]) -> Self {
+    fn new(root: &[u8], element: &[u8]) -> Self {
         let entries_left = match element {
             b"CompleteMultipartUpload" => MAX_LISTED_PARTS,
             // A delete's keys, and its `Quiet`.
             _ => MAX_PAGE as usize + 1,
         };
-        Self { children: children_of(element), entries_left }
+        Self { children: children_of(root, element), entries_left }
     }
 }
 
@@ -133,7 +145,7 @@ fn is_refused_as_reference(character: char) -> bool {
 fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
     let (mut reader, mut path) = (Reader::from_reader(xml), Vec::<Open>::new());
     reader.config_mut().expand_empty_elements = true;
-    let (mut references, mut unknown) = (Vec::new(), None);
+    let (mut references, mut unknown, mut root) = (Vec::new(), None, None);
     // The reader skips the mark, and counts its positions from behind it.
     let skipped = if xml.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
     loop {
@@ -155,10 +167,10 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
                             format!("{:.64}", name.escape_ascii().to_string())
                         });
                     }
-                } else if children_of(name).is_empty() {
+                } else if children_of(name, name).is_empty() {
                     return Err(malformed("is of no known kind"));
                 }
-                path.push(Open::new(name));
+                path.push(Open::new(root.get_or_insert_with(|| name.to_vec()), name));
             }
             Event::End(_) => drop(path.pop()),
             // s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.

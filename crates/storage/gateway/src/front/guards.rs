@@ -50,16 +50,33 @@ pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<Hea
             withheld.extend(HeaderValue::from_bytes(&list).map(|list| (name, list)));
         }
     }
-    let is_withheld = |name: &str| {
-        name == SIGNATURE_PARAMETER || name.starts_with("response-") || is_content_header(name)
+    let is_withheld = |name: &str, value: &str| {
+        name == SIGNATURE_PARAMETER
+            || name.starts_with("response-")
+            || is_content_header(name)
+            || head.method == Method::GET && asks_nothing_of_a_listing(name, value, parameters)
     };
-    if parameters.iter().any(|(name, _)| is_withheld(name)) {
+    if parameters.iter().any(|(name, value)| is_withheld(name, value)) {
         let mut query = form_urlencoded::Serializer::new(String::new());
-        query.extend_pairs(parameters.iter().filter(|(name, _)| !is_withheld(name)));
+        query.extend_pairs(parameters.iter().filter(|(name, value)| !is_withheld(name, value)));
         let target = format!("{}?{}", head.uri.path(), query.finish());
         head.uri = target.try_into().map_err(|_| s3_error!(InvalidURI))?;
     }
     Ok(withheld)
+}
+
+/// Some clients send every parameter of every listing, and leave those empty that they do not use.
+fn asks_nothing_of_a_listing(name: &str, value: &str, parameters: &Parameters) -> bool {
+    let has = |wanted| parameters.iter().any(|(name, _)| name == wanted);
+    match name {
+        "fetch-owner" => !matches!(value, "true" | "True"),
+        // `ListObjectsV2` gives an empty token back.
+        "continuation-token" => value.is_empty() && !has("list-type"),
+        "prefix" | "delimiter" | "encoding-type" | "start-after" | "marker" | "key-marker"
+        | "version-id-marker" | "upload-id-marker" | "part-number-marker" | "max-keys"
+        | "max-uploads" | "max-parts" | "max-buckets" | "bucket-region" => value.is_empty(),
+        _ => false,
+    }
 }
 
 pub(super) fn parameters(uri: &http::Uri) -> form_urlencoded::Parse<'_> {
@@ -160,6 +177,7 @@ fn refuse_misplaced(head: &Parts) -> S3Result {
 }
 
 /// Takes the bucket from a host under this domain. Any other host is addressed by path.
+#[derive(Clone)]
 pub(super) struct Domain(String);
 
 /// A name means the same with its final dot.
@@ -178,14 +196,18 @@ impl Domain {
         let text = format!("s3.domain must be a bare name such as s3.example.com, not {name:?}");
         Err(io::Error::new(io::ErrorKind::InvalidInput, text))
     }
+
+    pub fn bucket_in(&self, host: &str) -> Option<String> {
+        let name = plain_name(host.rsplit_once(':').map_or(host, |(name, _port)| name));
+        Some(name.strip_suffix(&self.0)?.strip_suffix('.')?.to_owned())
+    }
 }
 
 impl S3Host for Domain {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        let name = plain_name(host.rsplit_once(':').map_or(host, |(name, _port)| name));
         let addressed = VirtualHost::new(&self.0);
-        Ok(match name.strip_suffix(&self.0).and_then(|labels| labels.strip_suffix('.')) {
-            Some(bucket) => addressed.with_bucket(bucket.to_owned()),
+        Ok(match self.bucket_in(host) {
+            Some(bucket) => addressed.with_bucket(bucket),
             None => addressed,
         })
     }

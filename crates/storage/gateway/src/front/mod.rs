@@ -4,8 +4,10 @@ mod access;
 mod aws_chunked;
 mod body;
 mod connections;
+mod cors;
 mod documents;
 mod guards;
+mod logging;
 mod signature;
 mod slow_clients;
 mod write_headers;
@@ -19,8 +21,10 @@ use futures::StreamExt;
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::Body as _;
+use keyfall_access_log::Recorder;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
+use keyfall_proto::waits::WAIT_OF_A_FAILURE;
 use keyfall_types::{TenantId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -30,7 +34,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::time::Instant;
 
-pub(crate) use self::connections::serve;
+pub(crate) use self::connections::{Stop, serve};
 
 use self::body::{Exchange, Payload, RequestBody};
 use self::documents::Document;
@@ -38,10 +42,11 @@ use crate::admission::Gate;
 use crate::api::{self, Operations};
 use crate::budget::{Share, counted};
 use crate::checksum::Claims;
-use crate::config::{GatewayConfig, Limits, MAX_XML_BYTES};
+use crate::config::{AddressRange, GatewayConfig, Limits, MAX_XML_BYTES};
 use crate::data::Backend;
-use crate::error::slow_down;
+use crate::error::{bug, slow_down};
 use crate::panics::contain;
+use crate::rates::{PacedBody, Rates};
 
 pub(crate) const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
@@ -51,12 +56,16 @@ const UNCOUNTED_ANSWER_BYTES: usize = 16 << 10;
 
 pub(crate) struct Front {
     s3: S3Service,
+    domain: Option<guards::Domain>,
     member: Member,
     keys: KeyClient,
     pub backend: Arc<Backend>,
     gate: Arc<Gate>,
+    pub rates: Arc<Rates>,
     pub limits: Limits,
     metrics: Metrics,
+    recorder: Arc<Recorder>,
+    trusted_proxies: Vec<AddressRange>,
 }
 
 impl Front {
@@ -65,21 +74,35 @@ impl Front {
         member: Member,
         keys: KeyClient,
         backend: Arc<Backend>,
+        recorder: Arc<Recorder>,
     ) -> io::Result<Self> {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
-        let gate = Gate::new(config.limits.requests);
+        let (gate, rates) = (Gate::new(config.limits.requests), Rates::new(member.clone()));
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         // s3s sees no signature, but checks access only if it has this.
         s3.set_auth(SimpleAuth::new());
         s3.set_access(access::Rights);
-        if let Some(domain) = &config.domain {
-            s3.set_host(guards::Domain::new(domain)?);
+        let domain = config.domain.as_deref().map(guards::Domain::new).transpose()?;
+        if let Some(domain) = domain.clone() {
+            s3.set_host(domain);
         }
         let metrics = Metrics::register(&member);
-        let limits = config.limits.clone();
-        Ok(Self { s3: s3.build(), member, keys, backend, gate, limits, metrics })
+        let (limits, trusted_proxies) = (config.limits.clone(), config.trusted_proxies.clone());
+        Ok(Self {
+            s3: s3.build(),
+            domain,
+            member,
+            keys,
+            backend,
+            gate,
+            rates,
+            limits,
+            metrics,
+            recorder,
+            trusted_proxies,
+        })
     }
 
     pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
@@ -91,9 +114,9 @@ impl Front {
             request.body().is_end_stream() && request.headers().contains_key(EXPECT);
         let condition = api::sole_condition(request.headers());
         let exchange = Exchange::new(request.body());
-        let outcome = contain(pin!(self.route(request, &exchange))).await.unwrap_or_else(|| {
-            Err(s3_error!(InternalError, "This request met a bug. The node's log says where."))
-        });
+        let mut entry = logging::LogEntry::begin(self, &request, &exchange);
+        let outcome =
+            contain(pin!(self.route(request, &exchange))).await.unwrap_or_else(|| Err(bug()));
         let mut state = exchange.lock();
         state.pass = None;
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
@@ -104,6 +127,7 @@ impl Front {
             response = counted.map_or_else(render, |()| response);
         }
         let (status, headers) = (response.status(), response.headers_mut());
+        headers.extend(state.cors_headers.take().unwrap_or_default());
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
         }
@@ -113,7 +137,10 @@ impl Front {
         let sent_bytes =
             api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| method != Method::HEAD);
         let message = identify(&mut response, &method, state.access_key.as_deref());
-        if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED {
+        let has_failed = status.is_server_error()
+            && status != StatusCode::NOT_IMPLEMENTED
+            && !state.is_over_rate;
+        if has_failed {
             self.metrics.failures.inc();
             let failure = (Timestamp::now(), message.unwrap_or_else(|| status.to_string()));
             self.member.update_load(|load| load.last_failure = Some(failure));
@@ -121,11 +148,33 @@ impl Front {
         if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
             // A slow client says nothing about this node's load.
             let latency = started.elapsed().saturating_sub(state.waited_for_client);
-            self.member.foreground().record(latency);
+            let wait = if has_failed { latency.max(WAIT_OF_A_FAILURE) } else { latency };
+            match method.is_safe() {
+                true => self.member.foreground().record_read(wait),
+                false => self.member.foreground().record_write(wait),
+            }
             self.metrics.latency.observe(latency.as_secs_f64());
         }
         self.metrics.requests.inc();
-        response
+        entry.note_answer(&response);
+        match state.throttle.take().filter(|_| method == Method::GET && status.is_success()) {
+            Some(throttle) => response.map(|body| PacedBody::wrap(body, throttle)),
+            None => response,
+        }
+    }
+
+    async fn admit(&self, tenant: TenantId, exchange: &Exchange) -> S3Result {
+        let began = Instant::now();
+        let throttle =
+            self.rates.admit(tenant).await.inspect_err(|_| exchange.lock().is_over_rate = true)?;
+        if throttle.is_some() {
+            let mut state = exchange.lock();
+            (state.throttle, state.waited_for_client) = (throttle, began.elapsed());
+        }
+        let pass =
+            self.backend.replicas.stages().time("admission", pin!(self.gate.admit(tenant))).await?;
+        exchange.lock().pass = Some(pass);
+        Ok(())
     }
 
     async fn route(&self, request: Request<Body>, exchange: &Exchange) -> S3Result<HttpResponse> {
@@ -148,16 +197,20 @@ impl Front {
         }
         let uri = head.uri.clone();
         let parameters = guards::parameters(&uri).collect();
+        let cors_headers = self.cors_headers(&head, &parameters).await?;
+        let is_allowed = cors_headers.is_some();
+        exchange.lock().cors_headers = cors_headers;
+        if head.method == Method::OPTIONS {
+            return cors::answer_preflight(&head, &parameters, is_allowed);
+        }
         let (mut caller, chain) =
             access::authenticate(&self.backend, &self.keys, &head, &parameters).await?;
         exchange.lock().access_key = Some(caller.access_key.0.clone());
         exchange.lock().tenant = Some(caller.tenant);
-        match self.gate.admit(caller.tenant).await {
-            Ok(pass) => exchange.lock().pass = Some(pass),
-            Err(refusal) => {
-                exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
-                return Err(refusal);
-            }
+        exchange.lock().touched = Some(caller.touched.clone());
+        if let Err(refusal) = self.admit(caller.tenant, exchange).await {
+            exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
+            return Err(refusal);
         }
         caller.withheld = guards::prepare(&mut head, &parameters)?;
         let payload = Payload::of(&mut head.headers, &caller.withheld, chain)?;

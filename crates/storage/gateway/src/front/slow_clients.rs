@@ -7,13 +7,16 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::io::Errno;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 /// A client must move this much within each timeout, so a trickle counts as silence.
 const STEP_BYTES: usize = 64 << 10;
 /// How often within one timeout a full socket is tried again.
 const TRIES_PER_TIMEOUT: u32 = 16;
+
+/// A reader's kernel makes its progress known only after up to this many steps.
+const HIDDEN_STEPS: u32 = 8;
 
 /// Counts only the time spent waiting for the client.
 pub(super) struct Allowance {
@@ -35,6 +38,12 @@ impl Allowance {
         self.waiting.get_or_insert_with(start).1.as_mut().poll(cx)
     }
 
+    /// For the present step.
+    fn waited(&self) -> Duration {
+        self.step_waited
+            + self.waiting.as_ref().map_or(Duration::ZERO, |(since, _)| since.elapsed())
+    }
+
     /// Returns how long these bytes were waited for.
     pub fn progress(&mut self, bytes: usize) -> Duration {
         let waited = self.waiting.take().map_or(Duration::ZERO, |(since, _)| since.elapsed());
@@ -47,16 +56,39 @@ impl Allowance {
     }
 }
 
+/// Reads to the end of `stream`, unless that comes too slowly.
+pub(super) async fn discard_rest(
+    stream: &mut (impl AsyncRead + Unpin),
+    timeout: Duration,
+) -> io::Result<()> {
+    loop {
+        let (mut step, mut sink) = (stream.take(STEP_BYTES as u64), tokio::io::sink());
+        if tokio::time::timeout(timeout, tokio::io::copy(&mut step, &mut sink)).await?? == 0 {
+            return Ok(());
+        }
+    }
+}
+
 /// A stream whose writes fail when the peer reads too slowly.
+///
+/// For several timeouts a slow reader looks like one that has stopped. Both are given that long,
+/// unless the node needs what they hold.
 pub(super) struct WriteTimeout<S> {
     stream: S,
     allowance: Allowance,
+    timeout: Duration,
+    is_crowded: Box<dyn Fn() -> bool + Send + Sync>,
     next_try: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S> WriteTimeout<S> {
-    pub fn new(stream: S, timeout: Duration) -> Self {
-        Self { stream, allowance: Allowance::new(timeout), next_try: None }
+    pub fn new(
+        stream: S,
+        timeout: Duration,
+        is_crowded: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let allowance = Allowance::new(timeout.saturating_mul(HIDDEN_STEPS));
+        Self { stream, allowance, timeout, is_crowded: Box::new(is_crowded), next_try: None }
     }
 }
 
@@ -83,10 +115,12 @@ impl<S: AsFd> WriteTimeout<S> {
                 Err(Errno::AGAIN) => {}
                 outcome => return Poll::Ready(outcome.map_err(Into::into)),
             }
-            if self.allowance.poll_exhausted(cx).is_ready() {
+            if self.allowance.poll_exhausted(cx).is_ready()
+                || self.allowance.waited() >= self.timeout && (self.is_crowded)()
+            {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
-            let pause = || Box::pin(tokio::time::sleep(self.allowance.timeout / TRIES_PER_TIMEOUT));
+            let pause = || Box::pin(tokio::time::sleep(self.timeout / TRIES_PER_TIMEOUT));
             ready!(self.next_try.get_or_insert_with(pause).as_mut().poll(cx));
             self.next_try = None;
         }
@@ -130,23 +164,36 @@ impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for WriteTimeout<S> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
 
-    async fn send_to_reader_of(bytes_per_s: usize) -> io::Result<()> {
-        let (near, mut far) = tokio::net::UnixStream::pair()?;
+    /// The reader takes `bytes` at once, every so many `seconds`.
+    async fn send_to_reader(
+        bytes: usize,
+        seconds: u64,
+        is_crowded: bool,
+    ) -> Result<(), io::ErrorKind> {
+        let (near, mut far) = tokio::net::UnixStream::pair().unwrap();
         tokio::spawn(async move {
-            while far.read_exact(&mut vec![0; bytes_per_s]).await.is_ok() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
+            while far.read_exact(&mut vec![0; bytes]).await.is_ok() {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
             }
         });
-        WriteTimeout::new(near, Duration::from_secs(30)).write_all(&vec![0; 1 << 20]).await
+        let mut near = WriteTimeout::new(near, Duration::from_secs(30), move || is_crowded);
+        near.write_all(&vec![0; 1 << 20]).await.map_err(|error| error.kind())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_is_served_and_a_trickle_is_not() {
-        assert!(send_to_reader_of(4096).await.is_ok());
-        assert_eq!(send_to_reader_of(1024).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(send_to_reader(4096, 1, true).await, Ok(()));
+        assert_eq!(send_to_reader(1024, 1, true).await, Err(io::ErrorKind::TimedOut));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_whose_progress_shows_late_is_served_unless_the_node_is_crowded() {
+        assert_eq!(send_to_reader(256 << 10, 100, false).await, Ok(()));
+        assert_eq!(send_to_reader(256 << 10, 100, true).await, Err(io::ErrorKind::TimedOut));
+        assert_eq!(send_to_reader(256 << 10, 300, false).await, Err(io::ErrorKind::TimedOut));
     }
 }

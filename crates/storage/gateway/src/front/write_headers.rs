@@ -26,6 +26,7 @@ const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match \
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-none-match \
     x-amz-copy-source-if-unmodified-since";
 const CONDITIONS: &str = "if-match if-none-match";
+const ORIGIN: &str = keyfall_proto::import::HEADER_PREFIX;
 const BYPASS: &str = "x-amz-bypass-governance-retention";
 
 /// Headers that pass only with a value that describes what is so anyway.
@@ -37,19 +38,20 @@ const ONLY_VALUES: [(&str, &[&str]); 3] = [
 
 fn taken_by(operation: &str) -> &'static [&'static str] {
     match operation {
-        "PutObject" => &[DESCRIPTION, LOCK, CONDITIONS, ECHOED],
+        "PutObject" => &[DESCRIPTION, LOCK, CONDITIONS, ECHOED, ORIGIN],
         "CopyObject" => &[DESCRIPTION, LOCK, CONDITIONS, ECHOED, SOURCE],
         "CreateMultipartUpload" => &[DESCRIPTION, LOCK, ECHOED],
         "UploadPart" => &[DESCRIPTION],
         "UploadPartCopy" => &[DESCRIPTION, SOURCE, "x-amz-copy-source-range"],
-        "CompleteMultipartUpload" => &[DESCRIPTION, CONDITIONS, "x-amz-mp-object-size"],
+        "CompleteMultipartUpload" => &[DESCRIPTION, CONDITIONS, ORIGIN, "x-amz-mp-object-size"],
         "DeleteObject" => {
-            &[BYPASS, "if-match x-amz-if-match-last-modified-time x-amz-if-match-size"]
+            &[BYPASS, ORIGIN, "if-match x-amz-if-match-last-modified-time x-amz-if-match-size"]
         }
         "DeleteObjects" | "PutObjectRetention" => &[BYPASS],
         "CreateBucket" => &["x-amz-acl x-amz-bucket-namespace x-amz-bucket-object-lock-enabled \
             x-amz-object-ownership"],
         "PutBucketAcl" | "PutObjectAcl" => &["x-amz-acl"],
+        "PutBucketLifecycleConfiguration" => &["x-amz-transition-default-minimum-object-size"],
         "PutObjectLockConfiguration" => &["x-amz-bucket-object-lock-token"],
         _ => &[],
     }

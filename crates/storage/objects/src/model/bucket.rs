@@ -51,6 +51,9 @@ pub struct BucketConfig {
     /// Once set, it stays, and versioning stays enabled.
     pub object_lock: bool,
     pub default_retention: Option<DefaultRetention>,
+    /// The epoch of the bucket's [`crate::Lifecycle`], if that has rules. Only the home has those.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub lifecycle: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

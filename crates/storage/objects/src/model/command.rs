@@ -9,8 +9,8 @@ use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, BucketName, BucketState, Checksum, ChecksumKind, DefaultRetention, Object, Pairs,
-    Part, Retention,
+    Attributes, BucketName, BucketState, Checksum, ChecksumKind, CorsRule, DefaultRetention, Etag,
+    Expiry, Lifecycle, Object, Pairs, Part, Retention,
 };
 
 /// The time that a range's leader wrote in the log beside a command.
@@ -66,18 +66,50 @@ pub enum HomeChange {
     NotEmpty {
         epoch: u64,
     },
+    #[serde(with = "keyfall_types::only_v5")]
+    SetLifecycle(Lifecycle),
+    #[serde(with = "keyfall_types::only_v5")]
+    SetCors(Vec<CorsRule>),
 }
 
 /// Answered by [`crate::Changed`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ObjectChange {
-    Put { body: Body, attributes: Attributes, commit: Commit },
-    Delete { version: Option<VersionId>, bypass_governance: bool, commit: Commit },
-    Amend { version: Option<VersionId>, amendment: Amendment },
-    StartUpload { upload: UploadId, checksum: Option<ChecksumKind>, attributes: Attributes },
-    PutPart { upload: UploadId, number: u16, body: Body },
-    CompleteUpload { upload: UploadId, assembly: Assembly, commit: Commit },
+    Put {
+        body: Body,
+        attributes: Attributes,
+        commit: Commit,
+    },
+    Delete {
+        version: Option<VersionId>,
+        bypass_governance: bool,
+        commit: Commit,
+    },
+    Amend {
+        version: Option<VersionId>,
+        amendment: Amendment,
+    },
+    StartUpload {
+        upload: UploadId,
+        checksum: Option<ChecksumKind>,
+        attributes: Attributes,
+        /// As in a [`Commit`].
+        #[serde(default, with = "keyfall_types::since_v5")]
+        keeps_steady_time: bool,
+    },
+    PutPart {
+        upload: UploadId,
+        number: u16,
+        body: Body,
+    },
+    CompleteUpload {
+        upload: UploadId,
+        assembly: Assembly,
+        commit: Commit,
+    },
     AbortUpload(UploadId),
+    #[serde(with = "keyfall_types::only_v5")]
+    Expire(Box<Expiry>),
 }
 
 /// A change to a version that leaves its content, id and date alone.
@@ -103,6 +135,9 @@ pub struct Body {
     /// The key versions that its chunks were written under. Empty if unknown.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub key_versions: BTreeSet<KeyVersion>,
+    /// As in a [`Part`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub second_checksum: Option<Checksum>,
 }
 
 /// The parts that make up an object, with what the gateway computed from them.
@@ -142,6 +177,27 @@ pub struct Commit {
     /// The tenant's newest job. A version that it exposed is remembered if this command removes it.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub exposure: Option<Exposure>,
+    /// The version's id, for a client that is told it before the commit. It needs versioning.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub chosen_id: Option<VersionId>,
+    /// Every replica can store [`crate::Version::steady_time`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub keeps_steady_time: bool,
+    /// It comes with a `chosen_id`, which may be null.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub origin: Option<Box<Origin>>,
+}
+
+/// What an imported version was in the other store. It gets no default retention, and lifecycle rules
+/// count from its date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub id: String,
+    pub modified: Timestamp,
+    /// `None` for a delete marker.
+    pub etag: Option<Etag>,
+    /// The key's latest version must be this one, so that versions keep their order and none is doubled.
+    pub after: Option<VersionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,8 @@
 
 mod bucket;
 mod command;
+mod cors;
+mod lifecycle;
 mod lock;
 mod object;
 mod query;
@@ -9,6 +11,8 @@ mod reply;
 
 pub use bucket::*;
 pub use command::*;
+pub use cors::*;
+pub use lifecycle::*;
 pub use lock::*;
 pub use object::*;
 pub use query::*;

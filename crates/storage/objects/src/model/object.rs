@@ -20,6 +20,27 @@ pub struct Version {
     pub modified: Timestamp,
     /// `None` for a delete marker.
     pub object: Option<Object>,
+    /// The steady clock at its commit, from which lifecycle rules count. `None` if unknown.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub steady_time: Option<Timestamp>,
+    /// If it was imported, its id in the other store. Clients see that, and `id` derives from it.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub imported_id: Option<String>,
+}
+
+impl Version {
+    pub fn shown_id(&self) -> String {
+        shown_id(self.id, self.imported_id.as_deref())
+    }
+}
+
+/// A version's id as clients see it.
+pub fn shown_id(id: VersionId, imported_id: Option<&str>) -> String {
+    match (imported_id, id) {
+        (Some(text), _) => text.into(),
+        (None, VersionId::NULL) => "null".into(),
+        (None, id) => id.to_string(),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +81,15 @@ pub struct Etag {
     pub parts: u16,
 }
 
+impl Etag {
+    /// `None` unless it would be shown just so.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (md5, parts) = text.split_once('-').unwrap_or((text, "0"));
+        let etag = Self { md5: hex::FromHex::from_hex(md5).ok()?, parts: parts.parse().ok()? };
+        (etag.to_string() == text).then_some(etag)
+    }
+}
+
 /// Without quotes.
 impl fmt::Display for Etag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -96,6 +126,9 @@ pub struct Upload {
     pub started: Timestamp,
     pub checksum: Option<ChecksumKind>,
     pub attributes: Attributes,
+    /// The steady clock at its commit, from which lifecycle rules count. `None` if unknown.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub steady_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,4 +142,14 @@ pub struct Part {
     /// The key versions that its chunks were written under. Empty if unknown.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub key_versions: BTreeSet<KeyVersion>,
+    /// S3's default one, if the upload named no algorithm and the part came with another.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub second_checksum: Option<Checksum>,
+}
+
+impl Part {
+    pub fn checksum_in(&self, algorithm: Algorithm) -> Option<&Checksum> {
+        let mut both = self.checksum.iter().chain(&self.second_checksum);
+        both.find(|checksum| checksum.kind.algorithm == algorithm)
+    }
 }

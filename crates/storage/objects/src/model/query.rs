@@ -25,6 +25,12 @@ pub enum Query {
     /// Answered by a page of what the job exposed, from this cursor on.
     #[serde(with = "keyfall_types::only_v2")]
     Exposed((TenantId, Exposure, Position, Clock)),
+    /// Answered by [`crate::Lifecycle`].
+    #[serde(with = "keyfall_types::only_v5")]
+    Lifecycle(BucketName),
+    /// Answered by a list of [`crate::CorsRule`]s.
+    #[serde(with = "keyfall_types::only_v5")]
+    Cors(BucketName),
 }
 
 /// What a reader wants to know beyond a version's metadata.
@@ -94,13 +100,18 @@ impl Query {
         match self {
             Self::List(listing) => Some(listing.bucket.clone()),
             Self::Version { name, .. } | Self::Upload { name, .. } => Some(BucketName::of(name)),
-            Self::Home(_) | Self::Buckets { .. } | Self::Chunks(..) | Self::Exposed(_) => None,
+            Self::Home(_)
+            | Self::Lifecycle(_)
+            | Self::Cors(_)
+            | Self::Buckets { .. }
+            | Self::Chunks(..)
+            | Self::Exposed(_) => None,
         }
     }
 
     pub fn position(&self) -> Position {
         match self {
-            Self::Home(bucket) => bucket.home(),
+            Self::Home(bucket) | Self::Lifecycle(bucket) | Self::Cors(bucket) => bucket.home(),
             Self::Exposed((_, _, from, _)) => from.clone(),
             Self::Buckets { from, .. } | Self::List(Listing { from, .. }) => from.clone(),
             Self::Version { name, .. } | Self::Chunks(name, _) | Self::Upload { name, .. } => {

@@ -8,7 +8,9 @@ use keyfall_proto::exposure::ExposedPage;
 use keyfall_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, ChecksumKind, Etag, Home, Part, Piece, Upload, Version};
+use crate::{
+    Checksum, ChecksumKind, CorsRule, Etag, Home, Lifecycle, Part, Piece, Upload, Version, shown_id,
+};
 
 pub type Reply = Result<Answer, Refusal>;
 
@@ -41,6 +43,10 @@ pub enum Refusal {
     InvalidPart,
     #[error("The version was deleted while it was being read.")]
     ChunksGone,
+    #[error("The bucket's versioning was changed meanwhile. Try again.")]
+    VersioningChanged,
+    #[error("The key has another version with that id, which an import does not replace.")]
+    IdTaken,
 }
 
 macro_rules! answers {
@@ -81,6 +87,8 @@ answers! {
     Upload(UploadPage),
     Page(Page),
     Exposed(ExposedPage),
+    Lifecycle(Lifecycle),
+    Cors(Vec<CorsRule>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,12 +102,24 @@ pub enum Installed {
     Superseded,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changed {
     /// The version that was made, amended or deleted, if the client should be told.
     pub version: Option<VersionId>,
     pub delete_marker: bool,
     pub modified: Timestamp,
+    /// As in the bucket's [`crate::BucketConfig`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub lifecycle: Option<u64>,
+    /// As in a [`Version`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub imported_id: Option<String>,
+}
+
+impl Changed {
+    pub fn shown_id(&self) -> Option<String> {
+        self.version.map(|id| shown_id(id, self.imported_id.as_deref()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +132,9 @@ pub struct Found {
     /// `None` if no bytes were wanted, or if the object lacks them.
     pub selected: Option<Selected>,
     pub manifest: Vec<Part>,
+    /// As in the bucket's [`crate::BucketConfig`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub lifecycle: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,9 +186,12 @@ pub enum Item {
         latest: bool,
         modified: Timestamp,
         object: Option<Summary>,
-        /// For the null version, whose id may come to mean another: one that keeps its place.
+        /// For a version whose id does not tell its place once it is gone: an id that does.
         #[serde(default, with = "keyfall_types::since_v2")]
         marker: Option<VersionId>,
+        /// As in a [`Version`].
+        #[serde(default, with = "keyfall_types::since_v5")]
+        imported_id: Option<String>,
     },
     Upload {
         id: UploadId,

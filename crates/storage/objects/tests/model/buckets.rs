@@ -77,7 +77,15 @@ fn deleting_a_bucket_releases_its_unfinished_uploads() {
         let (key, upload) = (format!("z{index}"), UploadId([1; 16]));
         let attributes = Attributes::default();
         ranges
-            .change(&key, ObjectChange::StartUpload { upload, checksum: None, attributes })
+            .change(
+                &key,
+                ObjectChange::StartUpload {
+                    upload,
+                    checksum: None,
+                    attributes,
+                    keeps_steady_time: true,
+                },
+            )
             .unwrap();
         let body = ranges.body(&[5]);
         ranges.change(&key, ObjectChange::PutPart { upload, number: 1, body }).unwrap();

@@ -27,7 +27,15 @@ fn download(ranges: &Ranges, selected: Selected) -> Result<Vec<(ChunkId, u32)>, 
 fn upload_parts(ranges: &mut Ranges, parts: &[Vec<u32>]) -> Vec<Written> {
     let attributes = Attributes::default();
     ranges
-        .change("a", ObjectChange::StartUpload { upload: UPLOAD, checksum: None, attributes })
+        .change(
+            "a",
+            ObjectChange::StartUpload {
+                upload: UPLOAD,
+                checksum: None,
+                attributes,
+                keeps_steady_time: true,
+            },
+        )
         .unwrap();
     (1..).zip(parts).map(|(number, lengths)| put_part(ranges, number, lengths)).collect()
 }

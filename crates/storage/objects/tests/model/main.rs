@@ -4,6 +4,8 @@ mod buckets;
 mod contents;
 mod exposed;
 mod formats;
+mod imports;
+mod lifecycle;
 mod locks;
 mod ranges;
 mod versions;

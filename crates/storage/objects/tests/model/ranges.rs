@@ -122,13 +122,14 @@ impl Ranges {
             written,
             md5: u128::from(self.writes).to_be_bytes(),
             checksum: None,
+            second_checksum: None,
             key_versions: Default::default(),
         }
     }
 
     pub fn commit(&mut self) -> Commit {
         self.writes += 1;
-        Commit { nonce: self.writes, ..Commit::default() }
+        Commit { nonce: self.writes, keeps_steady_time: true, ..Commit::default() }
     }
 
     pub fn put(&mut self, key: &str, lock: Lock) -> Result<Changed, Refusal> {

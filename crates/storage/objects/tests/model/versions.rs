@@ -17,6 +17,7 @@ const KEYS: &str = "[ab/\0]{1,3}";
 #[derive(Clone, Debug)]
 enum Step {
     Put(String),
+    PutWithChosenId(String),
     Delete(String),
     DeleteVersion(Index),
     SetVersioning(bool),
@@ -27,6 +28,7 @@ enum Step {
 fn steps() -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![
         6 => KEYS.prop_map(Step::Put),
+        2 => KEYS.prop_map(Step::PutWithChosenId),
         2 => KEYS.prop_map(Step::Delete),
         2 => any::<Index>().prop_map(Step::DeleteVersion),
         1 => any::<bool>().prop_map(Step::SetVersioning),
@@ -47,7 +49,7 @@ struct Model {
 }
 
 impl Model {
-    fn push(&mut self, key: String, changed: Changed, is_object: bool) {
+    fn push(&mut self, key: String, changed: &Changed, is_object: bool) {
         let id = changed.version.unwrap_or(VersionId::NULL);
         assert_eq!(id != VersionId::NULL, self.versioning == Versioning::Enabled);
         let versions = self.keys.entry(key).or_default();
@@ -60,10 +62,21 @@ impl Model {
     fn step(&mut self, ranges: &mut Ranges, step: Step) {
         match step {
             Step::Put(key) => {
-                self.push(key.clone(), ranges.put(&key, Lock::default()).unwrap(), true)
+                self.push(key.clone(), &ranges.put(&key, Lock::default()).unwrap(), true)
+            }
+            Step::PutWithChosenId(key) => {
+                let (body, attributes) = (ranges.body(&[10]), Attributes::default());
+                let chosen_id = Some(VersionId(body.md5));
+                let commit = Commit { chosen_id, ..ranges.commit() };
+                let changed = ranges.change(&key, ObjectChange::Put { body, attributes, commit });
+                if self.versioning != Versioning::Enabled {
+                    return assert_eq!(changed, Err(Refusal::VersioningChanged));
+                }
+                assert_eq!(changed.clone().unwrap().version, chosen_id);
+                self.push(key, &changed.unwrap(), true);
             }
             Step::Delete(key) => {
-                self.push(key.clone(), ranges.delete(&key, None, false).unwrap(), false)
+                self.push(key.clone(), &ranges.delete(&key, None, false).unwrap(), false)
             }
             Step::DeleteVersion(index) => {
                 let all = self.list(Listed::Versions, "", "");

@@ -10,14 +10,17 @@ use keyfall_member::{FakeHandle, Member};
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::chunk::{Owner, WriteId};
+use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
+use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{GroupMember, Node, NodeKind};
-use keyfall_store::{Admission, Store};
+use keyfall_store::{Admission, Place, SegmentId, Store};
 use keyfall_types::{KeyVersion, Start, TenantId};
 
 use super::*;
 use crate::duty::Condition;
-use crate::wire::{CompareCopies, Comparison, InspectCopies};
+use crate::wire::{
+    CompareCopies, Comparison, FetchCopies, InspectCopies, LocateCopies, LocatedCopy,
+};
 
 const ME: NodeId = NodeId(1);
 const KEY_NODE: NodeId = NodeId(10);
@@ -80,9 +83,43 @@ async fn a_fill_notices_the_restart_of_its_source() {
             view.nodes[&peer].start.0 += 1;
             let start = Some(view.nodes[&peer].start);
             control.publish(view);
-            async move { Ok(Comparison { slices: Vec::new(), has_unread_segments: false, start }) }
+            async move {
+                Ok(Comparison {
+                    slices: Vec::new(),
+                    has_unread_segments: false,
+                    start,
+                    has_recovered: true,
+                })
+            }
         });
     }
     let filled = repair.fill(GROUP, &group(1, [1, 2, 3])).await;
     assert!(matches!(filled, Err(RepairError::Restarted(_))), "{filled:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_asks_in_file_order_for_many_copies_at_once_and_for_revoked_ones_last() {
+    let (repair, _control, network) = start().await;
+    let (source, fetches) =
+        (network.join(NodeId(2), Role::Storage), watch::Sender::new(Vec::new()));
+    source.handle(|_, _: CompareCopies| async {
+        let slices = (0..200).collect();
+        Ok(Comparison { slices, has_unread_segments: false, start: None, has_recovered: true })
+    });
+    let locate = |slice: u8| {
+        let chunk =
+            ChunkRef { id: ChunkId([slice; 16]), group: GROUP, digest: Default::default(), len: 1 };
+        let place = Place { segment: SegmentId(1), offset: u32::from(!slice) };
+        LocatedCopy { content: chunk.into(), place, bytes: 300, is_revoked: slice >= 150 }
+    };
+    source.handle(move |_, call: LocateCopies| async move {
+        call.slices.into_iter().map(locate).collect()
+    });
+    let seen = fetches.clone();
+    source.handle(move |_, FetchCopies { chunks, .. }| {
+        seen.send_modify(|seen| seen.push(Vec::from_iter(chunks.iter().map(|id| id.0[0]))));
+        async move { chunks.iter().map(|_| Err(StoreError::NotHere)).collect() }
+    });
+    BulkCopy::new(&repair, GROUP).take_from(NodeId(2), GroupEpoch(1)).await.unwrap();
+    assert_eq!(*fetches.borrow(), [Vec::from_iter((0..150).rev().chain((150..200).rev()))]);
 }

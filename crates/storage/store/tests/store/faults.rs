@@ -12,7 +12,7 @@ use keyfall_net::memory::Network;
 use keyfall_proto::keys::FindFingerprints;
 use keyfall_proto::standing::Work;
 use keyfall_proto::store::StoreError;
-use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
+use keyfall_store::{Admission, Phase, SegmentKey, Store};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Start};
 
 use crate::fixture::*;
@@ -455,10 +455,10 @@ async fn the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
 async fn a_start_on_a_full_disk_first_gives_up_the_ballast() {
     let disk = Node::new().await.disk.crash();
     let (shared, free_bytes) = (Arc::new(disk.clone()) as _, || disk.space().unwrap().free_bytes);
-    release_ballast_if_full(&shared).await.unwrap();
+    keyfall_disk::Ballast::open(&shared).unwrap();
     assert!(disk.files().contains_key("ballast"));
     disk.set_capacity(DISK_BYTES - free_bytes());
-    release_ballast_if_full(&shared).await.unwrap();
+    keyfall_disk::Ballast::open(&shared).unwrap();
     assert!(free_bytes() > 0);
 }
 

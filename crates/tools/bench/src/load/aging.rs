@@ -31,7 +31,7 @@ pub fn range_scale(objects: u64, nodes: u64) -> f64 {
 pub fn with_warm_up(args: &RunArgs) -> Result<(RunArgs, Duration)> {
     let warm_up = args.data.aged.map_or(Duration::ZERO, |_| WARM_UP);
     ensure!(
-        warm_up.is_zero() || args.write_to == WriteTo::Existing,
+        warm_up.is_zero() || matches!(args.write_to, WriteTo::Existing | WriteTo::Shared),
         "--aged overwrites objects; leave --write-to out"
     );
     let mut args = args.clone();

@@ -12,16 +12,19 @@ use tokio::time::{Instant, sleep};
 use super::dataset::{Dataset, Place};
 use super::sender::Plan;
 use super::transfer::{self, Failure};
+use crate::args::DataArgs;
 use crate::results::Checks;
 use crate::target::Target;
 
 const ATTEMPTS: u32 = 7;
 const PRELOADED_GENERATION: u64 = 0;
+/// A preload finishes so many objects before it begins the next, so at most one block is half done.
+const BLOCK_OBJECTS: u64 = 16_384;
 /// So that a dead cluster ends the read-back soon.
 const MAX_READ_BACK_FAILURES: u64 = 100;
 
-pub async fn preload(target: &Target, dataset: &Dataset, parallel: usize) -> Result<()> {
-    let started = Instant::now();
+pub async fn preload(target: &Target, dataset: &Dataset, args: &DataArgs) -> Result<()> {
+    let (started, parallel) = (Instant::now(), args.parallel as usize);
     let buckets: Vec<_> = dataset
         .own_tenants()
         .flat_map(|tenant| dataset.buckets(tenant).map(move |bucket| (tenant, bucket)))
@@ -30,21 +33,56 @@ pub async fn preload(target: &Target, dataset: &Dataset, parallel: usize) -> Res
         .map(|(tenant, (bucket, held))| create_bucket(target, tenant, bucket, held));
     created.buffer_unordered(parallel).try_collect::<()>().await?;
 
-    let attempts = Cell::new(0);
-    let mut written = stream::iter(dataset.own_objects())
-        .map(|object| {
-            write(target, dataset.place(object), dataset.preloaded_size(object), &attempts)
-        })
-        .buffer_unordered(parallel);
-    let (mut objects, mut bytes) = (0, 0);
-    while let Some(size) = written.try_next().await? {
-        objects += 1;
-        bytes += size;
+    let (attempts, mut objects, mut bytes) = (&Cell::new(0), 0, 0);
+    let count = dataset.own_object_count();
+    let resumed_at =
+        if args.resume { Some(last_begun_block(target, dataset).await?) } else { None };
+    for block in resumed_at.unwrap_or(0)..count.div_ceil(BLOCK_OBJECTS) {
+        // The next block may have begun too, though its first object is missing.
+        let may_exist = resumed_at.is_some_and(|first| block <= first + 1);
+        let write_nth = async |nth| {
+            let object = dataset.own_object(nth);
+            if may_exist && exists(target, dataset.place(object)).await? {
+                return Ok(None);
+            }
+            write(target, dataset.place(object), dataset.preloaded_size(object), attempts)
+                .await
+                .map(Some)
+        };
+        let in_block = block * BLOCK_OBJECTS..count.min((block + 1) * BLOCK_OBJECTS);
+        let mut written = stream::iter(in_block).map(write_nth).buffer_unordered(parallel);
+        while let Some(size) = written.try_next().await? {
+            objects += u64::from(size.is_some());
+            bytes += size.unwrap_or(0);
+        }
     }
     let seconds = started.elapsed().as_secs_f64();
     let (bytes, retries) = (ByteSize(bytes).display().si(), attempts.get() - objects);
     eprintln!("preloaded {objects} objects, {bytes}, in {seconds:.1} s, with {retries} retries");
     Ok(())
+}
+
+/// The last block whose first object exists, or else the first block.
+async fn last_begun_block(target: &Target, dataset: &Dataset) -> Result<u64> {
+    let (mut begun, mut not_begun) = (0, dataset.own_object_count().div_ceil(BLOCK_OBJECTS));
+    while begun + 1 < not_begun {
+        let middle = u64::midpoint(begun, not_begun);
+        match exists(target, dataset.place(dataset.own_object(middle * BLOCK_OBJECTS))).await? {
+            true => begun = middle,
+            false => not_begun = middle,
+        }
+    }
+    Ok(begun)
+}
+
+async fn exists(target: &Target, Place { tenant, bucket, key, .. }: Place) -> Result<bool> {
+    let look = || async {
+        match target.client(tenant).head(&bucket, &key, None).await {
+            Err(error) if error.status() == Some(404) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
+    };
+    with_retries(look).await.with_context(|| format!("cannot tell whether {bucket}/{key} exists"))
 }
 
 async fn create_bucket(target: &Target, tenant: u64, bucket: String, held: bool) -> Result<()> {
@@ -73,7 +111,7 @@ async fn write(target: &Target, place: Place, size: u64, attempts: &Cell<u64>) -
 
 /// Tells a forgotten preload apart from lost data, before the run.
 pub async fn confirm_preloaded(target: &Target, dataset: &Dataset) -> Result<()> {
-    let place = dataset.place(dataset.own_objects().last().unwrap_or_default());
+    let place = dataset.place(dataset.own_objects().next_back().unwrap_or_default());
     let read =
         || async { transfer::read(&target.client(place.tenant), &place, None, 0..=u64::MAX).await };
     with_retries(read).await.context(

@@ -2,6 +2,7 @@
 //!
 //! Preloaded objects are numbered: first the large tenant's, then each small tenant's. Any machine may
 //! read an object, but only its owner writes it, so its generations are written in rising order.
+//! `shared` has the exception.
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -57,12 +58,31 @@ impl Dataset {
         std::iter::once(LARGE_TENANT).chain(small)
     }
 
-    pub fn own_objects(&self) -> impl Iterator<Item = u64> {
-        let large = (self.args.machine..self.args.objects).step_by(self.args.machines as usize);
-        let by_turns = move |nth| {
-            self.own_tenants().skip(1).map(move |tenant| self.first_object(tenant) + nth)
-        };
-        large.chain((0..self.args.small_objects).flat_map(by_turns))
+    fn own_large_objects(&self) -> u64 {
+        (self.args.objects - self.args.machine).div_ceil(self.args.machines)
+    }
+
+    fn own_small_tenants(&self) -> u64 {
+        self.small_tenants.saturating_sub(self.args.machine).div_ceil(self.args.machines)
+    }
+
+    pub fn own_object_count(&self) -> u64 {
+        self.own_large_objects() + self.own_small_tenants() * self.args.small_objects
+    }
+
+    /// First the large tenant's, and then the small tenants' by turns.
+    pub fn own_object(&self, nth: u64) -> u64 {
+        let (DataArgs { machine, machines, .. }, tenants) = (&self.args, self.own_small_tenants());
+        match nth.checked_sub(self.own_large_objects()) {
+            None => machine + machines * nth,
+            Some(nth) => {
+                self.first_object(1 + machine + machines * (nth % tenants)) + nth / tenants
+            }
+        }
+    }
+
+    pub fn own_objects(&self) -> impl DoubleEndedIterator<Item = u64> {
+        (0..self.own_object_count()).map(|nth| self.own_object(nth))
     }
 
     pub fn draw_read(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {
@@ -76,7 +96,7 @@ impl Dataset {
     /// One of this machine's own objects: a small tenant's if `small` and it has any.
     pub fn draw_write(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {
         let DataArgs { machine, machines, objects, small_objects, .. } = self.args;
-        let own_small_tenants = self.small_tenants.saturating_sub(machine).div_ceil(machines);
+        let own_small_tenants = self.own_small_tenants();
         if small && own_small_tenants > 0 {
             let tenant = 1 + machine + machines * rng.random_range(0..own_small_tenants);
             return self.first_object(tenant) + rng.random_range(0..small_objects);
@@ -103,7 +123,7 @@ impl Dataset {
         let (machine, hash) = (self.args.machine, scatter(generation));
         let key = match write_to {
             WriteTo::Sequential => format!("seq/{generation:017}-{machine}"),
-            WriteTo::New | WriteTo::Existing => format!("{hash:016x}-{machine}"),
+            WriteTo::New | WriteTo::Existing | WriteTo::Shared => format!("{hash:016x}-{machine}"),
         };
         self.place_at(tenant, key, scatter(hash))
     }

@@ -6,6 +6,7 @@ mod choice;
 mod dataset;
 mod known_writes;
 mod sender;
+mod shared;
 mod transfer;
 
 use std::sync::Arc;
@@ -59,7 +60,7 @@ pub async fn preload(args: &DataArgs, api: &dyn Jobs) -> Result<()> {
             .await
             .context("cannot change the cluster's settings")?;
     }
-    bulk::preload(&target, &dataset, args.parallel as usize).await
+    bulk::preload(&target, &dataset, args).await
 }
 
 pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
@@ -79,7 +80,8 @@ pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
     let (clock, cpu_before) = (Clock::new(args.start_at)?, cpu_time_s());
     let plan = Arc::new(Plan {
         args: args.clone(),
-        known_writes: KnownWrites::new(&dataset),
+        known_writes: KnownWrites::new(&args.data),
+        sightings: Default::default(),
         dataset,
         clock,
     });

@@ -13,8 +13,9 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Clock;
-use super::dataset::Dataset;
+use super::dataset::{Dataset, Place};
 use super::known_writes::{KnownWrites, LastingWrite};
+use super::shared::{SHARED_OBJECTS, Sightings};
 use super::transfer::{self, Failure};
 use crate::args::{RunArgs, WriteTo};
 use crate::results::{Results, Second, Tally};
@@ -31,6 +32,7 @@ pub struct Plan {
     pub args: RunArgs,
     pub dataset: Dataset,
     pub known_writes: KnownWrites,
+    pub sightings: Sightings,
     pub clock: Clock,
 }
 
@@ -44,6 +46,24 @@ impl Plan {
                 cores.min((self.requests_per_s() / REQUESTS_PER_THREAD_S).ceil() as u64),
             ),
         }
+    }
+
+    fn is_shared(&self, object: u64) -> bool {
+        self.args.write_to == WriteTo::Shared && object < SHARED_OBJECTS.min(self.args.data.objects)
+    }
+
+    /// Notes what a request that has just ended wrote or read.
+    fn saw(&self, object: u64, generation: u64, began: Instant) -> Result<(), Failure> {
+        if !self.is_shared(object) {
+            self.known_writes.saw(object, generation);
+            return Ok(());
+        }
+        // Of its generations, only the preloaded one is known to be older than others.
+        self.known_writes.saw(object, generation.min(1));
+        self.sightings.note(object, generation, began).then_some(()).ok_or_else(|| {
+            let Place { bucket, key, .. } = self.dataset.place(object);
+            Failure::Wrong(format!("{bucket}/{key}: generation {generation} after it was replaced"))
+        })
     }
 
     fn others(&self) -> f64 {
@@ -170,21 +190,26 @@ impl Sender {
         let Plan { args, dataset, known_writes, .. } = &*self.plan;
         let object =
             dataset.draw_read(&mut *self.rng.borrow_mut(), args.keys, planned.for_small_tenant);
-        let place = dataset.place(object);
+        let (place, began) = (dataset.place(object), Instant::now());
         let generations = known_writes.newest(object)..=u64::MAX;
         let content =
             transfer::read(&self.target.client(place.tenant), &place, None, generations).await?;
-        known_writes.saw(object, content.generation());
+        self.plan.saw(object, content.generation(), began)?;
         Ok(content.size())
     }
 
     async fn write(&self, planned: PlannedRequest) -> Result<u64, Failure> {
-        let Plan { args, dataset, known_writes, clock } = &*self.plan;
+        let Plan { args, dataset, known_writes, clock, .. } = &*self.plan;
         let draw =
             || dataset.draw_write(&mut *self.rng.borrow_mut(), args.keys, planned.for_small_tenant);
-        let attempts = if args.write_to == WriteTo::Existing { CLAIM_ATTEMPTS } else { 0 };
-        let existing =
-            std::iter::repeat_with(draw).take(attempts).find(|&object| known_writes.claim(object));
+        let overwrites = matches!(args.write_to, WriteTo::Existing | WriteTo::Shared);
+        let attempts = if overwrites { CLAIM_ATTEMPTS } else { 0 };
+        let popular =
+            dataset.draw_read(&mut *self.rng.borrow_mut(), args.keys, planned.for_small_tenant);
+        let existing = Some(popular).filter(|object| self.plan.is_shared(*object)).or_else(|| {
+            std::iter::repeat_with(draw).take(attempts).find(|&object| known_writes.claim(object))
+        });
+        let began = Instant::now();
         let generation = known_writes.next_generation(clock.unix_us(planned.scheduled));
         let place = match existing {
             Some(object) => dataset.place(object),
@@ -196,7 +221,7 @@ impl Sender {
         if let Some(object) = existing {
             match &written {
                 Ok(_) => {
-                    known_writes.saw(object, generation);
+                    self.plan.saw(object, generation, began)?;
                     known_writes.release(object);
                 }
                 Err(error) if error.may_have_applied() => {}

@@ -26,6 +26,9 @@ const FIRST_GROUP_ID: u32 = 41_000;
 pub struct Node {
     pub name: String,
     pub role: Role,
+    /// Empty with a released binary.
+    #[serde(default)]
+    pub zone: String,
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
     pub s3_url: Option<String>,

@@ -18,6 +18,14 @@ pub struct Cut {
     pub replies: bool,
 }
 
+#[derive(Clone, Copy)]
+pub enum Packets {
+    All,
+    OneInFive,
+    /// As where jumbo frames meet a switch that is not set up for them. Handshakes still pass.
+    Large,
+}
+
 pub async fn set_up() -> Result<()> {
     execute(Command::new("ip").args(["link", "set", "lo", "up"])).await?.success()?;
     nft("table ip nodes { chain label { type filter hook output priority 0; }; }".into()).await
@@ -32,15 +40,24 @@ pub async fn watch_group(group_id: u32, number: u32) -> Result<()> {
     nft(rule("original", number) + &rule("reply", number << 8)).await
 }
 
-/// Packets are dropped as they arrive, so that their sender notices nothing.
 pub async fn partition(name: &str, cuts: &[Cut]) -> Result<()> {
+    lose(name, cuts, Packets::All).await
+}
+
+/// Packets are dropped as they arrive, so that their sender notices nothing.
+pub async fn lose(name: &str, cuts: &[Cut], packets: Packets) -> Result<()> {
+    let condition = match packets {
+        Packets::All => "",
+        Packets::OneInFive => "numgen random mod 5 0",
+        Packets::Large => "meta length > 4000",
+    };
     let mut rules = String::new();
     for cut in cuts {
         for (direction, _) in
             [("original", cut.calls), ("reply", cut.replies)].iter().filter(|(_, lost)| *lost)
         {
             rules += &format!(
-                "ct direction {direction} ct mark {} drop; ",
+                "ct direction {direction} ct mark {} {condition} drop; ",
                 cut.caller | cut.callee << 8
             );
         }

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use super::{Kind, commands, refusal, sick, slips};
+use super::{Kind, commands, outages, refusal, sick, slips};
 use crate::cluster::network::{self, Cut};
 use crate::cluster::{Node, Role, disk};
 use crate::context::Context;
@@ -99,7 +99,16 @@ pub async fn inject(
         | Kind::StaysFull
         | Kind::UnreadableFile
         | Kind::StrayFile
+        | Kind::Stalls
+        | Kind::PacketLoss
+        | Kind::LargePacketsLost
+        | Kind::TakesNoCalls
+        | Kind::CutFromSome
+        | Kind::SlowSyncs
         | Kind::CutLink => sick::inject(context, kind, victims, rng).await?,
+        Kind::TwoDown | Kind::ZoneDown | Kind::LimpBesideDead => {
+            outages::inject(context, kind, victims, rng).await?
+        }
     }
     if matches!(
         kind,

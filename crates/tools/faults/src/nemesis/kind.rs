@@ -92,6 +92,24 @@ pub enum Kind {
     StrayFile,
     /// Its link to one other node is cut that long, one way or both
     CutLink,
+    /// It runs for 50 ms in every 200 that long
+    Stalls,
+    /// A fifth of its packets are lost that long
+    PacketLoss,
+    /// Its large packets are lost that long
+    LargePacketsLost,
+    /// Storage nodes' calls to it are lost that long
+    TakesNoCalls,
+    /// It is cut off from two storage nodes that long
+    CutFromSome,
+    /// Each of its syncs takes 400 ms that long
+    SlowSyncs,
+    /// Two storage nodes are dead, frozen or cut off that long
+    TwoDown,
+    /// So is a whole zone, with its key nodes. Needs --zones
+    ZoneDown,
+    /// One storage node is dead that long, and another half works
+    LimpBesideDead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -102,6 +120,8 @@ pub enum Family {
     Slips,
     /// A node that runs but cannot do its work
     Sickness,
+    /// Several nodes at once, until a job has finished
+    Outages,
 }
 
 impl Kind {
@@ -118,9 +138,18 @@ impl Kind {
             | Self::FullDisks
             | Self::AllClocks => Family::Slips,
             Self::StaysFull | Self::StrayFile | Self::CutLink => Family::Sickness,
-            _ if self.needs_strace() => Family::Sickness,
+            Self::TwoDown | Self::ZoneDown | Self::LimpBesideDead => Family::Outages,
+            _ if self.needs_strace() || self.is_limp() => Family::Sickness,
             _ => Family::Failures,
         }
+    }
+
+    pub fn is_limp(self) -> bool {
+        super::limps::KINDS.contains(&self)
+    }
+
+    fn outlasts_a_job(self) -> bool {
+        matches!(self.family(), Family::Sickness | Family::Outages)
     }
 
     pub fn needs_strace(self) -> bool {
@@ -133,12 +162,16 @@ impl Kind {
                 | Self::ReadOnly
                 | Self::DiskGone
                 | Self::UnreadableFile
+                | Self::SlowSyncs
+                | Self::LimpBesideDead
         )
     }
 
     pub fn needs_root(self) -> bool {
         self.is_network()
             || self.needs_strace()
+            || self.is_limp()
+            || self.family() == Family::Outages
             || self.falsifies_clock()
             || matches!(
                 self,
@@ -166,6 +199,9 @@ impl Kind {
             | Self::Commands
             | Self::KillPair
             | Self::HastyEviction
+            | Self::TwoDown
+            | Self::ZoneDown
+            | Self::LimpBesideDead
             | Self::AllClocks => role == Role::Storage,
             Self::Replace => role != Role::Storage,
             Self::OldBackup => role == Role::Key,
@@ -176,7 +212,7 @@ impl Kind {
 
     /// Whether no other fault may be in force meanwhile.
     pub fn comes_alone(self) -> bool {
-        self.family() == Family::Sickness
+        self.outlasts_a_job()
             || matches!(
                 self,
                 Self::RestartAll
@@ -199,8 +235,7 @@ impl Kind {
 
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
-        self.family() == Family::Sickness
-            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
+        self.outlasts_a_job() || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
     }
 
     /// Whether the operator puts other files in the node's data directory.

@@ -8,6 +8,8 @@ mod commands;
 mod deletion;
 mod inject;
 mod kind;
+mod limps;
+mod outages;
 mod refusal;
 mod sick;
 mod slips;
@@ -133,7 +135,11 @@ impl Lane<'_> {
             }
             Kind::FullDisks => free.len(),
             Kind::MissingMounts => rng.random_range(free.len() / 2 + 1..=free.len()),
-            Kind::StalePair | Kind::KillPair => 2,
+            Kind::StalePair | Kind::KillPair | Kind::TwoDown | Kind::LimpBesideDead => 2,
+            Kind::ZoneDown => {
+                let is_there = |node: &Node| free.first().is_some_and(|it| it.zone == node.zone);
+                return context.cluster.nodes().into_iter().filter(is_there).collect();
+            }
             Kind::StaleTrio | Kind::HastyEviction => 3,
             _ => 1,
         });

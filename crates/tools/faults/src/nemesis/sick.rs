@@ -13,8 +13,8 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use super::Kind;
 use super::inject::{cuts, draw_losses};
+use super::{Kind, limps};
 use crate::cluster::sickness::{CHANGES, HANG, LOOKUPS, READS, SYNCS, SickDisk};
 use crate::cluster::{Node, disk, network};
 use crate::context::{Context, SWEPT_TENANTS};
@@ -33,9 +33,10 @@ struct Status {
 }
 
 #[derive(Debug, Deserialize)]
-struct Blocker {
+pub struct Blocker {
     kind: String,
     node: Option<String>,
+    pub object: Option<serde_json::Value>,
     advice: String,
 }
 
@@ -62,6 +63,9 @@ pub async fn inject(
             disk::free_space(&node.data_dir).await
         }
         Kind::StrayFile => add_stray_file(context, node, rng).await,
+        _ if kind.is_limp() => {
+            limps::during(context, kind, node, rng, await_job(context, victims)).await
+        }
         _ => sicken_disk(context, kind, node, rng).await,
     }
 }
@@ -144,7 +148,7 @@ async fn restart_sometimes(context: &Context<'_>, node: &Node, rng: &mut SmallRn
 }
 
 /// As a service manager would.
-async fn keep_running(context: &Context<'_>, node: &Node) -> Result<Infallible> {
+pub async fn keep_running(context: &Context<'_>, node: &Node) -> Result<Infallible> {
     loop {
         // The node may well refuse to start.
         let _ = context.cluster.start(node).await;
@@ -164,7 +168,7 @@ async fn endure(
 }
 
 /// Returns once a job has begun and ended. One that takes too long ends the round by itself.
-async fn await_job(context: &Context<'_>, sick: &[Node]) {
+pub async fn await_job(context: &Context<'_>, sick: &[Node]) {
     let (jobs, name) = (|| context.report.lock().jobs, &sick[0].name);
     let (goal, mut seen) = (jobs() + 2, jobs());
     // When a job last finished, or named the node; and for how many looks in a row it has.
@@ -190,7 +194,7 @@ async fn await_job(context: &Context<'_>, sick: &[Node]) {
     context.tally("jobs that finished beside a sick node", (seen >= goal).into());
 }
 
-async fn blockers(context: &Context<'_>) -> Vec<Blocker> {
+pub async fn blockers(context: &Context<'_>) -> Vec<Blocker> {
     let ask = async |tenant| context.cluster.cli.json::<Status>(&format!("status {tenant}")).await;
     let statuses = futures::future::join_all(SWEPT_TENANTS.map(ask)).await;
     statuses.into_iter().flatten().flat_map(|status| status.blockers).collect()

@@ -6,6 +6,7 @@ pub mod copies;
 mod garbage;
 mod key_states;
 mod large;
+mod lifecycle;
 mod members;
 mod retention;
 mod rotation;
@@ -32,6 +33,7 @@ pub async fn run(context: &Context<'_>, stop: &CancellationToken) -> Overwritten
         unless_stuck(context, "access keys", access::watch(context, stop)),
         unless_stuck(context, "buckets", buckets::watch(context, stop)),
         unless_stuck(context, "large objects", large::watch(context, stop)),
+        unless_stuck(context, "lifecycle rules", lifecycle::watch(context, stop)),
         unless_stuck(context, "members", members::watch(context, stop)),
         unless_stuck(context, "rotations", rotation::rotate(context, stop)),
         unless_stuck(context, "schedules", schedule::watch(context, stop)),
@@ -45,7 +47,8 @@ pub async fn prepare(context: &Context<'_>) -> Result<()> {
     retention::prepare(context).await?;
     access::prepare(context).await?;
     schedule::prepare(context).await?;
-    buckets::prepare(context).await
+    buckets::prepare(context).await?;
+    lifecycle::prepare(context).await
 }
 
 async fn unless_stuck(context: &Context<'_>, what: &str, watch: impl Future<Output = Result<()>>) {

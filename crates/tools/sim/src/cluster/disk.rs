@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Access, Disk, File, Job, MemoryDisk, Queue, Space};
+use keyfall_disk::{Access, Disk, File, Job, Ledger, MemoryDisk, Queue, Space};
 use keyfall_store::SegmentName;
 use tokio::time::sleep;
 
@@ -169,5 +169,9 @@ impl Disk for Mounted {
 
     fn space(&self) -> io::Result<Space> {
         self.files.space()
+    }
+
+    fn ledger(&self) -> Arc<Ledger> {
+        self.files.ledger()
     }
 }

@@ -1,6 +1,7 @@
 //! The simulated cluster, and the handles by which faults and oracles reach into it.
 
 mod control;
+mod defects;
 mod disk;
 mod moments;
 mod node;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::control::Control;
+pub use self::defects::Defect;
 pub use self::disk::{CAPACITY_BYTES, Drive, WHOLE_CAPACITY_BYTES};
 pub use self::moments::{Lag, Moment, Moments};
 pub use self::node::{CHUNK_BYTES, Crash, Node, ROOT_KEY, Started, Storage};
@@ -80,8 +82,8 @@ pub struct Cluster {
     /// The nodes whose reads were made to fail. A group may then have had to move without a chunk.
     pub failed_readers: Mutex<BTreeSet<NodeId>>,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
-    /// Groups that were moving while fewer than two members were up, and so may have left a chunk.
-    /// Each is listed until it neither moves nor is in doubt.
+    /// Groups that were moving while fewer than two members were up, or one had gone back by a
+    /// moment, and so may have left a chunk. Each is listed until it neither moves nor is in doubt.
     pub moved_from_few: Mutex<BTreeSet<GroupId>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,

@@ -12,6 +12,7 @@ use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::defects::BadLinks;
 use crate::world;
 
 /// A kind that has not been seen for this long is as rare as any.
@@ -42,6 +43,7 @@ pub struct Moments {
     last_replies: Mutex<HashMap<(NodeId, u64), Duration>>,
     announced: watch::Sender<Option<Moment>>,
     pub lags: Mutex<Vec<Lag>>,
+    pub(super) bad_links: Mutex<Vec<BadLinks>>,
 }
 
 fn hash(value: impl Hash) -> u64 {
@@ -73,7 +75,9 @@ impl Moments {
             lag.node.is_none_or(|node| nodes.contains(&node))
                 && hash((lag.salt, kind)).is_multiple_of(lag.one_in)
         };
-        self.lags.lock().iter().filter(hits).map(|lag| lag.by).sum()
+        let (lags, bad_links) = (self.lags.lock(), self.bad_links.lock());
+        let by_links = bad_links.iter().map(|links| links.lateness(&message));
+        lags.iter().filter(hits).map(|lag| lag.by).chain(by_links).sum()
     }
 
     pub fn has_answered_since(&self, node: NodeId, method: &str, since: Duration) -> bool {

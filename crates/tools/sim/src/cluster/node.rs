@@ -424,6 +424,8 @@ impl Node {
             genesis: None,
             admin: AdminConfig { listen, tokens: None },
             s3: Some(S3Config {
+                trusted_proxies: Vec::new(),
+                lifecycle_day: S3Config::whole_day(),
                 listen,
                 tls: false,
                 certificate: None,

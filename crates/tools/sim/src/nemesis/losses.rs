@@ -340,7 +340,12 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let is_removed = rand::random_bool(0.25);
     tracing::info!(path, offset, is_removed, "damaging a file");
     if is_removed {
-        files.remove(&path).and_then(|()| files.at(&folder_of(&path)).sync_dir()).ok()?;
+        files.remove(&path).ok()?;
+        // The node would refuse such a volume, so the operator vouches for it, as the refusal advises.
+        if ["control/superblock", "audit/superblock"].contains(&path.as_str()) {
+            files.create(&path, keyfall_disk::Access::Cached).ok()?;
+        }
+        files.at(&folder_of(&path)).sync_dir().ok()?;
     } else {
         files.flip_bit(&path, offset, rand::random_range(0..8));
     }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::losses::{Loss, Losses};
-pub use self::outage::outlast_an_outage;
+pub use self::outage::{outlast_a_defect, outlast_an_outage};
 use self::passing::Passing;
 pub use self::passing::heal;
 use crate::cluster::{Cluster, Node};

@@ -1,13 +1,15 @@
-//! Two storage nodes, or a zone, stay down until the cluster has done without them.
+//! Two storage nodes, or a zone, stay down until the cluster has done without them. Or one half
+//! works, alone or beside a dead one, until a job has ended.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::{COPIES, Membership};
 use keyfall_types::TenantId;
+use tokio::time::{sleep, timeout};
 
 use super::any_node;
-use crate::cluster::{Cluster, Crash, Node, until};
+use crate::cluster::{Cluster, Crash, Defect, Node, until};
 use crate::operator;
 
 /// Call it at rest, when every chunk has all its copies and so nothing can be lost. The job, the
@@ -36,6 +38,43 @@ pub async fn outlast_an_outage(cluster: &Arc<Cluster>, tenant: TenantId, limit: 
     let has_ended = until(limit, has_ended).await;
     assert!(has_ended, "P6: the outage holds up {:?}", cluster.state().destruction_gaps(tenant));
     lost.iter().for_each(|node| node.start(cluster));
+    true
+}
+
+/// Call it at rest. The job must end unaided, and no sound node may be sent away.
+pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: Duration) -> bool {
+    let (limping, other) = (any_node(cluster, 0.2), any_node(cluster, 0.0));
+    let dead = Some(other).filter(|other| other.id != limping.id && rand::random());
+    let mut victims = Vec::from_iter(dead.iter().chain([&limping]).cloned());
+    victims.retain(|node| !node.is_key_node());
+    if !can_do_without(cluster, &victims) {
+        return false;
+    }
+    cluster.trace.note(if dead.is_some() { "defect-beside-dead" } else { "lasting-defect" }, ());
+    dead.iter().for_each(|node| node.crash(cluster, Crash::random()));
+    let has_ended = || {
+        let view = cluster.control.view();
+        for node in cluster.storage_nodes() {
+            let stays = view.nodes[&node.id].membership == Membership::Member
+                && view.condition(node.id).limp.is_none_or(|limp| !limp.is_sickness);
+            let is_victim = victims.iter().any(|victim| victim.id == node.id);
+            assert!(stays || is_victim, "P6: the sound node {} is given up", node.id);
+        }
+        view.tenants[&tenant].job.is_none()
+    };
+    let job = async {
+        // As the command does, if it was talking to the node that limps.
+        while operator::reprotect(cluster, tenant).await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        until(limit, has_ended).await
+    };
+    let has_ended = tokio::select! {
+        never = Defect::random().afflict(cluster.clone(), limping) => match never {},
+        has_ended = timeout(limit, job) => has_ended == Ok(true),
+    };
+    assert!(has_ended, "P6: the defect holds up {:?}", cluster.state().destruction_gaps(tenant));
+    dead.iter().for_each(|node| node.start(cluster));
     true
 }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{a_while, any_node};
 use crate::cluster::{
-    CAPACITY_BYTES, Cluster, Crash, Lag, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
+    CAPACITY_BYTES, Cluster, Crash, Defect, Lag, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
 };
 use crate::world::State;
 use crate::{one_of, operator, pick, random_ms};
@@ -45,6 +45,8 @@ pub enum Passing {
     Cuts,
     /// It can call others, but takes no calls.
     Deafness,
+    /// It half works, in one of several ways.
+    Defect,
     Delay,
     Stragglers,
     /// Some kinds of message are late, to and from one node or all.
@@ -63,6 +65,8 @@ pub enum Passing {
     MovesWithFailedReads,
     /// From a slow disk, so that a copy is on its way while its key is destroyed.
     MovesDuringJob,
+    /// A disk crawls through a job, so that control moves groups off it.
+    Straggler,
     StartOnFullDisk,
     StartWithFailedSyncs,
     StartWithFailedRead,
@@ -196,6 +200,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         Isolation | CutFromControl | Cuts | Deafness | Delay | Stragglers | Loss => {
             upset_network(&cluster, node.id, fault).await
         }
+        Defect => half_work(&cluster, &node).await,
         SlowDisk => slow_disk(&node).await,
         StalledDisk => {
             *node.stalled_until.lock() = Instant::now() + LONGEST_STALL.mul_f64(rand::random())
@@ -216,6 +221,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         FullDisk | StartOnFullDisk => fill_disk(&files, capacity).await,
         SuddenMoves => move_groups(&cluster).await,
         MovesWithFailedReads => move_with_failed_reads(&cluster, &node).await,
+        Straggler => straggle(&cluster).await,
         MovesDuringJob => move_during_job(&cluster, &node).await,
     }
     // A failure of the disk that was swallowed shows only once the node's memory is gone.
@@ -279,6 +285,13 @@ fn set_slowest_job(node: &Node, ms: u64, on_whole_drive: bool) {
     }
 }
 
+async fn half_work(cluster: &Arc<Cluster>, node: &Arc<Node>) {
+    tokio::select! {
+        never = Defect::random().afflict(cluster.clone(), node.clone()) => match never {},
+        () = sleep(random_ms(0..=15_000)) => {}
+    }
+}
+
 async fn slow_disk(node: &Node) {
     set_slowest_job(node, rand::random_range(20..400), node.is_key_node() || rand::random());
     a_while().await;
@@ -317,6 +330,15 @@ async fn move_during_job(cluster: &Cluster, node: &Node) {
         _ = operator::reprotect(cluster, cluster.tenants()[0].id).await;
     };
     tokio::join!(slow_disk(node), move_groups(cluster), job);
+}
+
+async fn straggle(cluster: &Cluster) {
+    let node = any_node(cluster, 0.0);
+    set_slowest_job(&node, 100, false);
+    _ = operator::reprotect(cluster, cluster.tenants()[0].id).await;
+    set_slowest_job(&node, 1500, false);
+    sleep(random_ms(4000..=8000)).await;
+    set_slowest_job(&node, USUAL_JOB_MS, false);
 }
 
 async fn upset_network(cluster: &Cluster, node: NodeId, fault: Passing) {

@@ -146,7 +146,15 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");
     }
     for (id, group) in new.groups.iter().filter(|(_, group)| group.moving.is_some()) {
-        if new.witnesses_up(group).count() < MAJORITY && cluster.moved_from_few.lock().insert(*id) {
+        let is_relief = group.moving.is_some_and(|step| new.condition(step.from).behind);
+        if is_relief && old.groups.get(id) != Some(group) {
+            cluster.trace.note("relief", id);
+        }
+        let has_forgetful_member =
+            cluster.rolled_back.lock().is_some_and(|it| group.has_member(it));
+        let sources = group.witnesses().filter(|node| new.is_source(group, *node));
+        let are_few = sources.count() < MAJORITY || has_forgetful_member;
+        if are_few && cluster.moved_from_few.lock().insert(*id) {
             cluster.trace.note("move-from-few", id);
         }
     }
@@ -188,8 +196,14 @@ fn check_destruction(
             || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
         good + usize::from(may_have_lost_one) >= MAJORITY
     };
+    // Without a copy nothing says which chunk a piece was, so these are counted.
+    let mut written_off = view.written_off_chunks();
+    written_off.retain(|chunk| copies.piece_in(*chunk).is_none());
     for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {
         let found = copies.all_of(piece);
+        if found.is_empty() && written_off.pop_first().is_some() {
+            continue;
+        }
         assert!(copies.chunks_of(piece).iter().any(is_safe), "P4: {piece:?} has only {found:?}");
     }
 }

@@ -1,9 +1,6 @@
 //! Time and processes. Each process has a tokio runtime of its own, whose clock moves only while
 //! it runs. They take turns of one tick, after the story that directs them has had its own.
 
-mod clock;
-mod entropy;
-
 use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::pin::pin;
@@ -12,14 +9,13 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+pub use keyfall_replay::seed_this_thread;
+use keyfall_replay::{ELAPSED, SUSPENDED, WALL_AHEAD_MS};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{advance, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Span;
-
-use self::clock::{ELAPSED, SUSPENDED, WALL_AHEAD_MS};
-pub use self::entropy::seed_this_thread;
 
 /// A message takes at least this long, and no two running clocks differ by more.
 pub const TICK: Duration = Duration::from_millis(4);
@@ -169,10 +165,14 @@ impl Process {
         AbortOnDropHandle::new(self.0.handle.spawn(task)).await.ok().flatten()
     }
 
-    /// Calls `read` with this process's monotonic clock as tokio's.
+    /// Calls `read` with this process's monotonic clock as tokio's. That clock learns of a freeze
+    /// only at the process's next turn, so until then the boot clock tells leases of the missed time.
     pub fn by_its_clock<T>(&self, read: impl FnOnce() -> T) -> T {
         let _inside = self.0.handle.enter();
-        read()
+        let suspended = SUSPENDED.replace(SUSPENDED.get() + *self.0.missed.lock());
+        let value = read();
+        SUSPENDED.set(suspended);
+        value
     }
 
     fn take_turn(&self, runtime: &Runtime) {

@@ -349,3 +349,30 @@ fn a_node_that_sleeps_through_the_end_of_a_tenants_deletion_deletes_nothing_more
         }
     });
 }
+
+#[test]
+fn a_jump_of_every_clock_expires_nothing() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let day_ms = DAY_MS as u64;
+        let date = |days| {
+            format!("<Date>{}</Date>", Timestamp((Timestamp::now().0 / day_ms + days) * day_ms))
+        };
+        let rules = [("aged", "<Days>1</Days>".into()), ("dated", date(2u64)), ("past", date(0))];
+        let mut xml = String::from("<LifecycleConfiguration>");
+        for (key, when) in &rules {
+            send(&scene, request(Method::PUT, &name(PLAIN_BUCKET, key)).digested_body(""))
+                .await
+                .unwrap();
+            xml.extend(["<Rule><Status>Enabled</Status><Prefix>", key, "</Prefix>"]);
+            xml.extend(["<Expiration>", when, "</Expiration></Rule>"]);
+        }
+        set_clocks(&scene.cluster, false, 400 * DAY_MS);
+        sleep(Duration::from_secs(5)).await;
+        let put = Request::new(Method::PUT, PLAIN_BUCKET, "").query("lifecycle", "");
+        send(&scene, put.digested_body(xml + "</LifecycleConfiguration>")).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let listed = send(&scene, Request::new(Method::GET, PLAIN_BUCKET, "")).await.unwrap();
+        assert_eq!(elements(&listed.body, "Key"), ["aged", "dated"]);
+    });
+}

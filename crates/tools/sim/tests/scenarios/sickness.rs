@@ -275,7 +275,11 @@ fn a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data() {
     simulate(async {
         let scene = Scene::of(4).await;
         let old = scene.put(&name(PLAIN_BUCKET, "old")).await;
-        let (members, others) = scene.placement(old.group);
+        let (mut members, others) = scene.placement(old.group);
+        // The range would take no writes if it had both the barred node and the one that is cut off.
+        let directory = scene.cluster.state().directory;
+        let range = directory.onward_from(&name(PLAIN_BUCKET, "old").position()).next().unwrap();
+        members.sort_by_key(|member| range.voters.contains(&member.id));
         let (barred, gateway) = (&members[0], members[1].serving().unwrap());
         let store = barred.storage().unwrap().store;
         let place = store.read_placed(old.group, old.id, Reader::Client).await.unwrap().1;
@@ -442,6 +446,24 @@ fn a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it() {
         scene.cluster.network.heal();
         sleep(LONG).await;
         assert!(has_lease().await);
+    });
+}
+
+#[test]
+fn the_checks_see_the_lease_of_a_node_that_has_just_thawed_as_the_node_does() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let node = &scene.nodes[0];
+        let storage = node.storage().unwrap();
+        let lease = storage.member.view().settings.lease;
+        for (frozen_for, keeps_it) in [(lease / 5, true), (lease, false)] {
+            node.freeze(keyfall_sim::world::State::Frozen);
+            sleep(frozen_for).await;
+            node.thaw();
+            let (seen_by_checks, member) = (node.has_lease(), storage.member.clone());
+            let seen_by_node = storage.process.run(async move { member.has_lease() }).await;
+            assert_eq!((seen_by_checks, seen_by_node), (keeps_it, Some(keeps_it)));
+        }
     });
 }
 

@@ -6,10 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keyfall_proto::exposure::{ExposedVersion, exposed_digest};
+use keyfall_proto::import::version_named;
 use keyfall_proto::operator::CertificateSummary;
-use keyfall_types::{Digest, JobId, Timestamp, VersionId};
+use keyfall_types::{Digest, JobId, Timestamp};
 
 use crate::client::{Api, escaped};
 use crate::operate::certificate;
@@ -20,7 +21,7 @@ type Mark = (Timestamp, Digest);
 
 fn mark_of(version: &ExposedVersion) -> Result<Mark> {
     let ExposedVersion { bucket, key, version_id, size, modified, .. } = version;
-    let id = if version_id == "null" { VersionId::NULL } else { version_id.parse()? };
+    let id = version_named(version_id).context("the list has a malformed version id")?;
     Ok((*modified, exposed_digest(bucket, key, id, *size)))
 }
 

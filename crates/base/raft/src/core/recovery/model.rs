@@ -8,6 +8,7 @@
 mod events;
 mod machines;
 mod protocol;
+mod reads;
 mod recovering;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,8 @@ enum Flaw {
     ProofDropsOthersStarts,
     ProofNeedsNoMajority,
     OutdatedStartsAreServed,
+    StartsAreNotStored,
+    OnlyAskersStoreStarts,
     NoStopRecord,
     StopRecordsNeedNoWitness,
     WitnessesAreNotTold,
@@ -183,6 +186,8 @@ struct Disk {
     is_lost: bool,
     /// Only between a stop and the next start, and so on images.
     stop_record: Option<Lineage>,
+    /// Only on key voters.
+    starts: BTreeMap<NodeId, Start>,
 }
 
 enum Role {
@@ -238,6 +243,7 @@ struct World {
     slow: BTreeSet<Node>,
     committed: [Vec<Entry>; 2],
     leaders: [BTreeMap<u64, Node>; 2],
+    reader: Option<reads::Reader>,
 }
 
 fn founded(voters: Nodes) -> Stored {
@@ -285,6 +291,7 @@ impl World {
             slow: BTreeSet::new(),
             committed: Default::default(),
             leaders: Default::default(),
+            reader: None,
         };
         world.nodes().for_each(|node| world.restart(node, Ending::PowerCut));
         world
@@ -406,6 +413,23 @@ impl World {
         }
     }
 
+    fn suffer_faults(&mut self) -> Verdict {
+        let weights = WEIGHTS.map(|(_, weights)| weights[self.random.random_range(0..4)]);
+        let events = rand::distr::weighted::WeightedIndex::new(weights).expect("some are positive");
+        let is_traced = std::env::var_os("MODEL_SEED").is_some();
+        for _ in 0..STEPS {
+            let has_split = self.committed[PARENT].iter().any(|entry| entry.splits);
+            let group = if has_split && self.random.random() { CHILD } else { PARENT };
+            let (event, _) = WEIGHTS[self.random.sample(&events)];
+            let verdict = self.step(event, group);
+            if is_traced {
+                self.print(event, group);
+            }
+            verdict?;
+        }
+        Ok(())
+    }
+
     /// Once the faults have ended, each group must commit again.
     fn finish(&mut self, group: usize) -> Verdict {
         self.slow.clear();
@@ -469,19 +493,7 @@ impl World {
 
 fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
     let mut world = World::new(seed, flaw);
-    let weights = WEIGHTS.map(|(_, weights)| weights[world.random.random_range(0..4)]);
-    let events = rand::distr::weighted::WeightedIndex::new(weights).expect("some are positive");
-    let is_traced = std::env::var_os("MODEL_SEED").is_some();
-    for _ in 0..STEPS {
-        let has_split = world.committed[PARENT].iter().any(|entry| entry.splits);
-        let group = if has_split && world.random.random() { CHILD } else { PARENT };
-        let (event, _) = WEIGHTS[world.random.sample(&events)];
-        let verdict = world.step(event, group);
-        if is_traced {
-            world.print(event, group);
-        }
-        verdict?;
-    }
+    world.suffer_faults()?;
     if world.leaders_leave && !world.has(Flaw::LeadersRemoveThemselves) {
         return Ok(());
     }
@@ -508,6 +520,34 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
 fn rule_11_the_model_loses_nothing_and_always_commits_again() {
     let failed = seeds(6_000).filter_map(|seed| Some((seed, run(seed, None).err()?)));
     assert_eq!(Vec::from_iter(failed.take(20)), []);
+}
+
+/// Random events seldom line up this way, so these runs begin with it.
+fn run_beside_an_original(seed: u64, flaw: Option<Flaw>) -> Verdict {
+    let mut world = World::new(seed, flaw);
+    if !world.are_key_voters || world.policy != Policy::Await {
+        return Ok(());
+    }
+    world.cut_power_beside_an_original()?;
+    world.suffer_faults()
+}
+
+#[test]
+fn rule_11_a_power_cut_beside_the_original_of_a_copy_loses_nothing() {
+    let failed =
+        seeds(3_000).filter_map(|seed| Some((seed, run_beside_an_original(seed, None).err()?)));
+    assert_eq!(Vec::from_iter(failed.take(20)), []);
+}
+
+#[test]
+fn whoever_answers_a_recovery_must_store_the_starts() {
+    for flaw in [Flaw::StartsAreNotStored, Flaw::OnlyAskersStoreStarts] {
+        let loses = |seed: &u64| {
+            run_beside_an_original(*seed, Some(flaw)) == Err("a committed entry can be lost")
+        };
+        let seed = seeds(3_000).find(loses).expect("no seed shows the flaw");
+        println!("{flaw:?}: seed {seed}");
+    }
 }
 
 macro_rules! the_model_finds {

@@ -62,6 +62,28 @@ impl World {
         Ok(())
     }
 
+    /// A copy recovers, all but its original lose power, and a bare majority commits. Then the original returns.
+    pub(super) fn cut_power_beside_an_original(&mut self) -> Verdict {
+        let forgetful @ (node, _) = self.forgetful[0];
+        self.finish(PARENT)?;
+        self.catch_up()?;
+        // The others hear of this start only by answering it.
+        self.restart(node, Ending::PowerCut);
+        self.catch_up()?;
+        self.start_copy(node);
+        self.catch_up()?;
+        if self.random.random() {
+            self.forget(forgetful, false);
+        }
+        self.nodes().for_each(|it| self.restart(it, Ending::PowerCut));
+        self.catch_up()?;
+        self.cut_off_a_minority(node);
+        self.work(node)?;
+        self.dead.clear();
+        self.change_twins(node);
+        self.check(PARENT)
+    }
+
     /// The voters change while a minority hears nothing. One forgets that, and the order is given.
     fn forget_changes(&mut self, forgetful: (Node, bool)) -> Verdict {
         self.images = self.disks.clone();
@@ -174,6 +196,6 @@ impl World {
                 .filter(|node| *node != forgetful.0)
                 .for_each(|node| self.found_child(node));
         }
-        self.check(group).and(self.check_split())
+        self.check(group).and(self.check_split()).and(self.read(group))
     }
 }

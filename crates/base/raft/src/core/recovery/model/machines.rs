@@ -17,9 +17,9 @@ pub(super) struct Process {
 
 /// A second machine that runs as the same node. Nobody reaches it until the two change places.
 pub(super) struct Twin {
-    disk: Disk,
-    memories: [Memory; 2],
-    process: Process,
+    pub disk: Disk,
+    pub memories: [Memory; 2],
+    pub process: Process,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,10 +126,12 @@ impl World {
             let mut lineage = kept_in.lock();
             (lineage.start, lineage.starts) = (own, latest.clone());
         };
-        let starts = Starts::self_numbered(me, Timestamp(0), Box::new(keep));
-        if self.has(Flaw::ProofDropsOthersStarts) {
+        let mut stored = self.disks[me.0 as usize].starts.clone();
+        if self.has(Flaw::ProofDropsOthersStarts) && !earlier.floors.is_empty() {
             earlier.starts.retain(|node, _| *node == me);
+            stored.retain(|node, _| *node == me);
         }
+        let starts = Starts::self_numbered(me, stored, Timestamp(0), Box::new(keep));
         let resumes = || {
             self.has(Flaw::ProofTakesAFreshNumber) || starts.resume(earlier.start, &earlier.starts)
         };
@@ -137,6 +139,13 @@ impl World {
             kept.lock().floors.clear();
         }
         starts
+    }
+
+    pub(super) fn store_starts(&mut self, node: Node) {
+        if !self.has(Flaw::StartsAreNotStored) {
+            self.disks[node as usize].starts =
+                self.process(node).starts.for_recovery().into_iter().collect();
+        }
     }
 
     fn write_stop_record(&mut self, node: Node) {

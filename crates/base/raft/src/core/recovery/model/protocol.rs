@@ -178,7 +178,7 @@ impl World {
         }
         self.apply(node, group, upto);
         self.apply(peer, group, upto);
-        Ok(())
+        self.read(group)
     }
 
     fn apply(&mut self, node: Node, group: usize, upto: usize) {

@@ -68,6 +68,9 @@ impl World {
         round.note_absence(id(peer), self.absence(node, peer));
         if self.asks(node, peer) {
             if self.deliver(node, peer, group, false) {
+                if !self.has(Flaw::OnlyAskersStoreStarts) {
+                    self.store_starts(peer);
+                }
                 if let Some(kept) = kept.filter(|_| !self.has(Flaw::NoWithdrawal)) {
                     let (lax, silent) =
                         (self.has(Flaw::FormerVotersStayCleared), round.silent_voters());
@@ -120,6 +123,7 @@ impl World {
         if !is_complete && !is_new {
             return;
         }
+        self.store_starts(node);
         if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
             self.write_off_what_the_other_voters_lack();
         }
@@ -127,7 +131,7 @@ impl World {
             true => RecoveryState::Recovered { floor: None },
             false => self.memory(node, group).recovery,
         };
-        let term = round.term(recovery);
+        let term = round.term(recovery, keyfall_types::Timestamp(0));
         if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < term {
             self.adopt_term(node, group, term);
             self.replica(node, group).0.vote = Some(Node::MAX);

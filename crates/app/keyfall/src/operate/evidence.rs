@@ -1,0 +1,256 @@
+//! `keyfall evidence`: all that an incident's report needs, in one folder that verifies offline.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use aws_lc_rs::digest::{self, SHA256};
+use keyfall_admin::bodies::{ErrorCode, NewReceipt};
+use keyfall_admin::printable;
+use keyfall_audit::receipt::Receipt;
+use keyfall_net::pki::Trust;
+use keyfall_proto::audit::ChainHead;
+use keyfall_proto::operator::CertificateSummary;
+use keyfall_types::Timestamp;
+use serde::Serialize;
+use serde_json::json;
+
+use super::access_log::{self, Line};
+use super::{Session, audit, certificate, exposure, keys, parse_past_time, status, tenant_name};
+use crate::client::{Api, Refused, escaped};
+use crate::output::{self, Output};
+
+/// As `sha256sum` writes it.
+const SUMS: &str = "SHA256SUMS";
+const RECEIPT: &str = "receipt.json";
+/// What the folder lacks, a sentence a line.
+const CAVEATS: &str = "caveats.txt";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Save tenants' certificates, exposure lists, audit entries and access logs
+    Export {
+        #[arg(value_name = "TENANT", value_parser = tenant_name(), required = true)]
+        tenants: Vec<String>,
+        /// A new or empty folder
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Leave out the access log before this RFC 3339 time, or before this long ago
+        #[arg(long, value_name = "TIME", value_parser = parse_past_time)]
+        since: Option<Timestamp>,
+    },
+    /// Check, offline, that no file of such a folder was changed, removed or added
+    Verify {
+        dir: PathBuf,
+        /// The cluster's ca.pem
+        #[arg(long, value_name = "FILE")]
+        ca: PathBuf,
+    },
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    match command {
+        Command::Export { tenants, out, since } => export(session, tenants, &out, since).await,
+        Command::Verify { dir, ca } => {
+            let trust = Trust::load(&ca)?;
+            verify(&dir, &trust, session.out)
+                .with_context(|| format!("{} is NOT valid evidence", dir.display()))
+        }
+    }
+}
+
+async fn export(
+    session: &Session,
+    tenants: Vec<String>,
+    dir: &Path,
+    since: Option<Timestamp>,
+) -> Result<()> {
+    let (api, tenants) = (session.api()?, Vec::from_iter(BTreeSet::from_iter(tenants)));
+    // A mistyped name must leave no folder behind.
+    for tenant in &tenants {
+        status::of(&api, tenant).await?;
+    }
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    ensure!(
+        fs::read_dir(dir)?.next().is_none(),
+        "{} is not empty; name a new folder",
+        dir.display()
+    );
+    let mut caveats =
+        Vec::from_iter(since.map(|time| format!("The access log before {time} is left out.")));
+    for (number, tenant) in tenants.iter().enumerate() {
+        let is_plain =
+            tenant.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-');
+        let folder =
+            dir.join(if is_plain { tenant.clone() } else { format!("tenant_{}", number + 1) });
+        let saved = export_tenant(&api, tenant, &folder, since).await;
+        let lacks = saved.with_context(|| {
+            format!("{} is incomplete; remove it, and try again", dir.display())
+        })?;
+        caveats.extend(lacks.iter().map(|lack| format!("{tenant}: {lack}")));
+    }
+    if !api.get::<Vec<ChainHead>>("/audit/archived").await?.is_empty() {
+        caveats.push("Audit entries that were archived are left out.".into());
+    }
+    fs::write(
+        dir.join(CAVEATS),
+        caveats.iter().fold(String::new(), |all, line| all + line + "\n"),
+    )?;
+    let sums = sums_of(dir)?;
+    let asked = NewReceipt { tenants, sha256: sha256(sums.as_bytes())? };
+    let receipt: Receipt = api.post("/evidence/receipts", &asked).await?;
+    keyfall_disk::replace(&dir.join(SUMS), sums.as_bytes())?;
+    keyfall_disk::replace(&dir.join(RECEIPT), &serde_json::to_vec_pretty(&receipt)?)?;
+    rustix::fs::syncfs(File::open(dir)?)?;
+    let files = sums.lines().count();
+    session.out.report(&json!({ "dir": dir, "files": files, "caveats": caveats }), || {
+        let saved = format!("Saved {files} files in {}.", dir.display());
+        Vec::from_iter([&saved].into_iter().chain(&caveats).map(|line| output::plain(line)))
+            .join("\n")
+    })
+}
+
+/// Returns what the tenant's folder lacks.
+async fn export_tenant(
+    api: &Api,
+    tenant: &str,
+    folder: &Path,
+    since: Option<Timestamp>,
+) -> Result<Vec<String>> {
+    fs::create_dir(folder)?;
+    let (mut lacks, status) = (Vec::new(), status::of(api, tenant).await?);
+    lacks.extend((!status.revoked_versions.is_empty()).then(|| "A job is still open.".into()));
+    let versions = json!({ "tenant": tenant, "keys": keys(api, tenant).await? });
+    fs::write(folder.join("keys.json"), serde_json::to_vec_pretty(&versions)?)?;
+    let issued: Vec<CertificateSummary> =
+        api.get(&format!("/certificates?tenant={}", escaped(tenant))).await?;
+    for CertificateSummary { serial, .. } in &issued {
+        let signed = certificate::fetch(api, tenant, Some(*serial)).await?;
+        fs::write(
+            folder.join(format!("certificate-{serial}.json")),
+            serde_json::to_vec_pretty(&signed)?,
+        )?;
+        fs::write(folder.join(format!("certificate-{serial}.html")), printable::html(&signed)?)?;
+    }
+
+    let mut lines = Lines::create(&folder.join("exposure.jsonl"))?;
+    if !exists(exposure::each_line(api, tenant, |line| lines.add(line)).await)? {
+        lacks.push("No job has left a list of exposed objects.".into());
+    } else if issued.len() + usize::from(!status.revoked_versions.is_empty()) > 1 {
+        lacks.push("Only the newest job's list of exposed objects is kept.".into());
+    }
+    lines.finish()?;
+
+    let mut lines = Lines::create(&folder.join("audit.jsonl"))?;
+    audit::each_entry(api, Some(tenant), |entry| lines.add(&entry)).await?;
+    lines.finish()?;
+
+    let (mut lines, mut gaps) = (Lines::create(&folder.join("access-log.jsonl"))?, 0);
+    let search = access_log::Args { tenant: Some(tenant.into()), since, ..Default::default() };
+    let add = |line: Line<'_>| {
+        gaps += u64::from(matches!(line, Line::Gap { .. }));
+        lines.add(&line)
+    };
+    if !exists(access_log::each_line(api, &search, add).await)? {
+        lacks.push("The access log was deleted with the tenant.".into());
+    }
+    lacks.extend(
+        (gaps > 0).then(|| format!("The access log has {gaps} gap(s), each on a line of its own.")),
+    );
+    lines.finish().map(|()| lacks)
+}
+
+/// False if the cluster answered that there is no such thing.
+pub(super) fn exists(outcome: Result<()>) -> Result<bool> {
+    let is_absent = |Refused(error): &Refused| error.code == ErrorCode::NotFound;
+    match outcome {
+        Err(error) if error.downcast_ref().is_some_and(is_absent) => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
+/// A file with one JSON value a line.
+struct Lines(BufWriter<File>);
+
+impl Lines {
+    fn create(path: &Path) -> Result<Self> {
+        Ok(Self(BufWriter::new(File::create_new(path)?)))
+    }
+
+    fn add(&mut self, line: &impl Serialize) -> Result<()> {
+        serde_json::to_writer(&mut self.0, line)?;
+        Ok(self.0.write_all(b"\n")?)
+    }
+
+    fn finish(mut self) -> Result<()> {
+        Ok(self.0.flush()?)
+    }
+}
+
+fn sha256(mut source: impl Read) -> Result<String> {
+    let (mut hash, mut buffer) = (digest::Context::new(&SHA256), vec![0; 1 << 16]);
+    loop {
+        match source.read(&mut buffer)? {
+            0 => return Ok(hex::encode(hash.finish())),
+            count => hash.update(&buffer[..count]),
+        }
+    }
+}
+
+/// What [`SUMS`] should hold.
+fn sums_of(dir: &Path) -> Result<String> {
+    let mut lines = Vec::new();
+    for entry in walkdir::WalkDir::new(dir).min_depth(1).sort_by_file_name() {
+        let entry = entry?;
+        let name = entry.path().strip_prefix(dir)?.to_string_lossy().escape_debug().to_string();
+        if !entry.file_type().is_dir() && ![SUMS, RECEIPT].contains(&&*name) {
+            ensure!(entry.file_type().is_file(), "{name} is no plain file");
+            lines.push(format!("{}  {name}\n", sha256(File::open(entry.path())?)?));
+        }
+    }
+    Ok(lines.concat())
+}
+
+fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
+    let read = |name: &str| {
+        keyfall_disk::read_text(&dir.join(name)).with_context(|| format!("cannot read {name}"))
+    };
+    let text = read(RECEIPT)?;
+    let receipt: Receipt =
+        serde_json::from_str(&text).with_context(|| format!("{RECEIPT} was changed"))?;
+    ensure!(serde_json::to_string_pretty(&receipt)? == text, "{RECEIPT} was changed");
+    let signer =
+        receipt.verify(trust).map_err(|cause| anyhow!("{RECEIPT}: {cause}; check --ca"))?;
+    let (signed, found) = (read(SUMS)?, sums_of(dir)?);
+    ensure!(sha256(signed.as_bytes())? == receipt.export.sha256, "{SUMS} was changed");
+    let [signed, found] = [&signed, &found]
+        .map(|text| BTreeSet::from_iter(text.lines().filter_map(|it| it.split_once("  "))));
+    let differing = BTreeSet::from_iter(signed.symmetric_difference(&found).map(|(_, name)| name));
+    if !differing.is_empty() {
+        bail!("these files were changed, removed or added: {}", output::list(differing));
+    }
+    let is_certificate = |name: &&str| {
+        name.contains("/certificate-") && Path::new(name).extension().is_some_and(|it| it == "json")
+    };
+    let certificates = Vec::from_iter(signed.iter().map(|(_, name)| *name).filter(is_certificate));
+    for name in &certificates {
+        certificate::check_signatures(&dir.join(name), trust)?;
+    }
+    let (export, caveats) = (&receipt.export, read(CAVEATS)?);
+    let caveats = Vec::from_iter(caveats.lines());
+    let report = json!({
+        "valid": true, "export": export, "signer": signer, "files": signed.len(),
+        "certificates": certificates.len(), "caveats": caveats,
+    });
+    out.report(&report, || {
+        let valid = format!(
+            "Valid: the {} files are as {} exported them at {}, says the key node with id {signer}. \
+             The {} certificate(s) have their voters' signatures; `keyfall certificate verify` says \
+             whether each is attested.",
+            signed.len(), export.by, export.at, certificates.len()
+        );
+        Vec::from_iter([&*valid].iter().chain(&caveats).map(|line| output::plain(line))).join("\n")
+    })
+}

@@ -1,0 +1,128 @@
+//! `keyfall import`.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use keyfall_admin::bodies::{Done, NewAccessKey, TenantCredentials};
+use keyfall_import::{Counts, Import, Problem};
+use keyfall_proto::operator::quoted;
+use keyfall_proto::view::KeyTerms;
+use keyfall_s3_client::{Client, Credentials, Endpoint};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::progress::ProgressDisplay;
+use super::{Session, date_after, tenant_name};
+use crate::client::{Api, escaped, tenant_path};
+use crate::exit;
+use crate::output::{self, Output};
+
+/// For an access key that a killed import leaves behind. Its secret was only in that process.
+const KEY_LIFE: Duration = Duration::from_hours(30 * 24);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_parser = tenant_name())]
+    tenant: String,
+    /// The other store, such as https://s3.eu-west-1.amazonaws.com. Its credentials come from the
+    /// AWS_ variables, or from the profile that AWS_PROFILE names
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// [default: every bucket]
+    #[arg(long = "bucket", value_name = "BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    buckets: Vec<String>,
+    /// Also read every version from both stores, and compare its bytes and locks
+    #[arg(long)]
+    verify: bool,
+    /// How many keys are copied at once
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    parallel: u16,
+    /// Keyfall's S3 endpoint [default: the storage nodes themselves]
+    #[arg(long, value_name = "URL")]
+    to: Vec<String>,
+}
+
+pub async fn run(args: Args, session: &Session) -> Result<()> {
+    let Args { tenant, from, buckets, verify, parallel, to } = args;
+    let source =
+        keyfall_import::source_client(&from).map_err(|why| exit::usage(format!("{why:#}")))?;
+    let (api, out) = (session.api()?, session.out);
+    let endpoints = endpoints(&api, to).await?;
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (access_key, credentials) = add_access_key(&api, &tenant).await?;
+    let targets = endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
+    let import = Import::new(source, targets, verify, parallel.into(), move |it| name(&it, out));
+    let outcome = tokio::select! {
+        outcome = import.run(buckets) => outcome,
+        never = show_progress(&import) => match never {},
+        _ = interrupt.recv() => Err(anyhow!("it was interrupted")),
+        _ = terminate.recv() => Err(anyhow!("it was told to stop")),
+    };
+    let path = tenant_path(&tenant, &format!("/access-keys/{}", escaped(&access_key)));
+    if let Err(cause) = api.delete::<Done>(&path).await {
+        let command = format!("keyfall access-key revoke {} {access_key}", quoted(&tenant));
+        eprintln!("The import's access key is not revoked ({cause}). Run `{command}`.");
+    }
+    let counts = import.counts();
+    out.report(&counts, || summary(counts))?;
+    outcome.context("the import is not finished; the same command carries it on")?;
+    ensure!(counts.problems == 0, "what is named above is not in Keyfall as it is in the source");
+    Ok(())
+}
+
+async fn endpoints(api: &Api, mut urls: Vec<String>) -> Result<Vec<Endpoint>> {
+    if urls.is_empty() {
+        urls = api.get("/s3-endpoints").await?;
+        ensure!(!urls.is_empty(), "no storage node of this release is up; see `keyfall node list`");
+    }
+    let roots = [api.ca_pem().into(), keyfall_import::public_roots()].concat();
+    let endpoint = |url: &String| {
+        Endpoint::with_ca(url, Some(&roots)).map_err(|why| exit::usage(why.to_string()))
+    };
+    urls.iter().map(endpoint).collect()
+}
+
+async fn add_access_key(api: &Api, tenant: &str) -> Result<(String, Credentials)> {
+    let (label, expires_at) = (Some("keyfall import".into()), Some(date_after(KEY_LIFE)?));
+    let terms = KeyTerms { label, expires_at, imports: true, ..KeyTerms::default() };
+    let asked = NewAccessKey { write: true, release_locks: false, terms: Some(terms) };
+    let added: TenantCredentials = api.post(&tenant_path(tenant, "/access-keys"), &asked).await?;
+    let (id, secret) = added.access_key.zip(added.secret_key).context("no access key was made")?;
+    let credentials = Credentials::new(&id, &secret);
+    Ok((id, credentials))
+}
+
+fn name(problem: &Problem, out: Output) {
+    let Problem { bucket, key, version_id, problem: what } = problem;
+    let version = key.as_ref().zip(version_id.as_ref());
+    let version = version.map(|(key, id)| format!("/{key} (version {id})")).unwrap_or_default();
+    // The summary's report fails likewise.
+    _ = out.report(problem, || output::plain(&format!("{bucket}{version}: {what}")));
+}
+
+fn summary(counts: Counts) -> String {
+    let Counts {
+        buckets,
+        versions_seen,
+        versions_copied,
+        bytes_copied,
+        versions_updated,
+        versions_verified,
+        problems,
+    } = counts;
+    format!(
+        "Buckets: {buckets}. Versions: {versions_seen} seen, {versions_copied} copied ({}), \
+         {versions_updated} updated, {versions_verified} verified. Problems: {problems}.",
+        output::bytes(bytes_copied)
+    )
+}
+
+/// The source's size is not known until all of it is listed.
+async fn show_progress(import: &Import) -> Infallible {
+    let mut display = ProgressDisplay::without_bar();
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        display.show("Importing", (0, 0), &[summary(import.counts())], String::new());
+    }
+}

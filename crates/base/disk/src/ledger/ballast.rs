@@ -1,0 +1,132 @@
+//! The file that holds a volume's earmarked space. It is given up whole, and made again once it fits.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::{Balance, Class};
+use crate::{Access, Disk, File, Queue};
+
+pub const BALLAST: &str = "ballast";
+const TEND_EVERY: Duration = Duration::from_millis(250);
+/// A quota that refuses one step is known to within that step.
+const MOST_GROWTH_STEPS: u64 = 32;
+
+pub struct Ballast {
+    folder: Arc<dyn Disk>,
+    bytes: AtomicU64,
+    /// False for a file that an earlier start left: if it was copied, it may have its size and no
+    /// blocks. The lock is held while the file changes.
+    is_solid: Mutex<bool>,
+}
+
+impl Ballast {
+    /// The volume's ballast, which lies in `folder` unless the volume has one already. Until the
+    /// first [`Self::tend`] it changes only if the volume is full. Blocks.
+    pub fn open(folder: &Arc<dyn Disk>) -> io::Result<Arc<Self>> {
+        let bytes = folder.open(BALLAST, Access::Cached).and_then(|file| file.size()).unwrap_or(0);
+        let ledger = folder.ledger();
+        let mut slot = ledger.ballast.lock();
+        let ballast = slot.upgrade().unwrap_or_else(|| {
+            Arc::new(Self { folder: folder.clone(), bytes: bytes.into(), is_solid: false.into() })
+        });
+        *slot = Arc::downgrade(&ballast);
+        drop(slot);
+        let balance = folder.balance()?;
+        if balance.space.free_bytes < balance.floor_bytes() {
+            folder.release_ballast()?;
+        }
+        Ok(ballast)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub(super) fn released_for<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let _changing = self.is_solid.lock();
+        self.release().and_then(|()| write())
+    }
+
+    fn release(&self) -> io::Result<()> {
+        if self.bytes() > 0 {
+            self.folder.remove(BALLAST)?;
+            self.bytes.store(0, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Sizes the file to what is earmarked, or gives it up if the volume is full. Blocks.
+    pub fn tend(&self) -> io::Result<Balance> {
+        let mut is_solid = self.is_solid.lock();
+        let (ledger, balance) = (self.folder.ledger(), self.folder.balance()?);
+        let (wanted, free) = (balance.earmarked_bytes, balance.space.free_bytes);
+        let held = if *is_solid { self.bytes() } else { 0 };
+        if ledger.is_quota_due_for_trial() {
+            // Only an allocation shows that a quota was raised. An essential write waits for the lock.
+            if self.grow(&mut is_solid, balance.kept_from(Class::Data) * 2, balance)? {
+                ledger.forget_quota();
+                self.shrink(wanted)?;
+            }
+        } else if free < balance.floor_bytes() {
+            self.release()?;
+        } else if wanted < held {
+            self.shrink(wanted)?;
+        } else if wanted > held && free > wanted - held + balance.kept_from(Class::Repair) {
+            self.grow(&mut is_solid, wanted, balance)?;
+        } else {
+            return Ok(balance);
+        }
+        self.folder.balance()
+    }
+
+    /// Tends the file for good, and passes on each balance.
+    pub async fn keep(self: Arc<Self>, mut report: impl FnMut(io::Result<Balance>)) {
+        loop {
+            let ballast = self.clone();
+            report(self.folder.run(Queue::Writes, move || ballast.tend()).await);
+            tokio::time::sleep(TEND_EVERY).await;
+        }
+    }
+
+    fn file(&self) -> io::Result<Arc<dyn File>> {
+        let file = self.folder.open(BALLAST, Access::Cached);
+        file.or_else(|_| self.folder.create(BALLAST, Access::Cached))
+    }
+
+    fn shrink(&self, bytes: u64) -> io::Result<()> {
+        let file = self.file()?;
+        // Someone may have deleted it.
+        let bytes = bytes.min(file.size()?);
+        file.truncate(bytes).map(|()| self.bytes.store(bytes, Relaxed))
+    }
+
+    /// False if that much does not fit. The file is then gone.
+    fn grow(&self, is_solid: &mut bool, bytes: u64, balance: Balance) -> io::Result<bool> {
+        let grown = self.file().and_then(|file| {
+            // Not every `allocate` fills holes.
+            if !*is_solid {
+                self.shrink(0)?;
+                *is_solid = true;
+            }
+            let step = (bytes / MOST_GROWTH_STEPS).max(balance.floor_bytes()).max(1);
+            while self.bytes() < bytes {
+                let next = bytes.min(self.bytes() + step);
+                file.allocate(next)?;
+                self.bytes.store(next, Relaxed);
+            }
+            Ok(true)
+        });
+        match grown {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.folder.remove(BALLAST)?;
+                self.bytes.store(0, Relaxed);
+                Ok(false)
+            }
+            grown => grown,
+        }
+    }
+}

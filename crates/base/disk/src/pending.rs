@@ -1,0 +1,63 @@
+//! The calls to real disks that this process is waiting for. A disk that hangs gives no error, so
+//! only their age shows it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// In the order in which they began.
+static CALLS: Mutex<BTreeMap<u64, (Instant, &str, RawFd)>> = Mutex::new(BTreeMap::new());
+
+pub struct PendingCall {
+    /// Such as "a sync of data/control/1/raft/3.log".
+    pub what: String,
+    pub age: Duration,
+}
+
+struct Listed(u64);
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        CALLS.lock().remove(&self.0);
+    }
+}
+
+pub(crate) fn watch<T>(kind: &'static str, file: &fs::File, call: impl FnOnce() -> T) -> T {
+    let _listed = {
+        let (began, mut calls) = (Instant::now(), CALLS.lock());
+        let number = calls.last_key_value().map_or(0, |(last, _)| last + 1);
+        calls.insert(number, (began, kind, file.as_raw_fd()));
+        Listed(number)
+    };
+    call()
+}
+
+/// The oldest read, write or sync that has not returned, if it began at least `least_age` ago.
+pub fn oldest_call(least_age: Duration) -> Option<PendingCall> {
+    // The lock keeps the call from ending, and so its file open.
+    let calls = CALLS.lock();
+    let (began, kind, file) = calls.values().next()?;
+    let age = Some(began.elapsed()).filter(|age| *age >= least_age)?;
+    let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_else(|_| "a file".into());
+    Some(PendingCall { what: format!("a {kind} of {}", path.display()), age })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_is_named_while_it_lasts() {
+        let (folder, age) = (tempfile::tempdir().unwrap(), Duration::from_millis(50));
+        let name = format!("a sync of {}", folder.path().canonicalize().unwrap().display());
+        let is_named = || oldest_call(age).is_some_and(|call| call.what == name);
+        watch("sync", &fs::File::open(&folder).unwrap(), || {
+            // Another test's call may be older for a moment.
+            assert!((0..200).inspect(|_| std::thread::sleep(age)).any(|_| is_named()));
+        });
+        assert!(!is_named());
+    }
+}

@@ -1,0 +1,118 @@
+//! Turns the round trips of probes into each peer's waits. It reads no clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keyfall_proto::limping::PeerWaits;
+use keyfall_types::{NodeId, Start};
+
+pub const ROUNDS_PER_SECOND: usize = 5;
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A wait counts if half of these had it, so one stall of up to three seconds does not.
+const SECONDS_KEPT: usize = 8;
+/// A wait this long is more than a network's jitter.
+const SHORTEST_STALL: Duration = Duration::from_millis(5);
+/// A few probes in a hundred meet a stall, so it takes hundreds to tell two nodes apart.
+const ROUNDS_OF_STALLS: f32 = 300.0;
+
+/// One process of a node. What an earlier one did says nothing of it.
+pub type Watched = (NodeId, Start);
+/// The round trips of probes that left together. `None` stands for no answer.
+pub type Round = BTreeMap<Watched, Option<Duration>>;
+
+#[derive(Default)]
+pub struct Waits(BTreeMap<Watched, Record>);
+
+#[derive(Default)]
+struct Record {
+    /// That much is distance, and no fault.
+    quickest: Option<Duration>,
+    /// The latest first.
+    waits: VecDeque<Option<Duration>>,
+    /// It starts from zero, so a peer is calm until there is evidence.
+    stalled_share: f32,
+}
+
+impl Waits {
+    pub fn note(&mut self, mut round: Round) {
+        self.0.retain(|peer, _| round.contains_key(peer));
+        for (peer, trip) in &mut round {
+            let record = self.0.entry(*peer).or_default();
+            if let Some(trip) = trip {
+                *trip -= *record.quickest.insert(record.quickest.unwrap_or(*trip).min(*trip));
+            }
+        }
+        // What all peers share is this node's own stall.
+        let own = round.values().map(|wait| wait.unwrap_or(PROBE_TIMEOUT)).min();
+        for (record, wait) in self.0.values_mut().zip(round.into_values()) {
+            let wait = wait.zip(own).map(|(wait, own)| wait - own);
+            let has_stalled = wait.is_none_or(|wait| wait >= SHORTEST_STALL);
+            record.stalled_share +=
+                (f32::from(has_stalled) - record.stalled_share) / ROUNDS_OF_STALLS;
+            record.waits.push_front(wait);
+            record.waits.truncate(SECONDS_KEPT * ROUNDS_PER_SECOND);
+        }
+    }
+
+    pub fn report(&self) -> BTreeMap<NodeId, PeerWaits> {
+        self.0.iter().map(|((id, _), record)| (*id, record.report())).collect()
+    }
+}
+
+impl Record {
+    fn report(&self) -> PeerWaits {
+        let longest_ms = |second: &[Option<Duration>]| {
+            let waits = second.iter().map(|wait| wait.unwrap_or(PROBE_TIMEOUT).as_millis() as u32);
+            let is_answered = second.iter().any(Option::is_some);
+            waits.max().filter(|_| is_answered).unwrap_or(PeerWaits::UNANSWERED)
+        };
+        let waits = Vec::from(self.waits.clone());
+        let mut seconds: Vec<_> = waits.chunks_exact(ROUNDS_PER_SECOND).map(longest_ms).collect();
+        seconds.resize(SECONDS_KEPT, 0);
+        seconds.sort_unstable();
+        PeerWaits {
+            wait_ms: seconds[SECONDS_KEPT / 2],
+            stalled_per_mille: (self.stalled_share * 1000.0).round() as u16,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The waits of two peers after 100 rounds, given each round's trips in milliseconds.
+    fn waits_after(trips: impl Fn(usize) -> [Option<u64>; 2]) -> Vec<u32> {
+        let mut waits = Waits::default();
+        for round in 0..100 {
+            let trips = trips(round).map(|ms| ms.map(Duration::from_millis));
+            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect());
+        }
+        waits.report().values().map(|peer| peer.wait_ms).collect()
+    }
+
+    #[test]
+    fn stalls_and_losses_count_if_they_recur() {
+        assert_eq!(waits_after(|n| [Some(1), Some(if n % 5 == 0 { 151 } else { 1 })]), [0, 150]);
+        assert_eq!(waits_after(|n| [Some(1), (n % 5 > 0).then_some(1)]), [0, 1000]);
+        assert_eq!(waits_after(|n| [Some(1), (n < 80).then_some(1)]), [0, PeerWaits::UNANSWERED]);
+    }
+
+    #[test]
+    fn rare_stalls_count_though_the_mean_is_low() {
+        let mut waits = Waits::default();
+        for round in 0..2000 {
+            let trips = [4, if round % 20 == 0 { 21 } else { 1 }].map(Duration::from_millis);
+            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips.map(Some)).collect());
+        }
+        let stalled = Vec::from_iter(waits.report().values().map(|peer| peer.stalled_per_mille));
+        assert!(matches!(stalled[..], [0, 47..=53]), "{stalled:?}");
+    }
+
+    #[test]
+    fn distance_one_long_stall_and_the_watchers_own_stalls_do_not_count() {
+        assert_eq!(waits_after(|_| [Some(1), Some(120)]), [0, 0]);
+        assert_eq!(waits_after(|n| [Some(1), (n < 85).then_some(1)]), [0, 0]);
+        assert_eq!(waits_after(|n| [Some(1 + n as u64 % 2 * 150); 2]), [0, 0]);
+    }
+}

@@ -1,0 +1,173 @@
+//! The record of every S3 request, and the calls that read it.
+//!
+//! Each start of a gateway writes one stream, cut into segments that follow each other with no time in
+//! between. So whatever is lost leaves a stretch of time that no segment covers.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use keyfall_net::requests;
+use keyfall_types::{NodeId, Start, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::control::ControlResult;
+
+/// Has the requests that name no access key of any tenant. No tenant has this id.
+pub const NO_TENANT: TenantId = TenantId(0);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRecord {
+    /// When the answer began, by the gateway's clock.
+    pub time: Timestamp,
+    pub request_id: String,
+    /// As the request names it, whether or not its signature holds.
+    pub access_key: Option<String>,
+    pub address: Option<IpAddr>,
+    /// `None` if the request was refused before that was known, and its method does not say.
+    pub operation: Option<String>,
+    pub bucket: Option<String>,
+    pub key: Option<String>,
+    pub version_id: Option<String>,
+    pub status: u16,
+    /// Of the request's body, or for a GET of the answer's.
+    pub bytes: u64,
+    /// Of the version that was read or copied. It tells versions apart whose id is `null`.
+    pub modified: Option<Timestamp>,
+    /// A copy's source, or what a bulk delete names.
+    pub objects: Vec<LoggedObject>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LoggedObject {
+    pub bucket: String,
+    pub key: String,
+    pub version_id: Option<String>,
+}
+
+impl AccessRecord {
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        postcard::to_io(self, bytes).expect("memory takes any write");
+    }
+
+    /// Each record with its bytes. It ends after the first that does not decode.
+    pub fn all_in(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<(Self, &[u8])>> {
+        std::iter::from_fn(move || {
+            let all = Some(std::mem::take(&mut bytes)).filter(|all| !all.is_empty())?;
+            Some(postcard::take_from_bytes(all).map(|(record, rest)| {
+                bytes = rest;
+                (record, &all[..all.len() - rest.len()])
+            }))
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogSegmentId {
+    pub gateway: NodeId,
+    pub start: Start,
+    /// Counts from zero in each start.
+    pub number: u32,
+}
+
+/// How much of a segment a copy has. Every copy has the segment's first batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub id: LogSegmentId,
+    pub batches: u32,
+    /// It has every request that its gateway answered between these two times.
+    pub from: Timestamp,
+    pub to: Timestamp,
+    /// The gateway stopped cleanly after it.
+    pub is_last: bool,
+}
+
+impl Extent {
+    /// Its place in a listing.
+    pub fn rank(&self) -> (Timestamp, LogSegmentId) {
+        (self.from, self.id)
+    }
+}
+
+/// Includes both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub since: Timestamp,
+    pub until: Timestamp,
+}
+
+impl Window {
+    pub fn overlaps(self, from: Timestamp, to: Timestamp) -> bool {
+        self.since <= to && from <= self.until
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccessFilter {
+    pub tenant: TenantId,
+    /// The tenant's revoked access keys, whose requests are kept under [`NO_TENANT`].
+    pub former_keys: Vec<String>,
+    pub window: Window,
+    pub access_key: Option<String>,
+    pub bucket: Option<String>,
+    pub prefix: Option<String>,
+}
+
+impl AccessFilter {
+    /// `owner` is the tenant that the record is kept under.
+    pub fn admits(&self, owner: TenantId, record: &AccessRecord) -> bool {
+        let fits = |(bucket, key): (Option<&String>, Option<&String>)| {
+            self.bucket.as_ref().is_none_or(|wanted| bucket == Some(wanted))
+                && self.prefix.as_ref().is_none_or(|it| key.is_some_and(|key| key.starts_with(it)))
+        };
+        let others = record.objects.iter().map(|it| (Some(&it.bucket), Some(&it.key)));
+        (owner == self.tenant || record.access_key.iter().any(|id| self.former_keys.contains(id)))
+            && self.window.overlaps(record.time, record.time)
+            && (self.access_key.is_none() || self.access_key == record.access_key)
+            && others.chain([(record.bucket.as_ref(), record.key.as_ref())]).any(fits)
+    }
+}
+
+/// Has a gateway store what it has answered so far. Replies with how far its stream then goes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlushAccessLog;
+
+/// The first of a node's copies after a rank. Beside those in the window, it lists each that begins or
+/// ends a stream, since those show that a gateway was not serving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLogSegments {
+    pub after: Option<(Timestamp, LogSegmentId)>,
+    pub window: Window,
+    pub limit: u32,
+}
+
+/// Replies with what the copy covers, and its records that pass the filter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLogSegment(pub LogSegmentId, pub AccessFilter);
+
+/// What only control knows of a tenant's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogBounds(pub TenantId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogBounds {
+    /// Every storage node that has ever started, evicted ones too.
+    pub gateways: Vec<GatewayLife>,
+    pub former_keys: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GatewayLife {
+    pub id: NodeId,
+    /// Its first start and the time of that, if control knows them.
+    pub joined: Option<(Start, Timestamp)>,
+    pub latest_start: Start,
+    /// If it is down, it has served nothing since.
+    pub down_since: Option<Timestamp>,
+}
+
+requests! {
+    FlushAccessLog => Option<Extent>, "access-log.flush", Background, [Key];
+    ListLogSegments => Vec<Extent>, "access-log.list", Background, [Key];
+    ReadLogSegment => Result<(Extent, Bytes), String>, "access-log.read", Background, [Key];
+    GetLogBounds => ControlResult<LogBounds>, "operator.log-bounds", Background, [Key];
+}

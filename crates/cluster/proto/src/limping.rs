@@ -1,0 +1,84 @@
+//! What nodes see of each other, and what control makes of that. Never part of a proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use keyfall_net::requests;
+use keyfall_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Comes back as it was sent. It needs no disk and no third node, so a wait is the peer's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe(pub Bytes);
+
+requests! {
+    Probe => Bytes, "member.probe", Foreground, [Storage];
+}
+
+/// Sent with each renewal. Its size does not grow with the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observations {
+    /// Of the few peers that this node probes.
+    pub peers: BTreeMap<NodeId, PeerWaits>,
+    /// Nodes that are up, but have failed this node's calls for seconds. At most [`Self::MANY_SILENT`].
+    pub silent: BTreeSet<NodeId>,
+    /// What a small sync usually takes on its slowest volume, or how long a disk has hung.
+    pub disk_wait_ms: u32,
+    /// It moves so much data that this may explain its waits.
+    pub is_busy: bool,
+}
+
+impl Observations {
+    /// If so many are silent to a node, the fault is more likely its own than theirs.
+    pub const MANY_SILENT: usize = 3;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerWaits {
+    /// In half of the last seconds, a probe waited this much longer than it must.
+    pub wait_ms: u32,
+    /// The share of probes that met a stall, over about the last minute.
+    pub stalled_per_mille: u16,
+}
+
+impl PeerWaits {
+    /// The wait of a second in which no probe was answered.
+    pub const UNANSWERED: u32 = u32::MAX;
+}
+
+/// Control's mark on a node that holds its lease, but works far worse than the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limp {
+    pub symptom: Symptom,
+    /// It has lasted, and neither load nor the network explains it.
+    pub is_sickness: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Symptom {
+    NoAnswers,
+    LateAnswers,
+    SlowDisk,
+    BrokenLinks,
+}
+
+impl Symptom {
+    pub const fn cause(self) -> &'static str {
+        match self {
+            Self::NoAnswers => "it reaches control, but does not answer other nodes",
+            Self::LateAnswers => "it answers far more slowly than other nodes do",
+            Self::SlowDisk => "its disk takes far longer than those of other nodes",
+            Self::BrokenLinks => "its links to several other nodes are cut",
+        }
+    }
+
+    /// What the operator should check.
+    pub const fn suspects(self) -> &'static str {
+        match self {
+            Self::NoAnswers => "its firewall, its MTU and its `advertise` address",
+            Self::LateAnswers => "its CPU, swap and host, and its link's packet loss and MTU",
+            Self::SlowDisk => "the volume that its log names",
+            Self::BrokenLinks => "its routes and firewall; its log names the nodes that it misses",
+        }
+    }
+}

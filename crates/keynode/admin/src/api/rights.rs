@@ -1,0 +1,139 @@
+//! Which token may use which route. A route that is not listed here is for admins alone.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, RawPathParams};
+use axum::http::request::Parts;
+use keyfall_proto::operator::{ListKeys, Names};
+use keyfall_types::Timestamp;
+use tokio::sync::{Mutex, MutexGuard};
+
+use super::bodies::{ApiError, ErrorCode, Role, Which};
+use super::caller::Caller;
+
+/// Each rewrites all of a tenant's data, on disks that other tenants share.
+const OWN_REVOCATIONS_PER_HOUR: usize = 5;
+
+/// What a route shows or changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    /// No token that is limited to a tenant may use it.
+    Cluster,
+    TenantInPath,
+    /// Its handler keeps a limited token to that token's tenant.
+    ChosenTenants,
+    /// It says nothing of any tenant.
+    NoTenant,
+}
+
+/// The least role for a route, and its reach.
+fn rule(method: &str, path: &str) -> (Role, Reach) {
+    use {Reach::*, Role::*};
+    match (method, &Vec::from_iter(path.split('/').skip(1))[..]) {
+        ("GET", ["status" | "nodes" | "settings" | "backups" | "unused-keys" | "access-log"])
+        | ("GET", ["audit", "names"])
+        | ("POST", ["audit", "verify"]) => (Viewer, Cluster),
+        ("GET", ["audit", "archived"]) => (Viewer, NoTenant),
+        // Only `attach` is for viewers.
+        ("GET", ["tenants" | "certificates" | "audit"] | ["audit", "newest"] | ["keys", _])
+        | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
+        ("GET", ["tenants", _])
+        | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])
+        | ("GET", ["tenants", _, "certificate" | "certificate.html" | "access-log"]) => {
+            (Viewer, TenantInPath)
+        }
+        ("POST", ["revoke"]) => (Responder, ChosenTenants),
+        ("DELETE", ["tenants", _, "access-keys", _]) => (Responder, TenantInPath),
+        _ => (Admin, Cluster),
+    }
+}
+
+impl Caller {
+    pub(super) async fn check_route(&self, head: &mut Parts) -> Result<(), ApiError> {
+        let (role, reach) = rule(head.method.as_str(), head.uri.path());
+        self.require(role)?;
+        match reach {
+            _ if self.grant.tenant.is_none() => Ok(()),
+            Reach::ChosenTenants | Reach::NoTenant => Ok(()),
+            Reach::Cluster => Err(self.out_of_reach()),
+            Reach::TenantInPath => {
+                // The handler gets the same decoding.
+                let names = RawPathParams::from_request_parts(head, &()).await;
+                let tenant = names.iter().flatten().find(|(name, _)| *name == "tenant");
+                self.check_tenant(tenant.map_or("", |(_, tenant)| tenant))
+            }
+        }
+    }
+
+    pub(super) fn require(&self, role: Role) -> Result<(), ApiError> {
+        if self.grant.role >= role {
+            return Ok(());
+        }
+        let (name, own) = (&self.order.actor, self.grant.role);
+        let why = format!("the token of {name} has the role {own}, and this needs the role {role}");
+        Err(ApiError::new(ErrorCode::Forbidden, why))
+    }
+
+    fn out_of_reach(&self) -> ApiError {
+        let why = format!("the token of {} is limited to one tenant; name that", self.order.actor);
+        ApiError::new(ErrorCode::Forbidden, why)
+    }
+
+    /// The present name of the tenant that the token is limited to, if it is.
+    pub(super) fn own_tenant(&self) -> Result<Option<String>, ApiError> {
+        let Some(id) = self.grant.tenant else { return Ok(None) };
+        let name = Names::of(&self.member()?.view()).tenants.remove(&id);
+        name.map(Some).ok_or_else(|| self.out_of_reach())
+    }
+
+    /// The answer is the same whether or not another tenant has that name.
+    pub(super) fn check_tenant(&self, name: &str) -> Result<(), ApiError> {
+        match self.own_tenant()? {
+            Some(own) if own != name => Err(self.out_of_reach()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The tenant to filter a list by. A limited token need not name its own.
+    pub(super) fn narrow(&self, asked: Option<String>) -> Result<Option<String>, ApiError> {
+        match asked {
+            Some(name) => self.check_tenant(&name).map(|()| Some(name)),
+            None => self.own_tenant(),
+        }
+    }
+
+    /// An order for all tenants also replaces the cluster's credential key, so it is not narrowed.
+    pub(super) fn check_tenants(&self, which: &Which) -> Result<(), ApiError> {
+        match (which, self.own_tenant()?) {
+            (_, None) => Ok(()),
+            (Which::Named(names), Some(own)) if names.iter().all(|name| *name == own) => Ok(()),
+            _ => Err(self.out_of_reach()),
+        }
+    }
+
+    /// Hold the result until the order has ended, so that no other passes the same count.
+    pub(super) async fn admit_revocation(
+        &self,
+        which: &Which,
+    ) -> Result<Option<MutexGuard<'static, ()>>, ApiError> {
+        static TURNS: [Mutex<()>; 64] = [const { Mutex::const_new(()) }; 64];
+        self.require(Role::Responder)?;
+        self.check_tenants(which)?;
+        let Some((id, tenant)) = self.grant.tenant.zip(self.own_tenant()?) else { return Ok(None) };
+        let turn = TURNS[id.0 as usize % TURNS.len()].lock().await;
+        let Json(keys) = self.control(ListKeys { tenant }).await?;
+        let is_recent = |time: &Timestamp| Timestamp::now().since(*time) < Duration::from_hours(1);
+        let own = keys.iter().filter(|key| key.revoked_by.as_ref() == Some(&self.order.actor));
+        let orders = BTreeSet::from_iter(own.filter_map(|key| key.revoked_at).filter(is_recent));
+        if orders.len() >= OWN_REVOCATIONS_PER_HOUR {
+            let why = format!(
+                "a token that is limited to a tenant may revoke its keys {OWN_REVOCATIONS_PER_HOUR} \
+                 times in an hour; wait, or ask an operator of the cluster"
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, why));
+        }
+        Ok(Some(turn))
+    }
+}

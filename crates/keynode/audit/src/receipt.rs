@@ -1,0 +1,49 @@
+//! A key node's signed word that a token's holder exported a folder of evidence.
+
+use keyfall_net::Role;
+use keyfall_net::pki::{Identity, Signature, Trust};
+use keyfall_types::{NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::CertificateError;
+
+const CONTEXT: &str = "keyfall receipt of evidence\n";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    pub export: Export,
+    signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Export {
+    pub at: Timestamp,
+    pub by: String,
+    /// Of the folder's list of files and their hashes.
+    pub sha256: String,
+    pub tenants: Vec<String>,
+}
+
+impl Export {
+    fn message(&self) -> Vec<u8> {
+        (CONTEXT.to_owned() + &serde_json::to_string(self).expect("it is only text")).into_bytes()
+    }
+
+    pub fn sign(self, identity: &Identity) -> Receipt {
+        Receipt { signature: identity.sign(&self.message()), export: self }
+    }
+}
+
+impl Receipt {
+    /// Returns the key node that signed it.
+    pub fn verify(&self, trust: &Trust) -> Result<NodeId, CertificateError> {
+        let signer = trust.verify(&self.export.message(), &self.signature)?;
+        if signer.role == Role::Key {
+            Ok(signer.node)
+        } else {
+            Err(CertificateError::NotAKeyNode(signer))
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Marking the nodes that limp, and passing on the lead if this one does.
+
+use std::time::Duration;
+
+use keyfall_net::Score;
+use keyfall_proto::control::ControlResult;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use super::service::{Service, redirect};
+use crate::planner::LimpJudge;
+use crate::state::Command;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+impl Service {
+    pub async fn mark_limping(&self, judge: &Mutex<LimpJudge>) -> ControlResult<()> {
+        sleep(LOOK_EVERY).await;
+        let (state, loads) = (self.replica.state(), self.loads.lock().clone());
+        // The time for which this leader stalled is no evidence, so it is not counted.
+        let steps = judge.lock().steps(&state.view, &loads, LOOK_EVERY);
+        if steps.is_empty() { Ok(()) } else { self.commit(Command::Plan(steps)).await }
+    }
+
+    pub async fn hand_over_if_limping(&self) -> ControlResult<()> {
+        let me = self.net.me();
+        sleep(LOOK_EVERY).await;
+        self.replica.wait_until(|state| state.view.condition(me).limp.is_some()).await;
+        let (group, view) = (self.group()?, self.replica.state().view);
+        let voters = group.status().voters.into_iter().map(|voter| voter.node);
+        let sound = voters.filter(|id| {
+            view.is_fit(*id)
+                && view.condition(*id).limp.is_none()
+                && self.net.score(*id) < Score::Limping
+        });
+        let Some(successor) = sound.choose(&mut rand::rng()) else { return Ok(()) };
+        group.transfer_leadership(successor).await.map_err(redirect)
+    }
+}

@@ -1,0 +1,66 @@
+//! Feeds the leader's record of what clients wait, and the finish line that follows from it.
+
+use std::time::Duration;
+
+use keyfall_proto::control::{ControlResult, NodeLoad};
+use keyfall_types::{FormatVersion, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::service::Service;
+use crate::client_waits::WaitLog;
+use crate::planner::{FinishLine, slow_share};
+use crate::state::{Command, Step};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Each term of a leader begins with a new one.
+pub(super) struct Pacing {
+    began: Instant,
+    pub waits: WaitLog,
+    line: FinishLine,
+}
+
+impl Default for Pacing {
+    fn default() -> Self {
+        Self { began: Instant::now(), waits: WaitLog::default(), line: FinishLine::default() }
+    }
+}
+
+impl Pacing {
+    pub fn note(&mut self, node: NodeId, load: &NodeLoad) {
+        self.waits.note(node, &load.waits, self.began.elapsed());
+    }
+}
+
+impl Service {
+    pub(super) async fn keep_pace(&self) -> ControlResult<()> {
+        sleep(LOOK_EVERY).await;
+        let state = self.replica.state();
+        let (mut line, slow_share, now) = {
+            let Pacing { began, waits, line } = &mut *self.pacing.lock();
+            if !waits.advance(&state.view, began.elapsed()) {
+                return Ok(());
+            }
+            (line.clone(), slow_share(waits.timed()), began.elapsed())
+        };
+        // Renewals go on with the old line meanwhile.
+        let loads = self.loads.lock().clone();
+        let advance = move || (line.advance(&state, &loads, slow_share, now), line);
+        let (steps, line) = self.replica.compute(advance).await;
+        self.pacing.lock().line = line;
+        let groups = steps.iter().filter(|step| matches!(step, Step::StartMove(..))).count();
+        if groups > 0 {
+            tracing::info!(groups, "moving groups off nodes whose sweeps are behind");
+        }
+        if steps.is_empty() { Ok(()) } else { self.commit(Command::Plan(steps)).await }
+    }
+
+    pub(super) fn sweep_allowance(&self, node: NodeId) -> Option<u64> {
+        // Before format 5 nodes report no meter, so they would never get past the first rate.
+        if self.replica.with(|state| state.format()) < FormatVersion::V5 {
+            return None;
+        }
+        let load = self.loads.lock().get(&node)?.clone();
+        self.pacing.lock().line.allowance(node, &load)
+    }
+}

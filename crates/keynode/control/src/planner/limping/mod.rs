@@ -1,0 +1,133 @@
+//! Which nodes limp: they hold their lease, but work far worse than the others.
+//!
+//! Avoiding a sound node costs little, so that mark comes within seconds. Sickness ends in an
+//! eviction, so it needs a grave symptom that lasts, and that nothing else explains.
+
+mod calmness;
+mod symptoms;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyfall_proto::limping::{Limp, Symptom};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
+
+use self::symptoms::{Finding, Reports};
+use super::Loads;
+use crate::state::Step;
+
+const SICK_AFTER: Duration = Duration::from_secs(30);
+/// Both marks outlast their cause by this, so that a fault which comes and goes keeps them.
+const RECOVERY: Duration = Duration::from_secs(10);
+/// Grades change together and seldom, since each change goes to every node and moves leaders.
+const GRADE_EVERY: Duration = Duration::from_secs(10);
+
+/// What control's leader remembers between looks. A new leader starts from the marks in the view.
+#[derive(Default)]
+pub struct LimpJudge {
+    /// The time on each node's last report, and for how long that has been its last.
+    heard: BTreeMap<NodeId, (Timestamp, Duration)>,
+    cases: BTreeMap<NodeId, Case>,
+    since_grading: Duration,
+}
+
+struct Case {
+    limp: Limp,
+    /// Grows while the node is to blame, and shrinks while it is not.
+    blamed_for: Duration,
+    well_for: Duration,
+}
+
+impl Case {
+    fn new(limp: Limp) -> Self {
+        Self { limp, blamed_for: SICK_AFTER * limp.is_sickness.into(), well_for: Duration::ZERO }
+    }
+
+    fn note(&mut self, finding: Option<&Finding>, elapsed: Duration) {
+        self.well_for = if finding.is_some() { Duration::ZERO } else { self.well_for + elapsed };
+        self.blamed_for = match finding {
+            Some(Finding { is_to_blame: true, .. }) => SICK_AFTER.min(self.blamed_for + elapsed),
+            _ => self.blamed_for.saturating_sub(elapsed),
+        };
+        let needed = SICK_AFTER - RECOVERY * self.limp.is_sickness.into();
+        let is_sickness = self.blamed_for >= needed;
+        // Each change goes to every node, so a symptom that wavers does not make one by itself.
+        // Broken links are only the first to show of several faults.
+        if is_sickness != self.limp.is_sickness || self.limp.symptom == Symptom::BrokenLinks {
+            let symptom = finding.map_or(self.limp.symptom, |finding| finding.symptom);
+            self.limp = Limp { symptom, is_sickness };
+        }
+    }
+}
+
+impl LimpJudge {
+    /// Takes a look, `elapsed` after the last. Returns the steps that would change a mark.
+    pub fn steps(&mut self, view: &ClusterView, loads: &Loads, elapsed: Duration) -> Vec<Step> {
+        if view.format < FormatVersion::V5 {
+            return Vec::new();
+        }
+        let reports = self.fresh_reports(view, loads, elapsed);
+        let limps = self.change_of_limps(view, &reports, elapsed);
+        limps.into_iter().chain(self.change_of_grades(view, &reports, elapsed)).collect()
+    }
+
+    fn change_of_grades(
+        &mut self,
+        view: &ClusterView,
+        reports: &Reports,
+        elapsed: Duration,
+    ) -> Option<Step> {
+        self.since_grading += elapsed;
+        if self.since_grading < GRADE_EVERY {
+            return None;
+        }
+        self.since_grading = Duration::ZERO;
+        let grades = calmness::grades(view, reports);
+        let held = view.conditions.iter().map(|(id, it)| (id, &it.restlessness));
+        held.filter(|(_, grade)| **grade > 0).ne(&grades).then_some(Step::SetRestless(grades))
+    }
+
+    fn change_of_limps(
+        &mut self,
+        view: &ClusterView,
+        reports: &Reports,
+        elapsed: Duration,
+    ) -> Option<Step> {
+        let findings = symptoms::findings(view, reports);
+        let marked = view.conditions.iter().filter_map(|(id, it)| Some((*id, it.limp?)));
+        let marked: BTreeMap<_, _> = marked.collect();
+        let found =
+            |(id, it): (&NodeId, &Finding)| (*id, Limp { symptom: it.symptom, is_sickness: false });
+        for (id, limp) in marked.clone().into_iter().chain(findings.iter().map(found)) {
+            self.cases.entry(id).or_insert_with(|| Case::new(limp));
+        }
+        // A node that limps so badly that it misses renewals has not recovered by that.
+        for (id, case) in self.cases.iter_mut().filter(|(id, _)| reports.contains_key(id)) {
+            case.note(findings.get(id), elapsed);
+        }
+        self.cases.retain(|id, case| case.well_for < RECOVERY && !view.is_former_key_node(*id));
+        let limping = self.cases.iter().map(|(id, case)| (*id, case.limp)).collect();
+        (limping != marked).then_some(Step::SetLimping(limping))
+    }
+
+    fn fresh_reports<'a>(
+        &mut self,
+        view: &ClusterView,
+        loads: &'a Loads,
+        elapsed: Duration,
+    ) -> Reports<'a> {
+        let limit = view.settings.lease / 2;
+        let mut reports = Reports::new();
+        for (id, load) in loads {
+            // The first may be left from an earlier time as leader.
+            let (time, age) = self.heard.entry(*id).or_insert((load.time, limit));
+            *age = if *time == load.time { *age + elapsed } else { Duration::ZERO };
+            *time = load.time;
+            if *age < limit && view.is_up(*id) {
+                reports.insert(*id, &load.observations);
+            }
+        }
+        reports
+    }
+}

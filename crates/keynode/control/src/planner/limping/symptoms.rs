@@ -1,0 +1,164 @@
+//! Which nodes stand out in the latest reports.
+//!
+//! A node is measured against the median of its kind, so load on all of them singles out none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyfall_proto::limping::{Observations, PeerWaits, Symptom};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::NodeId;
+
+/// A node stands out if it waits this many times as long as the median node.
+const TIMES_USUAL: u32 = 4;
+const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80 };
+const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250 };
+/// The rest must carry what these shed. One zone of three may limp as a whole.
+const NODES_PER_SUSPECT: usize = 3;
+/// More suspects than that have a common cause.
+const NODES_PER_CULPRIT: usize = 4;
+
+pub type Reports<'a> = BTreeMap<NodeId, &'a Observations>;
+
+#[derive(Clone, Copy)]
+pub struct Finding {
+    pub symptom: Symptom,
+    /// It is grave, and nothing but a fault of this node explains it.
+    pub is_to_blame: bool,
+}
+
+struct Scale {
+    limps_at_ms: u32,
+    is_grave_at_ms: u32,
+}
+
+impl Scale {
+    fn bar(&self, usual_ms: u32) -> u32 {
+        self.limps_at_ms.max(usual_ms.saturating_mul(TIMES_USUAL))
+    }
+
+    /// The nodes that stand out, each with whether its wait is grave while most nodes are at ease.
+    fn outliers(&self, view: &ClusterView, waits: &BTreeMap<NodeId, u32>) -> Vec<(NodeId, bool)> {
+        let usual = lower_median(waits.values().copied());
+        let bar = self.bar(usual);
+        let bar_for = |id| if view.condition(id).limp.is_some() { bar / 2 } else { bar };
+        let is_grave = |wait| wait >= self.is_grave_at_ms.max(bar) && usual < self.limps_at_ms / 2;
+        let outliers = waits.iter().filter(|(id, wait)| **wait > bar_for(**id));
+        outliers.map(|(id, wait)| (*id, is_grave(*wait))).collect()
+    }
+}
+
+/// More than half of the values are at least this.
+pub fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
+    let mut values: Vec<_> = values.collect();
+    let Some(last) = values.len().checked_sub(1) else { return 0 };
+    *values.select_nth_unstable(last / 2).1
+}
+
+/// For each node, its watchers and what they waited. A watcher that finds fault with most of its
+/// peers is left out.
+fn testimony(reports: &Reports) -> BTreeMap<NodeId, Vec<(NodeId, u32)>> {
+    let mut testimony = BTreeMap::<_, Vec<_>>::new();
+    let typical = |report: &Observations| lower_median(report.peers.values().map(|it| it.wait_ms));
+    let watchers = reports.values().filter(|report| !report.peers.is_empty());
+    let bar = PROBES.bar(lower_median(watchers.map(|report| typical(report))));
+    for (watcher, report) in reports {
+        if typical(report) <= bar {
+            for (id, waits) in &report.peers {
+                testimony.entry(*id).or_default().push((*watcher, waits.wait_ms));
+            }
+        }
+    }
+    testimony.retain(|_, watchers| watchers.len() > 1);
+    testimony
+}
+
+/// `reports` are of the nodes that still renew. One that has stopped is down, or soon will be.
+pub fn findings(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, Finding> {
+    let testimony = testimony(reports);
+    let (storage, key_nodes) = reports.iter().partition(|(id, _)| view.is_storage(**id));
+    let kinds: [Reports; 2] = [storage, key_nodes];
+    kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony)).collect()
+}
+
+fn findings_among(
+    view: &ClusterView,
+    alike: &Reports,
+    testimony: &BTreeMap<NodeId, Vec<(NodeId, u32)>>,
+) -> BTreeMap<NodeId, Finding> {
+    let zone = |id: &NodeId| &view.nodes[id].zone;
+    let mut findings = BTreeMap::new();
+    let agreed = |id: &NodeId| Some((*id, lower_median(testimony.get(id)?.iter().map(|it| it.1))));
+    let waits = alike.keys().filter_map(agreed).collect();
+    for (id, is_grave) in PROBES.outliers(view, &waits) {
+        let accusers = testimony[&id].iter().filter(|(_, wait)| *wait > PROBES.limps_at_ms);
+        let zones: BTreeSet<_> = accusers.map(|(watcher, _)| zone(watcher)).collect();
+        // If one other zone alone complains, the link between the two zones may be at fault.
+        let is_its_own = is_grave && (zones.len() > 1 || zones.contains(zone(&id)));
+        let (symptom, is_to_blame) = match waits[&id] {
+            PeerWaits::UNANSWERED => (Symptom::NoAnswers, is_its_own),
+            _ => (Symptom::LateAnswers, is_its_own && !alike[&id].is_busy),
+        };
+        findings.insert(id, Finding { symptom, is_to_blame });
+    }
+    let syncs = alike.iter().map(|(id, report)| (*id, report.disk_wait_ms)).collect();
+    for (id, is_grave) in SYNCS.outliers(view, &syncs) {
+        let finding = Finding { symptom: Symptom::SlowDisk, is_to_blame: false };
+        findings.entry(id).or_insert(finding).is_to_blame |= is_grave && !alike[&id].is_busy;
+    }
+    let most = alike.len().div_ceil(NODES_PER_SUSPECT);
+    if findings.len() > most {
+        return BTreeMap::new();
+    }
+    excuse_common_causes(view, alike, &mut findings);
+    let cut_off =
+        ends_of_broken_links(alike, |id| findings.contains_key(id), most - findings.len());
+    let finding = Finding { symptom: Symptom::BrokenLinks, is_to_blame: false };
+    findings.extend(cut_off.into_iter().map(|id| (id, finding)));
+    findings
+}
+
+/// No node is to blame if many stand out, or most of its zone.
+fn excuse_common_causes(
+    view: &ClusterView,
+    alike: &Reports,
+    findings: &mut BTreeMap<NodeId, Finding>,
+) {
+    let are_few = findings.len() <= (alike.len() / NODES_PER_CULPRIT).max(1);
+    let mut zones = BTreeMap::<_, (usize, usize)>::new();
+    for id in alike.keys() {
+        let (suspects, all) = zones.entry(&view.nodes[id].zone).or_default();
+        (*suspects, *all) = (*suspects + usize::from(findings.contains_key(id)), *all + 1);
+    }
+    for (id, finding) in findings {
+        let (suspects, all) = zones[&view.nodes[id].zone];
+        finding.is_to_blame &= are_few && (suspects == 1 || suspects * 2 <= all);
+    }
+}
+
+/// The nodes that have several broken links which no other node explains, or none if they are over
+/// `most`. Either end of a single link may be at fault, so that counts against neither.
+fn ends_of_broken_links(
+    alike: &Reports,
+    is_explained: impl Fn(&NodeId) -> bool,
+    most: usize,
+) -> Vec<NodeId> {
+    let counts = |id: &NodeId| alike.contains_key(id) && !is_explained(id);
+    let silent_to = |id: NodeId| alike[&id].silent.iter().copied().filter(counts);
+    let (mut ends, others): (Vec<_>, Vec<_>) = (alike.keys().copied().filter(counts))
+        .partition(|id| silent_to(*id).count() >= Observations::MANY_SILENT);
+    let mut links = BTreeMap::<_, BTreeSet<_>>::new();
+    for one in others {
+        for other in silent_to(one).filter(|other| !ends.contains(other)) {
+            links.entry(one).or_default().insert(other);
+            links.entry(other).or_default().insert(one);
+        }
+    }
+    while ends.len() <= most {
+        let worst = links.iter().map(|(id, others)| (others.len(), *id)).max();
+        let Some((2.., id)) = worst else { return ends };
+        links.remove(&id);
+        links.values_mut().for_each(|others| _ = others.remove(&id));
+        ends.push(id);
+    }
+    Vec::new()
+}

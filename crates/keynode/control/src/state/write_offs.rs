@@ -1,0 +1,100 @@
+//! Writing off lost chunks: when that is allowed, and which disks it leaves unsearched.
+
+use keyfall_proto::certificate::OutstandingDisk;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::Blocker;
+use keyfall_proto::view::{Act, Node, NodeKind};
+use keyfall_proto::write_off::{FruitlessSearch, Unsearched, WrittenOff};
+use keyfall_types::{FormatVersion, NodeId, TenantId};
+
+use super::{About, State, invalid};
+
+/// They stay in the view for good, where each takes 16 bytes.
+const MOST_CHUNKS_PER_TENANT: usize = 10_000;
+
+impl State {
+    /// Every storage member, but for those that an operator has given up and that are still down.
+    pub fn nodes_to_search(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.storage_members().filter(|(id, _)| !self.is_gone(*id))
+    }
+
+    fn is_gone(&self, node: NodeId) -> bool {
+        self.view.is_abandoned(node) && !self.is_up(node)
+    }
+
+    pub fn unsearched_disks(&self) -> Vec<(NodeId, Unsearched)> {
+        let mut disks = Vec::new();
+        for (&id, _) in self.view.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage) {
+            let record = &self.nodes[&id];
+            if self.view.is_evicted(id) {
+                disks.extend(record.unerased_since.map(|_| (id, Unsearched::Evicted)));
+            } else if self.is_gone(id) {
+                disks.push((id, Unsearched::Abandoned));
+            }
+            if record.disk_replaced.is_some() || record.former_disks.any_since(Default::default()) {
+                disks.push((id, Unsearched::FormerDisk));
+            }
+        }
+        disks
+    }
+
+    pub fn describe_unsearched(&self, disks: &[(NodeId, Unsearched)]) -> Vec<OutstandingDisk> {
+        let describe = |(id, why): &(NodeId, Unsearched)| OutstandingDisk {
+            node: self.view.nodes.get(id).map_or_else(|| id.to_string(), |node| node.name.clone()),
+            kind: NodeKind::Storage,
+            reason: why.reason().into(),
+        };
+        disks.iter().map(describe).collect()
+    }
+
+    /// What must hold whatever the disks say.
+    pub fn check_write_off(&self, tenant: TenantId) -> ControlResult<()> {
+        self.check_current()?;
+        let blocker = if self.format() < FormatVersion::V5 {
+            Blocker::new(
+                "upgrading",
+                "Some nodes run a release without write-offs. Upgrade them first.",
+            )
+        } else if self.has_unverified_live_key(tenant) {
+            let advice = "Control was restored and may have a wrong key, so a sound copy can seem \
+                          damaged. Follow the advice of `keyfall status` first.";
+            Blocker::new("key-in-doubt", advice)
+        } else {
+            return Ok(());
+        };
+        Err(ControlError::Blocked(vec![blocker]))
+    }
+
+    pub(super) fn write_off(&mut self, actor: &str, search: FruitlessSearch) -> ControlResult<()> {
+        let FruitlessSearch { tenant, mut chunks, disks } = search;
+        let Some(earlier) = self.view.tenants.get(&tenant).map(|it| &it.written_off) else {
+            return invalid("there is no such tenant");
+        };
+        self.check_write_off(tenant)?;
+        if self.nodes_to_search().any(|(id, node)| disks.get(&id) != Some(&node.incarnation)) {
+            let advice =
+                "A node has joined, returned or changed its disk since the search. Try again.";
+            return Err(ControlError::Blocked(vec![Blocker::new("disk-unsearched", advice)]));
+        }
+        chunks.retain(|chunk| earlier.iter().all(|order| !order.chunks.contains(chunk)));
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        let count = earlier.iter().map(|order| order.chunks.len()).sum::<usize>() + chunks.len();
+        if count > MOST_CHUNKS_PER_TENANT {
+            return invalid(format!(
+                "at most {MOST_CHUNKS_PER_TENANT} chunks of a tenant can be written off"
+            ));
+        }
+        let unsearched = self.unsearched_disks();
+        let names =
+            Vec::from_iter(self.describe_unsearched(&unsearched).into_iter().map(|it| it.node));
+        let names = if names.is_empty() { "none".into() } else { names.join(", ") };
+        let ids = Vec::from_iter(chunks.iter().map(ToString::to_string)).join(", ");
+        let detail = format!("chunks {ids}; disks outstanding: {names}");
+        self.audit(actor, "write-off", About::Tenant(tenant), detail);
+        let ordered = Act { actor: actor.into(), time: self.now, incident: None };
+        self.tenant_mut(tenant).written_off.push(WrittenOff { chunks, ordered, unsearched });
+        Ok(())
+    }
+}

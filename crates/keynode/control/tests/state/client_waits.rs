@@ -1,0 +1,40 @@
+use std::time::Duration;
+
+use keyfall_control::client_waits::{RecentWaits, WaitLog};
+use keyfall_proto::waits::ClientWaits;
+use keyfall_types::NodeId;
+
+use crate::world::World;
+
+/// After twelve seconds on twelve nodes, of which some send nothing in the last three.
+fn recent(is_silent: impl Fn(u32) -> bool) -> RecentWaits {
+    let (view, mut log) = (World::new(12).state.view, WaitLog::default());
+    for quarter in 0..48 {
+        let now = Duration::from_millis(250 * quarter);
+        for id in (11..23).filter(|id| quarter % 4 == 0 && (quarter < 36 || !is_silent(*id))) {
+            let mut waits = ClientWaits::default();
+            waits.reads.record(Duration::from_millis(5), 200);
+            waits.writes.record(Duration::from_millis(if id == 12 { 30 } else { 10 }), 50);
+            log.note(NodeId(id), &waits, now);
+        }
+        log.advance(&view, now);
+    }
+    log.recent()
+}
+
+#[test]
+fn reads_and_writes_of_all_nodes_are_judged_apart() {
+    let RecentWaits { read_p99_us, write_p99_us, stall_us } = recent(|_| false);
+    assert_eq!([read_p99_us, write_p99_us, stall_us].map(|us| us / 1000), [5, 30, 0]);
+}
+
+#[test]
+fn the_clients_of_a_node_that_stands_still_count_as_waiting() {
+    let waits = recent(|id| id == 11);
+    assert!(waits.read_p99_us > 1_000_000 && waits.stall_us > 2_500_000, "{waits:?}");
+}
+
+#[test]
+fn renewals_that_control_holds_up_count_as_no_wait() {
+    assert_eq!(recent(|_| true).stall_us, 0);
+}

@@ -1,0 +1,194 @@
+use std::time::Duration;
+
+use keyfall_control::planner::FinishLine;
+use keyfall_control::state::Command;
+use keyfall_proto::control::{NodeLoad, SweepMeter};
+use keyfall_proto::view::Move;
+use keyfall_types::{GroupId, NodeId};
+
+use crate::job_model::{Case, Outcome, run};
+use crate::world::World;
+
+const CALM: [f64; 2] = [0.001, 0.004];
+const SENSITIVE: [f64; 2] = [0.002, 0.015];
+const SLOW_ANYWAY: [f64; 2] = [0.03, 0.042];
+
+const SHORT: Case = Case {
+    nodes: 150,
+    tenant_bytes: 12e9,
+    other_bytes: 1.5e9,
+    spell_s: f64::INFINITY,
+    slow_shares: CALM,
+    paces: true,
+    relieves: true,
+    copies_from_quick_members: true,
+};
+const LONG: Case = Case { tenant_bytes: 800e9, other_bytes: 100e9, ..SHORT };
+
+#[test]
+fn relief_ends_a_job_soon_after_the_median_node_would() {
+    for seed in 0..3 {
+        let [with, without] = [true, false].map(|relieves| run(Case { relieves, ..SHORT }, seed));
+        assert!(with.seconds < 33.0 && with.seconds < without.seconds, "{with:?}, {without:?}");
+    }
+}
+
+#[test]
+fn no_group_moves_where_the_sweep_is_quicker() {
+    assert_eq!(run(Case { other_bytes: 800e9, ..SHORT }, 0).moves, 0);
+}
+
+#[test]
+fn slow_spells_in_a_long_job_move_few_groups() {
+    let outcome = run(Case { nodes: 30, spell_s: 10.0, ..LONG }, 0);
+    assert!(outcome.moves < 10 && outcome.seconds < 24.0 * 60.0, "{outcome:?}");
+}
+
+#[test]
+fn rule_12_all_sweeps_slow_down_while_they_make_the_clusters_clients_wait() {
+    let case = Case { nodes: 30, tenant_bytes: 100e9, slow_shares: SENSITIVE, ..SHORT };
+    let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
+    assert!(free.worst_slow_share_in_10_s > 0.01, "{free:?}");
+    assert!(paced.worst_slow_share_in_10_s < 0.01, "{paced:?}");
+}
+
+#[test]
+fn clients_that_are_slow_anyway_hardly_hold_a_job_back() {
+    let case = Case { nodes: 30, tenant_bytes: 200e9, slow_shares: SLOW_ANYWAY, ..SHORT };
+    let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
+    assert!(paced.seconds < 1.1 * free.seconds, "{paced:?}, {free:?}");
+}
+
+/// Eight nodes that have swept 100 MB/s so far.
+struct Job {
+    world: World,
+    line: FinishLine,
+    second: u64,
+}
+
+impl Job {
+    fn begin() -> Self {
+        let mut world = World::new(8);
+        world.reprotect();
+        Self { world, line: FinishLine::default(), second: 0 }
+    }
+
+    /// Returns the nodes that are behind after four seconds of such reports.
+    fn report(&mut self, megabytes_left: [u64; 8]) -> Vec<u32> {
+        for _ in 0..4 {
+            self.second += 1;
+            let (at, bytes_done) = (Duration::from_secs(self.second), self.second * (100 << 20));
+            let loads = (11..).zip(megabytes_left).map(|(id, left)| {
+                let meter =
+                    SweepMeter { at, bytes_done, bytes_read: bytes_done, bytes_left: left << 20 };
+                let (stored_bytes, free_bytes) = (3 << 30, 1 << 40);
+                (
+                    NodeId(id),
+                    NodeLoad { meter, stored_bytes, free_bytes, ..Default::default() }.into(),
+                )
+            });
+            let steps = self.line.advance(&self.world.state, &loads.collect(), 0.0, at);
+            self.world.apply(Command::Plan(steps)).unwrap();
+        }
+        (11..19).filter(|id| self.world.state.view.condition(NodeId(*id)).behind).collect()
+    }
+
+    fn moves(&self) -> Vec<(GroupId, Move)> {
+        self.world.state.view.groups.iter().filter_map(|(id, it)| Some((*id, it.moving?))).collect()
+    }
+
+    fn allowance(&self, id: u32) -> Option<u64> {
+        self.line.allowance(NodeId(id), &NodeLoad::default())
+    }
+}
+
+#[test]
+fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
+    let behind = |megabytes_left| Job::begin().report(megabytes_left);
+    assert_eq!(behind([1000, 1200, 1000, 2000, 900, 1000, 1000, 1000]), [14]);
+    assert_eq!(behind([500, 600, 700, 0, 0, 0, 0, 0]), [12, 13]);
+    assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), [0; 0]);
+}
+
+#[test]
+fn sweeps_begin_gently_then_follow_what_is_left_and_the_last_run_free() {
+    let mut job = Job::begin();
+    assert_eq!(job.allowance(11), Some(200_000_000));
+    job.report([7000, 10_000, 11_000, 10_000, 10_000, 10_000, 10_000, 10_000]);
+    assert!(job.allowance(11) < job.allowance(12) && job.allowance(12) < job.allowance(13));
+    assert!(job.allowance(12) <= Some(400_000_000), "an unused rate must not grow on");
+    job.report([0, 0, 100, 0, 0, 0, 0, 0]);
+    assert_eq!((job.allowance(11), job.allowance(13)), (Some(200_000_000), None));
+}
+
+#[test]
+fn moves_end_if_their_node_finishes_or_catches_up_first() {
+    for megabytes_left in [0, 3000] {
+        let mut job = Job::begin();
+        job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+        assert!(job.moves().len() > 5 && job.moves().iter().all(|(_, it)| it.from == NodeId(11)));
+        job.report([megabytes_left; 8]);
+        assert_eq!(job.moves(), []);
+    }
+}
+
+#[test]
+fn a_relieved_node_gets_its_share_back_only_after_the_job() {
+    let mut job = Job::begin();
+    job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+    job.moves().into_iter().for_each(|(id, step)| _ = job.world.fill(id, step.to).unwrap());
+    assert_eq!(job.report([0; 8]), [11]);
+    assert_eq!(job.world.finish_group_moves(), 0);
+    job.world.prove();
+    assert_eq!(job.report([0; 8]), [0; 0]);
+    job.world.finish_group_moves();
+    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 30);
+}
+
+#[test]
+#[ignore = "prints the tables of journal/one-finish-line.md"]
+fn compare_options() {
+    let tenth = |case: Case| Case {
+        tenant_bytes: case.tenant_bytes / 10.0,
+        other_bytes: case.tenant_bytes * 0.9,
+        ..case
+    };
+    for (length, case) in [("12 GB", SHORT), ("800 GB", LONG)] {
+        for (name, case) in [
+            ("calm", case),
+            ("sensitive", Case { slow_shares: SENSITIVE, ..case }),
+            ("slow anyway", Case { slow_shares: SLOW_ANYWAY, ..case }),
+            ("spells of 30 s", Case { spell_s: 30.0, ..case }),
+            ("spells of 10 minutes", Case { spell_s: 600.0, ..case }),
+            ("30 nodes", Case { nodes: 30, ..case }),
+            ("a tenth is the tenant's", tenth(case)),
+        ] {
+            let options = [
+                Case { paces: false, relieves: false, ..case },
+                Case { relieves: false, ..case },
+                Case { paces: false, copies_from_quick_members: false, ..case },
+                Case { paces: false, ..case },
+                case,
+            ];
+            let cells = std::thread::scope(|scope| {
+                options.map(|case| scope.spawn(move || summary(case))).map(|it| it.join().unwrap())
+            });
+            println!("| {length}, {name} | {} |", cells.join(" | "));
+        }
+    }
+}
+
+/// Minutes for 800 GB (median and worst), slow requests in percent (mean and worst 10 s), and moves.
+fn summary(case: Case) -> String {
+    let outcomes = Vec::from_iter((0..5).map(|seed| run(case, seed)));
+    let sorted = |figure: fn(&Outcome) -> f64| {
+        let mut figures = Vec::from_iter(outcomes.iter().map(figure));
+        figures.sort_by(f64::total_cmp);
+        figures
+    };
+    let minutes = |rank: usize| sorted(|it| it.seconds)[rank] * 800e9 / case.tenant_bytes / 60.0;
+    let mean = sorted(|it| it.mean_slow_share)[2] * 100.0;
+    let worst = sorted(|it| it.worst_slow_share_in_10_s)[2] * 100.0;
+    let moves = sorted(|it| it.moves as f64)[2];
+    format!("{:.0} ({:.0}); {mean:.1}, {worst:.1}; {moves}", minutes(2), minutes(4))
+}

@@ -1,0 +1,220 @@
+//! A job on 150 nodes under control's real decisions, with bytes that flow like a liquid.
+//!
+//! The spread of the nodes' rates is the measured one. How clients suffer from a rate is assumed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_control::planner::{FinishLine, Loads};
+use keyfall_control::state::{Command, Step};
+use keyfall_proto::control::{NodeLoad, SweepMeter};
+use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
+use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::world::World;
+
+const STEPS_PER_S: u32 = 5;
+const STEP_S: f64 = 1.0 / STEPS_PER_S as f64;
+const GROUPS_PER_NODE: f64 = 30.0;
+const MEDIAN_BYTES_PER_S: f64 = 640e6;
+/// A byte that is sent or received costs as much as this many that are swept.
+const COST_OF_COPYING: f64 = 2.0;
+const HAND_OVER_S: f64 = 1.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Case {
+    pub nodes: u32,
+    /// These two are for each node.
+    pub tenant_bytes: f64,
+    pub other_bytes: f64,
+    /// The mean time for which a node keeps its speed.
+    pub spell_s: f64,
+    /// The share of requests that are slow with no sweep, and beside one at the median rate.
+    pub slow_shares: [f64; 2],
+    pub paces: bool,
+    /// Otherwise no node has space for another group.
+    pub relieves: bool,
+    /// Otherwise a move copies from any one member, which may be the slow one.
+    pub copies_from_quick_members: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outcome {
+    pub seconds: f64,
+    pub mean_slow_share: f64,
+    pub worst_slow_share_in_10_s: f64,
+    pub moves: usize,
+}
+
+#[derive(Default)]
+struct Node {
+    most_bytes_per_s: f64,
+    allowance: Option<u64>,
+    /// The part of each of `unswept`'s groups that is still to be rewritten.
+    part_left: f64,
+    /// Each with the time at which the node drops it.
+    unswept: BTreeMap<GroupId, f64>,
+    bytes_done: f64,
+    copying_bytes_per_s: f64,
+}
+
+struct Model {
+    case: Case,
+    world: World,
+    rng: SmallRng,
+    nodes: BTreeMap<NodeId, Node>,
+    copied_bytes: BTreeMap<(GroupId, GroupEpoch), f64>,
+    now_s: f64,
+}
+
+/// The median was about 640 MB/s and the slowest 46 to 284. A tenth lost a core to their hosts.
+fn draw_speed(rng: &mut SmallRng) -> f64 {
+    let (kind, place) = (rng.random::<f64>(), rng.random::<f64>());
+    match kind {
+        ..0.015 => 46e6 * (284.0_f64 / 46.0).powf(place),
+        ..0.1 => 400e6 + 160e6 * place,
+        _ => 560e6 + 180e6 * place,
+    }
+}
+
+impl Model {
+    /// Each node shares a rebuild's rate evenly among the copies that it sends and receives.
+    fn copy(&mut self) {
+        let view = self.world.state.view.clone();
+        let (mut flows, mut counts) = (Vec::new(), BTreeMap::<_, f64>::new());
+        self.copied_bytes.retain(|(id, epoch), _| view.groups[id].epoch == *epoch);
+        for (id, _) in self.copied_bytes.keys() {
+            let group = &view.groups[id];
+            let step = group.moving.expect("control has taken the step");
+            let mut sources = Vec::from_iter(group.nodes().filter(|it| view.is_quick_source(*it)));
+            if !self.case.copies_from_quick_members || sources.is_empty() {
+                sources = vec![group.members[id.0 as usize % 3].node];
+            }
+            flows.extend(sources.into_iter().map(|it| ((*id, group.epoch), step, [it, step.to])));
+        }
+        flows.iter().flat_map(|flow| flow.2).for_each(|end| *counts.entry(end).or_default() += 1.0);
+        self.nodes.values_mut().for_each(|node| node.copying_bytes_per_s = 0.0);
+        let group_bytes = (self.case.tenant_bytes + self.case.other_bytes) / GROUPS_PER_NODE;
+        for ((id, epoch), step, ends) in flows {
+            let share = |end| {
+                let half_of_it = self.nodes[&end].most_bytes_per_s / COST_OF_COPYING / 2.0;
+                MOST_REBUILD_BYTES_PER_S.min(half_of_it) / counts[&end]
+            };
+            let bytes_per_s = share(ends[0]).min(share(ends[1]));
+            for end in ends {
+                self.nodes.get_mut(&end).unwrap().copying_bytes_per_s += bytes_per_s;
+            }
+            let copied = self.copied_bytes.entry((id, epoch)).or_default();
+            *copied += bytes_per_s * STEP_S;
+            if *copied >= group_bytes {
+                self.world.fill(id, step.to).unwrap();
+                let unswept = &mut self.nodes.get_mut(&step.from).unwrap().unswept;
+                unswept.entry(id).and_modify(|dropped_at| *dropped_at = self.now_s + HAND_OVER_S);
+            }
+        }
+    }
+
+    /// Returns the mean square of the nodes' work, where a sweep at the median rate is 1.
+    fn sweep(&mut self) -> f64 {
+        let mut harm = 0.0;
+        for node in self.nodes.values_mut() {
+            if self.rng.random_bool(STEP_S / self.case.spell_s) {
+                node.most_bytes_per_s = draw_speed(&mut self.rng);
+            }
+            node.unswept.retain(|_, dropped_at| *dropped_at > self.now_s);
+            let live = node.unswept.len() as f64 / GROUPS_PER_NODE;
+            // It reads through short gaps.
+            let cost = 1.0 + (1.0 - live).clamp(0.0, 0.3);
+            let copying = node.copying_bytes_per_s * COST_OF_COPYING;
+            let able = (node.most_bytes_per_s * self.rng.random_range(0.8..1.2) - copying) / cost;
+            let own_pace = 100e6 * (self.now_s / 0.7).exp2();
+            let allowed = node.allowance.map_or(own_pace, |it| own_pace.min(it as f64));
+            let left = node.part_left * live * self.case.tenant_bytes;
+            let swept = left.min(able.clamp(0.0, allowed) * STEP_S);
+            node.part_left *= if swept < left { 1.0 - swept / left } else { 0.0 };
+            node.bytes_done += swept;
+            harm += ((swept / STEP_S + copying) / MEDIAN_BYTES_PER_S).powi(2);
+        }
+        harm / f64::from(self.case.nodes)
+    }
+
+    fn load(&self, node: &Node) -> NodeLoad {
+        let Case { tenant_bytes, other_bytes, relieves, .. } = self.case;
+        let live = node.unswept.len() as f64 / GROUPS_PER_NODE;
+        NodeLoad {
+            meter: SweepMeter {
+                at: Duration::from_secs_f64(self.now_s),
+                bytes_done: node.bytes_done as u64,
+                bytes_read: node.bytes_done as u64,
+                bytes_left: (node.part_left * live * tenant_bytes).ceil() as u64,
+            },
+            stored_bytes: (node.part_left * tenant_bytes + node.bytes_done + other_bytes) as u64,
+            free_bytes: if relieves { (tenant_bytes + other_bytes) as u64 } else { 0 },
+            stray_group: node.unswept.iter().find(|(_, at)| at.is_finite()).map(|(id, _)| *id),
+            ..NodeLoad::default()
+        }
+    }
+}
+
+pub fn run(case: Case, seed: u64) -> Outcome {
+    let (mut world, mut rng) = (World::new(case.nodes), SmallRng::seed_from_u64(seed));
+    world.reprotect();
+    let nodes = world.state.storage_members().map(|(id, _)| {
+        let unswept = world.state.groups_kept_on(id).map(|(id, _)| (id, f64::INFINITY)).collect();
+        let most_bytes_per_s = draw_speed(&mut rng);
+        (id, Node { most_bytes_per_s, part_left: 1.0, unswept, ..Node::default() })
+    });
+    let nodes = nodes.collect();
+    let mut model = Model { case, world, rng, nodes, copied_bytes: BTreeMap::new(), now_s: 0.0 };
+    let (mut line, mut loads, [idle, busy]) =
+        (FinishLine::default(), Loads::new(), case.slow_shares);
+    (0..10).for_each(|_| _ = line.advance(&model.world.state, &loads, idle, Duration::ZERO));
+    let first = line.allowance(NodeId(11), &NodeLoad::default()).filter(|_| case.paces);
+    model.nodes.values_mut().for_each(|node| node.allowance = first);
+
+    let (mut shares, mut harm, mut moves) = (Vec::new(), 0.0, 0);
+    for step in 1.. {
+        model.copy();
+        harm += model.sweep() * STEP_S;
+        model.now_s = f64::from(step) * STEP_S;
+        if model.nodes.values().all(|node| node.part_left == 0.0) {
+            break;
+        }
+        // Nodes renew in cohorts.
+        for id in (11..11 + case.nodes).filter(|id| (id + step) % STEPS_PER_S == 0).map(NodeId) {
+            let load = model.load(&model.nodes[&id]);
+            model.nodes.get_mut(&id).unwrap().allowance =
+                line.allowance(id, &load).filter(|_| case.paces);
+            loads.insert(id, Arc::new(load));
+        }
+        if step % STEPS_PER_S == 0 {
+            let chance = model.rng.random_range(0.5..1.5);
+            let share = (idle + (busy - idle) * std::mem::take(&mut harm)) * chance;
+            let now = Duration::from_secs_f64(model.now_s);
+            let steps = line.advance(&model.world.state, &loads, share, now);
+            for step in &steps {
+                if let Step::StartMove(id, epoch, _) = step {
+                    model.copied_bytes.insert((*id, epoch.next()), 0.0);
+                    moves += 1;
+                }
+            }
+            if !steps.is_empty() {
+                model.world.apply(Command::Plan(steps)).unwrap();
+            }
+            shares.push(share);
+        }
+    }
+    let mean = |shares: &[f64]| shares.iter().sum::<f64>() / shares.len() as f64;
+    Outcome {
+        seconds: model.now_s,
+        mean_slow_share: mean(&shares),
+        worst_slow_share_in_10_s: shares
+            .windows(shares.len().min(10))
+            .map(mean)
+            .fold(0.0, f64::max),
+        moves,
+    }
+}

@@ -1,0 +1,189 @@
+//! Whom control finds to limp, from what nodes report of each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_control::planner::LimpJudge;
+use keyfall_control::state::Command;
+use keyfall_proto::control::NodeLoad;
+use keyfall_proto::limping::{Observations, PeerWaits};
+use keyfall_proto::view::Membership;
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
+
+use crate::world::{TENANT, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const NODES: u32 = 15;
+const BAD: u32 = 20;
+
+struct Watch {
+    world: World,
+    judge: LimpJudge,
+    seconds: u64,
+}
+
+/// Each node watches the next five, and `wait_ms` says what it waits for each.
+fn probing(wait_ms: impl Fn(u32, u32) -> u32) -> impl Fn(u32) -> Observations {
+    move |watcher| {
+        let watched = (1..=5).map(|step| 11 + (watcher - 11 + step) % NODES);
+        let waits =
+            |id| (NodeId(id), PeerWaits { wait_ms: wait_ms(watcher, id), stalled_per_mille: 0 });
+        Observations { peers: watched.map(waits).collect(), ..Observations::default() }
+    }
+}
+
+fn one_waited_for(wait_ms: u32) -> impl Fn(u32) -> Observations {
+    probing(move |_, id| if id == BAD { wait_ms } else { 1 })
+}
+
+impl Watch {
+    fn in_zones(zones: u32) -> Self {
+        Self { world: World::in_zones(NODES, zones), judge: LimpJudge::default(), seconds: 0 }
+    }
+
+    /// Returns the nodes that limp afterwards, each with whether it is sick.
+    fn after(&mut self, seconds: u64, observe: impl Fn(u32) -> Observations) -> Vec<(u32, bool)> {
+        for _ in 0..seconds {
+            self.seconds += 1;
+            let load = |id| {
+                let (time, observations) = (Timestamp(self.seconds), observe(id));
+                (NodeId(id), Arc::new(NodeLoad { time, observations, ..NodeLoad::default() }))
+            };
+            let loads: BTreeMap<_, _> = (11..11 + NODES).map(load).collect();
+            let steps = self.judge.steps(&self.world.state.view, &loads, SECOND);
+            if !steps.is_empty() {
+                self.world.apply(Command::Plan(steps)).unwrap();
+                (11..11 + NODES).for_each(|id| self.world.stand(id, Default::default()));
+            }
+        }
+        let limping = self.world.state.view.conditions.iter().filter(|(_, it)| it.limp.is_some());
+        limping.map(|(id, it)| (id.0, it.sick)).collect()
+    }
+}
+
+#[test]
+fn a_node_that_most_watchers_wait_for_is_named_then_sick_and_in_time_evicted() {
+    let mut watch = Watch::in_zones(3);
+    watch.world.reprotect();
+    assert_eq!(watch.after(2, one_waited_for(120)), [(BAD, false)]);
+    let problems = watch.world.reporter().cluster_status().problems;
+    let problem = problems.iter().find(|it| it.kind == "node-limping").unwrap();
+    assert!(problem.advice.contains("`keyfall node evict node-20`"), "{problem:?}");
+    assert_eq!(watch.after(25, one_waited_for(120)), [(BAD, false)]);
+    assert_eq!(watch.after(5, one_waited_for(120)), [(BAD, true)]);
+    let blockers = watch.world.reporter().destruction_blockers(TENANT);
+    assert!(blockers.iter().any(|it| it.kind == "node-limping"), "{blockers:?}");
+    watch.world.pass(Duration::from_mins(10));
+    watch.world.finish_departures();
+    assert_eq!(watch.world.membership(BAD), Membership::Evicted);
+}
+
+#[test]
+fn the_marks_outlast_a_short_respite_and_a_change_of_leader_and_end_with_the_fault() {
+    let mut watch = Watch::in_zones(3);
+    watch.after(40, one_waited_for(120));
+    assert_eq!(watch.after(8, one_waited_for(1)), [(BAD, true)]);
+    watch.judge = LimpJudge::default();
+    assert_eq!(watch.after(3, one_waited_for(120)), [(BAD, true)]);
+    assert_eq!(watch.after(10, one_waited_for(1)), []);
+    assert!(watch.world.state.view.is_fit(NodeId(BAD)));
+}
+
+#[test]
+fn two_accusers_mark_nobody_whether_they_accuse_one_node_or_all() {
+    for accuses_all in [false, true] {
+        let accuses = |watcher, id| [18, 19].contains(&watcher) && (accuses_all || id == BAD);
+        let lies = probing(|watcher, id| PeerWaits::UNANSWERED * u32::from(accuses(watcher, id)));
+        assert_eq!(Watch::in_zones(3).after(60, lies), []);
+    }
+}
+
+#[test]
+fn watchers_that_find_fault_with_most_of_their_peers_outvote_nobody() {
+    let lossy = probing(|watcher, _| if (17..=19).contains(&watcher) { 400 } else { 1 });
+    assert_eq!(Watch::in_zones(3).after(60, lossy), []);
+}
+
+#[test]
+fn while_the_whole_cluster_waits_its_worst_node_is_relieved_and_never_sick() {
+    let loaded = |worst_ms| probing(move |_, id| if id == BAD { worst_ms } else { 100 + id });
+    assert_eq!(Watch::in_zones(3).after(60, loaded(400)), []);
+    assert_eq!(Watch::in_zones(3).after(60, loaded(PeerWaits::UNANSWERED)), [(BAD, false)]);
+}
+
+#[test]
+fn a_node_that_is_busy_or_only_a_little_slow_is_relieved_and_never_sick() {
+    assert_eq!(Watch::in_zones(3).after(60, one_waited_for(60)), [(BAD, false)]);
+    let busy = |wait_ms| move |id| Observations { is_busy: true, ..one_waited_for(wait_ms)(id) };
+    assert_eq!(Watch::in_zones(3).after(60, busy(900)), [(BAD, false)]);
+    assert_eq!(Watch::in_zones(3).after(60, busy(PeerWaits::UNANSWERED)), [(BAD, true)]);
+}
+
+#[test]
+fn a_zone_or_many_nodes_that_limp_together_are_relieved_and_never_sick() {
+    for (zones, bad) in [(5, &[15, 20, 25][..]), (15, &[11, 15, 19, 23])] {
+        let waits = probing(|_, id| if bad.contains(&id) { 300 } else { 1 });
+        let expected = Vec::from_iter(bad.iter().map(|id| (*id, false)));
+        assert_eq!(Watch::in_zones(zones).after(60, waits), expected);
+    }
+}
+
+#[test]
+fn a_node_of_which_only_one_other_zone_complains_is_never_sick() {
+    let waits = probing(|watcher, id| if id == BAD && watcher % 2 == 1 { 300 } else { 1 });
+    assert_eq!(Watch::in_zones(2).after(60, waits), [(BAD, false)]);
+}
+
+#[test]
+fn a_disk_is_slow_only_beside_quicker_ones() {
+    let disks = |usual_ms| {
+        move |id| {
+            let disk_wait_ms = if id == BAD { 500 } else { usual_ms };
+            Observations { disk_wait_ms, ..Observations::default() }
+        }
+    };
+    assert_eq!(Watch::in_zones(3).after(60, disks(5)), [(BAD, true)]);
+    assert_eq!(Watch::in_zones(3).after(60, disks(80)), [(BAD, false)]);
+    assert_eq!(Watch::in_zones(3).after(60, disks(200)), []);
+}
+
+#[test]
+fn broken_links_count_against_the_one_node_that_they_share() {
+    let marked = |is_cut: fn(u32, u32) -> bool| {
+        Watch::in_zones(3).after(60, |id| {
+            let silent = (11..11 + NODES).filter(|other| is_cut(id, *other)).map(NodeId);
+            let silent = silent.take(Observations::MANY_SILENT).collect();
+            Observations { silent, ..Observations::default() }
+        })
+    };
+    assert_eq!(marked(|from, to| from < 13 && to == BAD), [(BAD, false)]);
+    assert_eq!(marked(|from, to| from == BAD && to != BAD), [(BAD, false)]);
+    assert_eq!(marked(|from, to| [(11, BAD), (BAD, 11)].contains(&(from, to))), []);
+    assert_eq!(marked(|from, to| from % 3 + to % 3 == 1), [], "two zones are cut from each other");
+}
+
+#[test]
+fn a_grade_follows_a_nodes_stalls_but_not_their_noise_or_one_watcher() {
+    let mut watch = Watch::in_zones(3);
+    let mut grade_after = |stalled_per_mille| {
+        watch.after(10, |watcher| {
+            let mut report = probing(|_, _| 1)(watcher);
+            for (id, waits) in &mut report.peers {
+                let seen = if id.0 == BAD { stalled_per_mille } else { 20 };
+                waits.stalled_per_mille = if watcher == 19 { 900 } else { seen };
+            }
+            report
+        });
+        let view = &watch.world.state.view;
+        assert!(view.conditions.keys().all(|id| id.0 == BAD));
+        view.condition(NodeId(BAD)).restlessness
+    };
+    assert_eq!([30, 36, 26, 70, 52, 40, 22].map(&mut grade_after), [0, 1, 1, 2, 2, 1, 0]);
+}
+
+#[test]
+fn no_node_is_marked_before_every_node_can_read_the_mark() {
+    let world = World::in_format(NODES, 3, FormatVersion::V4);
+    assert_eq!(Watch { world, ..Watch::in_zones(3) }.after(60, one_waited_for(900)), []);
+}

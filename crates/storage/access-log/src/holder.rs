@@ -1,0 +1,325 @@
+//! A node's copies of segments, and the calls that store and read them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keyfall_disk::{Access, BLOCK_BYTES, Class, Disk, Queue};
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::access_log::{
+    AccessFilter, AccessRecord, Extent, ListLogSegments, LogSegmentId, NO_TENANT, ReadLogSegment,
+};
+use keyfall_types::{TenantId, Timestamp};
+use parking_lot::Mutex;
+
+use crate::file::{self, Contents, Entry, OPEN};
+use crate::wire::{Offer, Sections, StoreBatches, Stored};
+
+/// The log takes no more than one part in this many of its volume.
+const VOLUME_SHARE: u64 = 20;
+
+pub struct Holder {
+    data_dir: Arc<dyn Disk>,
+    member: Member,
+    /// Held for each change of a file, so that those take one of the disk's threads at most.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<LogSegmentId, Entry>,
+    /// They stay until another holder replaces them, since their other sections may be sound.
+    damaged: BTreeSet<LogSegmentId>,
+    /// A segment that ends no later would be removed at once.
+    kept_after: Timestamp,
+}
+
+impl Holder {
+    /// A node must start even if it cannot read its copies. Other nodes then send them again.
+    pub async fn open(data_dir: Arc<dyn Disk>, member: Member) -> Arc<Self> {
+        let holder =
+            Arc::new(Self { data_dir, member, turn: Arc::default(), index: Mutex::default() });
+        if let Err(error) = holder.in_turn(Self::load).await {
+            tracing::warn!(%error, "cannot read all of the access log");
+        }
+        holder
+    }
+
+    pub fn serve(self: &Arc<Self>, net: &Net) {
+        let holder = self.clone();
+        net.handle(move |_, batches: StoreBatches| {
+            let stored = holder.in_turn(|holder| holder.store(batches));
+            async { stored.await.map_err(|error| error.to_string()) }
+        });
+        let holder = self.clone();
+        net.handle(move |_, Offer(extents)| std::future::ready(holder.wanted_of(&extents)));
+        let holder = self.clone();
+        net.handle(move |_, asked: ListLogSegments| std::future::ready(holder.list(&asked)));
+        let holder = self.clone();
+        net.handle(move |_, ReadLogSegment(id, filter)| {
+            let (first, again, same) = (holder.clone(), holder.clone(), filter.clone());
+            let found =
+                holder.data_dir.run(Queue::BulkReads, move || first.search(id, &filter, false));
+            async move {
+                match found.await {
+                    // The file may have been replaced meanwhile.
+                    Err(_) => again.in_turn(move |holder| holder.search(id, &same, true)).await,
+                    found => found,
+                }
+                .map_err(|error| error.to_string())
+            }
+        });
+    }
+
+    /// Runs `job` where it may block, while no other changes a file.
+    pub fn in_turn<T, F>(self: &Arc<Self>, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let holder = self.clone();
+        async move {
+            let turn = holder.turn.clone().lock_owned().await;
+            holder.data_dir.clone().run(Queue::Writes, move || (job(&holder), turn).0).await
+        }
+    }
+
+    pub fn entries(&self) -> Vec<Entry> {
+        self.index.lock().entries.values().copied().collect()
+    }
+
+    fn entry(&self, id: LogSegmentId) -> Option<Entry> {
+        self.index.lock().entries.get(&id).copied()
+    }
+
+    fn sound_entry(&self, id: LogSegmentId) -> Option<Entry> {
+        self.entry(id).filter(|_| !self.index.lock().damaged.contains(&id))
+    }
+
+    fn wanted_of(&self, offered: &[Extent]) -> Vec<LogSegmentId> {
+        let kept_after = self.index.lock().kept_after;
+        let is_wanted = |offered: &&Extent| {
+            let own = self.sound_entry(offered.id).map(|entry| entry.extent.batches);
+            offered.to > kept_after && own < Some(offered.batches)
+        };
+        offered.iter().filter(is_wanted).map(|extent| extent.id).collect()
+    }
+
+    fn list(&self, &ListLogSegments { after, window, limit }: &ListLogSegments) -> Vec<Extent> {
+        let is_listed = |it: &Extent| {
+            Some(it.rank()) > after
+                && (window.overlaps(it.from, it.to) || it.is_last || it.id.number == 0)
+        };
+        let mut extents =
+            Vec::from_iter(self.entries().iter().map(|it| it.extent).filter(is_listed));
+        extents.sort_by_key(Extent::rank);
+        extents.truncate(limit as usize);
+        extents
+    }
+}
+
+/// These block. All that change a file must run [in turn](Holder::in_turn).
+impl Holder {
+    /// It is made with the first copy.
+    pub fn folder(&self) -> io::Result<Arc<dyn Disk>> {
+        self.data_dir.folder(crate::FOLDER)
+    }
+
+    fn load(&self) -> io::Result<()> {
+        if !self.data_dir.list_folders()?.iter().any(|name| name == crate::FOLDER) {
+            return Ok(());
+        }
+        let (folder, mut outcome) = (self.folder()?, Ok(()));
+        for name in folder.list()? {
+            outcome = outcome.and(self.load_file(&folder, &name));
+        }
+        outcome
+    }
+
+    fn load_file(&self, folder: &Arc<dyn Disk>, name: &str) -> io::Result<()> {
+        let found = if name.ends_with(OPEN) {
+            let file = folder.open(name, Access::Cached)?;
+            // A torn frame may have a sound head, so every section is read.
+            let Contents { extent, bytes, .. } =
+                file::read(&*file, self.member.sealing_key(), |_| true)?;
+            file.truncate(bytes)?;
+            extent.map(|extent| Entry { extent, bytes, is_open: true })
+        } else {
+            Entry::of_closed(name)
+        };
+        match found {
+            // A crash has cut the replacement of one by the other short.
+            Some(entry)
+                if self
+                    .entry(entry.extent.id)
+                    .is_some_and(|it| it.extent.batches >= entry.extent.batches) =>
+            {
+                folder.remove(name)
+            }
+            Some(entry) => self.enter(entry),
+            None if name.ends_with(OPEN) || name.ends_with(".draft") => folder.remove(name),
+            None => Ok(()),
+        }
+    }
+
+    fn enter(&self, entry: Entry) -> io::Result<()> {
+        let mut index = self.index.lock();
+        index.damaged.remove(&entry.extent.id);
+        let replaced = index.entries.insert(entry.extent.id, entry).map(|old| old.name());
+        drop(index);
+        replaced
+            .filter(|old| *old != entry.name())
+            .map_or(Ok(()), |old| self.folder()?.remove(&old))
+    }
+
+    fn store(
+        &self,
+        StoreBatches { extent, first_batch, sections }: StoreBatches,
+    ) -> io::Result<Stored> {
+        if self.member.is_denied_keys() {
+            return Err(io::Error::other("this node is leaving"));
+        }
+        // So that a full node is not sent the whole segment in vain.
+        self.data_dir.admit(Class::Metadata, 0)?;
+        match self.sound_entry(extent.id) {
+            Some(own) if own.extent.batches >= extent.batches => {}
+            _ if first_batch == 0 => self.write(extent, sections, true)?,
+            Some(own) if own.is_open && own.extent.batches == first_batch => {
+                let appended = self.append(own, extent, sections);
+                // After a failed sync, the file may lack more than this frame.
+                appended.inspect_err(|_| _ = self.index.lock().damaged.insert(extent.id))?;
+            }
+            _ => return Ok(Stored::NeedsAll),
+        }
+        Ok(Stored::Yes)
+    }
+
+    /// Leaves out the records of deleted tenants.
+    fn frame(
+        &self,
+        extent: Extent,
+        mut sections: Sections<impl AsRef<[u8]>>,
+    ) -> io::Result<Vec<u8>> {
+        let view = self.member.view();
+        sections.retain(|id, _| view.tenants.get(id).is_none_or(|tenant| !tenant.is_emptied()));
+        let frame = file::encode_frame(self.member.sealing_key(), extent, &sections);
+        self.folder()?.admit(Class::Metadata, frame.len() as u64).map(|()| frame)
+    }
+
+    fn append(&self, own: Entry, extent: Extent, sections: Sections<Bytes>) -> io::Result<()> {
+        let frame = self.frame(extent, sections)?;
+        let file = self.folder()?.open(&own.name(), Access::Cached)?;
+        file.write_at(&frame, own.bytes)?;
+        file.sync()?;
+        self.enter(Entry { extent, bytes: own.bytes + frame.len() as u64, is_open: true })
+    }
+
+    fn write(
+        &self,
+        extent: Extent,
+        sections: Sections<impl AsRef<[u8]>>,
+        is_open: bool,
+    ) -> io::Result<()> {
+        let frame = self.frame(extent, sections)?;
+        let entry = Entry { extent, bytes: frame.len() as u64, is_open };
+        self.folder()?.replace_file(&entry.name(), &frame)?;
+        self.enter(entry)
+    }
+
+    /// Damage is believed only `in_turn`, when no file is being replaced.
+    pub fn read(
+        &self,
+        id: LogSegmentId,
+        wanted: impl Fn(TenantId) -> bool,
+        in_turn: bool,
+    ) -> io::Result<(Extent, Sections)> {
+        let entry = self.entry(id).ok_or(io::ErrorKind::NotFound)?;
+        let read = || {
+            let file = self.folder()?.open(&entry.name(), Access::Cached)?;
+            let Contents { extent, sections, .. } =
+                file::read(&*file, self.member.sealing_key(), &wanted)?;
+            let extent = extent.filter(|it| it.id == id && it.batches >= entry.extent.batches);
+            Ok((extent.ok_or_else(file::damaged)?, sections))
+        };
+        read().inspect_err(|error: &io::Error| {
+            if in_turn && self.index.lock().damaged.insert(id) {
+                tracing::warn!(file = entry.name(), %error, "cannot read a file of the access log");
+            }
+        })
+    }
+
+    fn search(
+        &self,
+        id: LogSegmentId,
+        filter: &AccessFilter,
+        in_turn: bool,
+    ) -> io::Result<(Extent, Bytes)> {
+        let wanted =
+            |owner| owner == filter.tenant || owner == NO_TENANT && !filter.former_keys.is_empty();
+        let ((extent, sections), mut found) = (self.read(id, wanted, in_turn)?, Vec::new());
+        for (owner, records) in &sections {
+            for decoded in AccessRecord::all_in(records) {
+                let (record, bytes) = decoded.map_err(io::Error::other)?;
+                found.extend(if filter.admits(*owner, &record) { bytes } else { &[] });
+            }
+        }
+        Ok((extent, found.into()))
+    }
+
+    /// Rewrites the copy as a closed file. A damaged one waits for its replacement.
+    pub fn close(&self, id: LogSegmentId) -> io::Result<()> {
+        if self.sound_entry(id).is_none() {
+            return Ok(());
+        }
+        let (extent, sections) = self.read(id, |_| true, true)?;
+        self.write(extent, sections, false)
+    }
+
+    pub fn remove(&self, id: LogSegmentId) -> io::Result<()> {
+        let Some(entry) = self.entry(id) else { return Ok(()) };
+        self.folder()?.remove(&entry.name())?;
+        let mut index = self.index.lock();
+        index.entries.remove(&id);
+        index.damaged.remove(&id);
+        Ok(())
+    }
+
+    /// Unless the copy has grown since.
+    pub fn remove_handed_over(&self, extent: Extent) -> io::Result<()> {
+        let is_same = self.entry(extent.id).is_some_and(|entry| entry.extent == extent);
+        if is_same { self.remove(extent.id) } else { Ok(()) }
+    }
+
+    /// Removes what is too old, and then the oldest of what takes too much space.
+    pub fn expire(&self) -> io::Result<()> {
+        let settings = self.member.view().settings.clone();
+        // No clock that is ahead may remove evidence.
+        let Some(steady) = self.member.steady_clock() else { return Ok(()) };
+        let now = steady.plus(self.member.known_downtime()).min(self.member.retention_clock());
+        let mut kept_after =
+            Timestamp(0).plus(now.since(Timestamp(0).plus(settings.access_log_keep.0)));
+        let mut entries = self.entries();
+        if !entries.is_empty() {
+            let share = self.folder()?.space()?.total_bytes / VOLUME_SHARE;
+            let mut left = Some(settings.access_log_bytes.0.min(share));
+            entries.sort_by_key(|entry| std::cmp::Reverse(entry.extent.to));
+            // An open file's gateway would only send it again.
+            let first_too_many = entries.iter().find(|entry| {
+                left = left.and_then(|it| {
+                    it.checked_sub(entry.bytes.next_multiple_of(BLOCK_BYTES as u64))
+                });
+                left.is_none() && !entry.is_open
+            });
+            kept_after = first_too_many.map_or(kept_after, |entry| entry.extent.to.max(kept_after));
+        }
+        let expired = Vec::from_iter(entries.iter().filter(|it| it.extent.to <= kept_after));
+        let newest = expired.iter().map(|entry| entry.extent.to).max();
+        let mut index = self.index.lock();
+        index.kept_after = index.kept_after.max(newest.unwrap_or_default());
+        drop(index);
+        expired.iter().try_for_each(|entry| self.remove(entry.extent.id))
+    }
+}

@@ -1,0 +1,252 @@
+//! A gateway's own stream of records.
+//!
+//! No request ever waits for the log. Records that cannot be kept leave a gap, which readers name.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::access_log::{AccessRecord, Extent, FlushAccessLog, LogSegmentId};
+use keyfall_proto::view::MAJORITY;
+use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::placement::holders;
+use crate::wire::{Sections, StoreBatches, Stored};
+
+const FLUSH_EVERY: Duration = Duration::from_secs(2);
+/// An idle gateway says so this often, so that the gap after its crash is no longer.
+pub const HEARTBEAT: Duration = Duration::from_mins(1);
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+const SEGMENT_BYTES: usize = 4 << 20;
+const SEGMENT_AGE: Duration = Duration::from_hours(1);
+/// With a full segment, this still fits in one call.
+const MAX_PENDING_BYTES: usize = 24 << 20;
+
+pub struct Recorder {
+    net: Net,
+    member: Member,
+    pending: Mutex<Pending>,
+    is_much_pending: Notify,
+    /// Requests that have begun, and have no record yet.
+    running: AtomicUsize,
+    stream: tokio::sync::Mutex<Option<Segment>>,
+    lost_records: Counter,
+    copies: Gauge,
+}
+
+#[derive(Default)]
+struct Pending {
+    sections: Sections,
+    bytes: usize,
+    records: u64,
+    /// The earliest and the latest of their times.
+    times: Option<(Timestamp, Timestamp)>,
+    /// Every record since then was dropped.
+    overflowed_at: Option<Timestamp>,
+}
+
+/// The newest segment. It stays in memory, so that any node can become its holder.
+struct Segment {
+    extent: Extent,
+    sections: Sections,
+    bytes: usize,
+    began: Instant,
+    extended: Instant,
+    /// How many batches each holder has stored.
+    stored: BTreeMap<NodeId, u32>,
+    /// The records that no holder has.
+    unstored_records: u64,
+}
+
+impl Segment {
+    fn new(id: LogSegmentId, from: Timestamp) -> Self {
+        let (sections, bytes, stored, unstored_records) = Default::default();
+        let (began, extended) = (Instant::now(), Instant::now());
+        let extent = Extent { id, batches: 0, from, to: from, is_last: false };
+        Self { extent, sections, bytes, began, extended, stored, unstored_records }
+    }
+
+    fn extend(&mut self, pending: &Pending, now: Timestamp) {
+        for (tenant, bytes) in &pending.sections {
+            self.sections.entry(*tenant).or_default().extend(bytes);
+        }
+        let latest = pending.times.map(|(_, latest)| latest).unwrap_or_default();
+        // Each batch ends later than the one before, or a copy that lacks it would show no gap.
+        let least = self.extent.to.plus(Duration::from_millis(1)).max(latest);
+        self.extent.to = pending.overflowed_at.unwrap_or(now).max(least);
+        self.extent.batches += 1;
+        (self.bytes, self.extended) = (self.bytes + pending.bytes, Instant::now());
+        self.unstored_records += pending.records;
+    }
+}
+
+impl Recorder {
+    pub(crate) fn new(net: Net, member: Member) -> Arc<Self> {
+        let (lost_records, copies) = (Counter::default(), Gauge::default());
+        let mut registry = member.metrics().lock();
+        let help = "Records of this gateway's requests that no node has stored";
+        registry.register("access_log_lost_records", help, lost_records.clone());
+        let help = "Nodes that have stored this gateway's latest records";
+        registry.register("access_log_copies", help, copies.clone());
+        drop(registry);
+        let id = LogSegmentId { gateway: member.me(), start: member.start(), number: 0 };
+        let stream = Some(Segment::new(id, Timestamp::now())).into();
+        let (pending, is_much_pending, running) = Default::default();
+        let recorder = Arc::new(Self {
+            net: net.clone(),
+            member,
+            pending,
+            is_much_pending,
+            running,
+            stream,
+            lost_records,
+            copies,
+        });
+        let weak = Arc::downgrade(&recorder);
+        net.handle(move |_, FlushAccessLog| {
+            // A flush must not be dropped with its caller.
+            let flush = weak.upgrade().map(|it| tokio::spawn(async move { it.flush(false).await }));
+            async { flush?.await.ok()? }
+        });
+        recorder
+    }
+
+    /// Call [`Self::record`] once for each of these.
+    pub fn begin_request(&self) {
+        self.running.fetch_add(1, SeqCst);
+    }
+
+    /// Sets the record's time.
+    pub fn record(&self, tenant: TenantId, mut record: AccessRecord) {
+        let pending = &mut *self.pending.lock();
+        // Under the lock, so that no batch claims a time whose records it lacks.
+        record.time = Timestamp::now();
+        self.running.fetch_sub(1, SeqCst);
+        if pending.bytes >= MAX_PENDING_BYTES {
+            pending.overflowed_at.get_or_insert(record.time);
+            self.lost_records.inc();
+            return;
+        }
+        let section = pending.sections.entry(tenant).or_default();
+        let (before, was_little) = (section.len(), pending.bytes < SEGMENT_BYTES);
+        record.append_to(section);
+        (pending.bytes, pending.records) =
+            (pending.bytes + section.len() - before, pending.records + 1);
+        let (earliest, latest) = pending.times.unwrap_or((record.time, record.time));
+        pending.times = Some((earliest.min(record.time), latest.max(record.time)));
+        if was_little && pending.bytes >= SEGMENT_BYTES {
+            self.is_much_pending.notify_one();
+        }
+    }
+
+    pub(crate) async fn keep_flushing(self: Arc<Self>) {
+        loop {
+            self.cut_and_send(false, false).await;
+            _ = timeout(FLUSH_EVERY, self.is_much_pending.notified()).await;
+        }
+    }
+
+    /// Returns how far the stream goes, whether or not any node has stored that.
+    pub(crate) async fn flush(&self, ends_stream: bool) -> Option<Extent> {
+        self.cut_and_send(true, ends_stream).await
+    }
+
+    async fn cut_and_send(&self, is_wanted: bool, ends_stream: bool) -> Option<Extent> {
+        let mut stream = self.stream.lock().await;
+        let (pending, now, is_idle) = {
+            let mut pending = self.pending.lock();
+            (std::mem::take(&mut *pending), Timestamp::now(), self.running.load(SeqCst) == 0)
+        };
+        let segment = stream.as_mut()?;
+        if self.member.view().format < FormatVersion::V5 {
+            // Nothing may be stored yet. A stream that lacks its first segment shows that as a gap.
+            *segment = Segment::new(LogSegmentId { number: 1, ..segment.extent.id }, now);
+            return None;
+        }
+        // A reader looks for a record only in the segments that cover its time.
+        if let Some((earliest, _)) = pending.times.filter(|it| it.0 < segment.extent.from) {
+            self.begin_next(segment, earliest);
+        }
+        let is_due = segment.extent.batches == 0 || segment.extended.elapsed() >= HEARTBEAT;
+        let first_batch = segment.extent.batches;
+        if pending.records > 0 || is_wanted || is_due {
+            segment.extend(&pending, now);
+            // A request that still runs may yet be answered.
+            segment.extent.is_last = ends_stream && is_idle && pending.overflowed_at.is_none();
+        }
+        let extent = segment.extent;
+        let copies =
+            self.send(segment, StoreBatches::new(extent, first_batch, pending.sections)).await;
+        let is_old = segment.began.elapsed() >= SEGMENT_AGE && copies >= MAJORITY;
+        if ends_stream {
+            *stream = None;
+        } else if pending.overflowed_at.is_some() {
+            let from = now.max(extent.to.plus(Duration::from_millis(1)));
+            self.begin_next(segment, from);
+            return Some(segment.extent);
+        } else if segment.bytes >= SEGMENT_BYTES || is_old {
+            self.begin_next(segment, extent.to);
+        }
+        Some(extent)
+    }
+
+    fn begin_next(&self, segment: &mut Segment, from: Timestamp) {
+        if segment.unstored_records > 0 {
+            tracing::warn!(records = segment.unstored_records, "the access log has lost records");
+            self.lost_records.inc_by(segment.unstored_records);
+        }
+        let Extent { id, batches, .. } = segment.extent;
+        *segment =
+            Segment::new(LogSegmentId { number: id.number + u32::from(batches > 0), ..id }, from);
+    }
+
+    /// Returns how many nodes have all of the segment.
+    async fn send(&self, segment: &mut Segment, latest: StoreBatches) -> usize {
+        let (view, batches) = (self.member.view(), segment.extent.batches);
+        let me = self.member.me();
+        let mut nodes = holders(&view, me, |id| view.has_space(id) || id == me && !view.is_up(id));
+        if nodes.len() < MAJORITY {
+            // A disk that takes no new data may still take this.
+            nodes = holders(&view, me, |id| view.is_up(id) || id == me);
+        }
+        nodes.retain(|node| segment.stored.get(node) != Some(&batches));
+        let sends = nodes.iter().map(|node| self.send_to(*node, segment, latest.clone()));
+        let outcomes = join_all(sends).await;
+        for (node, outcome) in nodes.into_iter().zip(outcomes) {
+            match outcome {
+                Ok(()) => _ = segment.stored.insert(node, batches),
+                Err(cause) => tracing::debug!(%node, cause, "a node did not store the access log"),
+            }
+        }
+        let copies = segment.stored.values().filter(|stored| **stored == batches).count();
+        segment.unstored_records *= u64::from(copies == 0);
+        self.copies.set(copies as i64);
+        copies
+    }
+
+    async fn send_to(
+        &self,
+        node: NodeId,
+        segment: &Segment,
+        latest: StoreBatches,
+    ) -> Result<(), String> {
+        let store = async |batches| {
+            self.net
+                .call::<StoreBatches>(node, batches, STORE_TIMEOUT)
+                .await
+                .map_err(|it| it.to_string())?
+        };
+        if store(latest).await? == Stored::NeedsAll {
+            store(StoreBatches::new(segment.extent, 0, segment.sections.clone())).await?;
+        }
+        Ok(())
+    }
+}

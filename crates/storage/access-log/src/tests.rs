@@ -1,0 +1,249 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::MemoryDisk;
+use keyfall_member::{FakeHandle, Member};
+use keyfall_net::memory::Network;
+use keyfall_net::{Net, Role};
+use keyfall_proto::access_log::*;
+use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Tenant};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, TenantId, Timestamp};
+use tokio::time::sleep;
+
+use crate::AccessLog;
+use crate::placement::holders;
+
+const GATEWAY: NodeId = NodeId(1);
+const ACME: TenantId = TenantId(7);
+const GLOBEX: TenantId = TenantId(8);
+const ALWAYS: Window = Window { since: Timestamp(0), until: Timestamp(u64::MAX) };
+const LONG: Duration = Duration::from_secs(30);
+
+struct Rig {
+    network: Network,
+    reader: Net,
+    view: ClusterView,
+    disks: BTreeMap<NodeId, MemoryDisk>,
+    nodes: BTreeMap<NodeId, (AccessLog, FakeHandle)>,
+}
+
+impl Rig {
+    /// Six nodes in three zones.
+    async fn new() -> Self {
+        let node = |id: u32| Node {
+            name: format!("storage-{id}"),
+            kind: NodeKind::Storage,
+            address: String::new(),
+            zone: format!("zone-{}", id % 3),
+            incarnation: Incarnation::FIRST,
+            start: Start(1),
+            membership: Membership::Member,
+            up: true,
+        };
+        let nodes = (1..=6).map(|id| (NodeId(id), node(id))).collect();
+        let view = ClusterView { nodes, format: FormatVersion::V5, ..ClusterView::default() };
+        let network = Network::new(1);
+        let reader = network.join(NodeId(9), Role::Key);
+        let mut rig =
+            Self { network, reader, view, disks: BTreeMap::new(), nodes: BTreeMap::new() };
+        for id in 1..=6 {
+            rig.start(NodeId(id), MemoryDisk::new(1 << 30)).await;
+        }
+        rig
+    }
+
+    async fn start(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.nodes.remove(&id).into_iter().for_each(|_| self.network.crash(id));
+        let (member, handle) = Member::fake(id, self.view.clone());
+        let log =
+            AccessLog::start(self.network.join(id, Role::Storage), member, Arc::new(disk.clone()))
+                .await;
+        self.disks.insert(id, disk);
+        self.nodes.insert(id, (log, handle));
+        self.change(|view| view.nodes[&id].start.0 += 1);
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut ClusterView)) {
+        change(&mut self.view);
+        self.view.revision = self.view.revision.next();
+        self.nodes.values().for_each(|(_, handle)| handle.publish(self.view.clone()));
+    }
+
+    fn record(&self, tenant: TenantId, key: &str) {
+        let recorder = &self.nodes[&GATEWAY].0.recorder;
+        recorder.begin_request();
+        recorder.record(tenant, AccessRecord { key: Some(key.into()), ..AccessRecord::default() });
+    }
+
+    async fn record_and_flush(&self, tenant: TenantId, key: &str) -> Extent {
+        self.record(tenant, key);
+        self.reader.call(GATEWAY, FlushAccessLog, LONG).await.unwrap().unwrap()
+    }
+
+    async fn extents(&self, node: NodeId) -> Vec<Extent> {
+        let list = ListLogSegments { after: None, window: ALWAYS, limit: 1000 };
+        let extents = self.reader.call(node, list, LONG).await.unwrap_or_default();
+        extents.into_iter().filter(|extent| extent.id.gateway == GATEWAY).collect()
+    }
+
+    /// The keys in the records that the node can read.
+    async fn keys(&self, node: NodeId, tenant: TenantId) -> Vec<String> {
+        let (former_keys, access_key, bucket, prefix) = Default::default();
+        let filter =
+            AccessFilter { tenant, former_keys, window: ALWAYS, access_key, bucket, prefix };
+        let mut keys = Vec::new();
+        for extent in self.extents(node).await {
+            let read =
+                self.reader.call(node, ReadLogSegment(extent.id, filter.clone()), LONG).await;
+            let bytes = read.unwrap().map(|(_, bytes)| bytes).unwrap_or_default();
+            keys.extend(AccessRecord::all_in(&bytes).map(|it| it.unwrap().0.key.unwrap()));
+        }
+        keys
+    }
+
+    async fn nodes_with(&self, tenant: TenantId, keys: &[&str]) -> Vec<NodeId> {
+        let mut found = Vec::new();
+        for node in self.nodes.keys() {
+            found.extend((self.keys(*node, tenant).await == keys).then_some(*node));
+        }
+        found
+    }
+
+    fn holders(&self) -> Vec<NodeId> {
+        let mut nodes = holders(&self.view, GATEWAY, |_| true);
+        nodes.sort();
+        nodes
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_are_sealed_in_three_zones_within_seconds_and_outlast_a_power_cut() {
+    let mut rig = Rig::new().await;
+    for key in ["patient-1", "patient-2"] {
+        rig.record(ACME, key);
+        rig.record(GLOBEX, "invoice");
+        sleep(Duration::from_secs(3)).await;
+    }
+    let nodes = rig.holders();
+    assert_eq!(nodes.iter().map(|id| 1 << (id.0 % 3)).sum::<u32>(), 0b111);
+    let images = rig.disks.iter().map(|(id, disk)| (*id, disk.synced_image())).collect::<Vec<_>>();
+    for (id, image) in images {
+        assert!(!image.files().values().any(|bytes| bytes.windows(7).any(|it| it == b"patient")));
+        rig.start(id, image).await;
+    }
+    assert_eq!(rig.nodes_with(ACME, &["patient-1", "patient-2"]).await, nodes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_node_stands_in_for_a_holder_that_is_down_and_later_hands_back() {
+    let mut rig = Rig::new().await;
+    let absent = rig.holders()[1];
+    rig.record_and_flush(ACME, "before").await;
+    rig.network.isolate(absent);
+    rig.change(|view| view.nodes[&absent].up = false);
+    rig.record(ACME, "during");
+    rig.nodes[&GATEWAY].0.stop().await;
+    sleep(LONG).await;
+    assert_eq!(rig.nodes_with(ACME, &["before", "during"]).await.len(), 3);
+    rig.network.heal();
+    rig.change(|view| view.nodes[&absent].up = true);
+    sleep(LONG).await;
+    assert_eq!(rig.nodes_with(ACME, &["before", "during"]).await, rig.holders());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_outlives_all_of_its_first_holders_one_after_the_other() {
+    let mut rig = Rig::new().await;
+    rig.record_and_flush(ACME, "kept").await;
+    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+    let first = rig.holders();
+    rig.start(first[1], MemoryDisk::new(1 << 30)).await;
+    sleep(LONG).await;
+    assert_eq!(rig.nodes_with(ACME, &["kept"]).await, first);
+    for node in first {
+        rig.change(|view| view.nodes[&node].membership = Membership::Evicted);
+        sleep(LONG).await;
+        assert_eq!(rig.nodes_with(ACME, &["kept"]).await, rig.holders());
+        assert_eq!(rig.disks[&node].files().len(), 0, "an evicted node erases its copies");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_gives_an_error_and_is_replaced() {
+    let rig = Rig::new().await;
+    rig.record(ACME, "kept");
+    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+    sleep(LONG).await;
+    let node = rig.holders()[1];
+    let (name, bytes) =
+        rig.disks[&node].files().into_iter().find(|it| it.0.contains("/1-")).unwrap();
+    rig.disks[&node].flip_bit(&name, bytes.len() - 20, 0);
+    assert_eq!(rig.keys(node, ACME).await.len(), 0);
+    sleep(Duration::from_mins(11)).await;
+    assert_eq!(rig.keys(node, ACME).await, ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_tenants_records_go_and_the_others_stay() {
+    let mut rig = Rig::new().await;
+    rig.record(GLOBEX, "stays");
+    rig.record_and_flush(ACME, "goes").await;
+    let deleted = Tenant { deletion: Some(Deletion::Emptied), ..Tenant::default() };
+    rig.change(|view| _ = view.tenants.insert(ACME, deleted.into()));
+    sleep(LONG).await;
+    assert_eq!(rig.nodes_with(ACME, &[]).await.len(), 6);
+    rig.record_and_flush(GLOBEX, "later").await;
+    assert_eq!(rig.nodes_with(ACME, &[]).await.len(), 6);
+    assert_eq!(rig.nodes_with(GLOBEX, &["stays", "later"]).await, rig.holders());
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_do_not_fit_in_memory_leave_time_uncovered() {
+    let rig = Rig::new().await;
+    (0..30_000).for_each(|_| rig.record(ACME, &"x".repeat(1000)));
+    sleep(LONG).await;
+    let extents = rig.extents(GATEWAY).await;
+    assert!(rig.keys(GATEWAY, ACME).await.len() < 30_000);
+    assert!(extents.len() == 2 && extents[0].to < extents[1].from, "{extents:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_oldest_segments_go_at_the_size_limit_and_are_not_sent_again() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.settings.access_log_bytes.0 = 10 << 20);
+    let noise = || String::from_iter((0..1000).map(|_| rand::random_range('!'..='~')));
+    for _ in 0..4 {
+        (0..4200).for_each(|_| rig.record(ACME, &noise()));
+        sleep(LONG).await;
+    }
+    sleep(Duration::from_mins(11)).await;
+    for node in rig.holders() {
+        let extents = rig.extents(node).await;
+        assert_eq!(Vec::from_iter(extents.iter().map(|it| it.id.number)), [2, 3, 4]);
+        assert!(extents.windows(2).all(|pair| pair[1].from <= pair[0].to));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_does_not_end_cleanly_while_a_request_runs() {
+    let rig = Rig::new().await;
+    rig.nodes[&GATEWAY].0.recorder.begin_request();
+    rig.nodes[&GATEWAY].0.stop().await;
+    assert!(!rig.extents(GATEWAY).await[0].is_last);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_stored_before_the_format_allows_it() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.format = FormatVersion::V4);
+    for id in 1..=6 {
+        rig.start(NodeId(id), MemoryDisk::new(1 << 30)).await;
+    }
+    rig.record(ACME, "early");
+    sleep(LONG).await;
+    assert!(rig.disks.values().all(|disk| disk.files().is_empty()));
+    rig.change(|view| view.format = FormatVersion::V5);
+    assert_eq!(rig.record_and_flush(ACME, "late").await.id.number, 1, "that shows the gap");
+    assert_eq!(rig.keys(GATEWAY, ACME).await, ["late"]);
+}

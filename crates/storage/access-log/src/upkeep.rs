@@ -1,0 +1,209 @@
+//! What a holder does unasked: it closes, expires, purges and hands over its copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::Format;
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::access_log::{Extent, LogSegmentId};
+use keyfall_proto::view::{ClusterView, MAJORITY};
+use keyfall_types::{NodeId, Start, TenantId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::file::Entry;
+use crate::holder::Holder;
+use crate::placement::holders;
+use crate::recorder::HEARTBEAT;
+use crate::wire::{Offer, StoreBatches};
+
+const TICK: Duration = Duration::from_secs(5);
+const OFFER_EVERY: Duration = Duration::from_mins(10);
+const EXTENTS_PER_OFFER: usize = 4096;
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Follows each file that is copied or rewritten, which holds that work to some tens of MB a second.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// The deleted tenants of which this node's files have no record.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Purged(BTreeSet<TenantId>);
+
+impl Purged {
+    const FILE: &str = "purged";
+}
+
+impl Format for Purged {
+    const MAGIC: [u8; 4] = *b"KFXP";
+    const VERSION: u16 = 5;
+}
+
+/// When a holder had all of this node's closed copies of a gateway's segments, and those two nodes' starts.
+type Level = (Instant, [Option<Start>; 2]);
+
+pub struct Upkeep {
+    holder: Arc<Holder>,
+    net: Net,
+    member: Member,
+    purged: Purged,
+    /// Since when each open copy has had its number of batches.
+    unchanged: BTreeMap<(LogSegmentId, u32), Instant>,
+    /// By gateway and other holder.
+    level: BTreeMap<(NodeId, NodeId), Level>,
+}
+
+impl Upkeep {
+    pub fn new(holder: Arc<Holder>, net: Net, member: Member) -> Self {
+        let (purged, unchanged, level) = Default::default();
+        Self { holder, net, member, purged, unchanged, level }
+    }
+
+    pub async fn run(mut self) {
+        let mut was_failing = false;
+        loop {
+            sleep(TICK).await;
+            let outcome = self.tick(&self.member.view()).await;
+            if let Some(error) = outcome.as_ref().err().filter(|_| !was_failing) {
+                tracing::warn!(%error, "cannot look after the access log; will try again");
+            }
+            was_failing = outcome.is_err();
+        }
+    }
+
+    async fn tick(&mut self, view: &ClusterView) -> io::Result<()> {
+        let entries = self.holder.entries();
+        if entries.is_empty() {
+            return Ok(());
+        } else if self.member.is_evicted() {
+            // The other holders have replaced this node since it began to leave.
+            let erase = move |holder: &Holder| {
+                entries.iter().try_for_each(|it| holder.remove(it.extent.id))
+            };
+            return self.holder.in_turn(erase).await;
+        }
+        let expired = self.holder.in_turn(Holder::expire).await;
+        let closed = self.close_finished(view, &entries).await;
+        let purged = self.purge(view).await;
+        self.hand_over(view).await.and(expired).and(closed).and(purged)
+    }
+
+    /// A copy that is closed too soon is only sent again.
+    async fn close_finished(&mut self, view: &ClusterView, entries: &[Entry]) -> io::Result<()> {
+        let (earlier, mut outcome) = (std::mem::take(&mut self.unchanged), Ok(()));
+        for (place, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.is_open) {
+            let Extent { id, batches, is_last, .. } = entry.extent;
+            let since = earlier.get(&(id, batches)).copied().unwrap_or_else(Instant::now);
+            self.unchanged.insert((id, batches), since);
+            let has_next =
+                entries.get(place + 1).is_some_and(|it| it.extent.id.gateway == id.gateway);
+            let has_ended = is_last || !view.is_up(id.gateway) || since.elapsed() > HEARTBEAT * 3;
+            if has_next || has_ended {
+                outcome = outcome.and(self.holder.in_turn(move |holder| holder.close(id)).await);
+                // Only this node may have its last batch.
+                self.level.retain(|(gateway, _), _| !has_ended || *gateway != id.gateway);
+            }
+        }
+        outcome
+    }
+
+    async fn purge(&mut self, view: &ClusterView) -> io::Result<()> {
+        let deleted = view.tenants.iter().filter(|(_, tenant)| tenant.is_emptied());
+        let deleted = Purged(deleted.map(|(id, _)| *id).collect());
+        if deleted == self.purged {
+            return Ok(());
+        }
+        let noted = self.holder.in_turn(|holder| holder.folder()?.load(Purged::FILE)).await;
+        let Purged(done) = noted.ok().flatten().unwrap_or_default();
+        let doomed = Arc::new(&deleted.0 - &done);
+        for entry in self.holder.entries().into_iter().filter(|_| !doomed.is_empty()) {
+            let (id, doomed) = (entry.extent.id, doomed.clone());
+            let purge = move |holder: &Holder| {
+                let has_any = |holder: &Holder| {
+                    holder
+                        .read(id, |it| doomed.contains(&it), true)
+                        .map(|(_, found)| !found.is_empty())
+                };
+                if has_any(holder).is_ok_and(|has_any| !has_any) {
+                    return Ok(false);
+                }
+                match holder.close(id) {
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
+                    _ if has_any(holder).is_ok_and(|has_any| !has_any) => Ok(true),
+                    // A damaged copy cannot be rewritten. Another holder sends it again.
+                    _ => holder.remove(id).map(|()| true),
+                }
+            };
+            if self.holder.in_turn(purge).await? {
+                sleep(PAUSE).await;
+            }
+        }
+        let note = deleted.clone();
+        self.holder.in_turn(move |holder| holder.folder()?.save(Purged::FILE, &note)).await?;
+        self.purged = deleted;
+        Ok(())
+    }
+
+    /// Gives each gateway's holders what they lack. A node that is none of them then drops its copies.
+    async fn hand_over(&mut self, view: &ClusterView) -> io::Result<()> {
+        let mut closed = Vec::from_iter(
+            self.holder.entries().iter().filter(|it| !it.is_open).map(|it| it.extent),
+        );
+        closed.retain(|extent| view.nodes.contains_key(&extent.id.gateway));
+        self.level.retain(|_, (at, _)| at.elapsed() < OFFER_EVERY);
+        let streams = Vec::from_iter(closed.chunk_by(|a, b| a.id.gateway == b.id.gateway));
+        for extents in streams {
+            let (gateway, me) = (extents[0].id.gateway, self.member.me());
+            let wanted = holders(view, gateway, |_| true);
+            let (stays, mut level) = (wanted.contains(&me), 0);
+            for peer in
+                Vec::from_iter(wanted.iter().copied().filter(|it| *it != me && view.is_fit(*it)))
+            {
+                let starts = [gateway, peer].map(|id| view.nodes.get(&id).map(|node| node.start));
+                let was_level = self.level.get(&(gateway, peer)).is_some_and(|it| it.1 == starts);
+                if stays && was_level {
+                    continue;
+                }
+                match self.offer(peer, extents).await {
+                    Ok(()) => {
+                        self.level.insert((gateway, peer), (Instant::now(), starts));
+                        level += 1;
+                    }
+                    Err(error) => tracing::debug!(%peer, %error, "cannot hand the access log over"),
+                }
+            }
+            if !stays && level == wanted.len() && level >= MAJORITY {
+                let extents = extents.to_vec();
+                let remove = move |holder: &Holder| {
+                    extents.into_iter().try_for_each(|it| holder.remove_handed_over(it))
+                };
+                self.holder.in_turn(remove).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<()> {
+        let mut outcome = Ok(());
+        for extents in extents.chunks(EXTENTS_PER_OFFER) {
+            let lacking = self.net.call(peer, Offer(extents.to_vec()), CALL_TIMEOUT).await;
+            for id in lacking.map_err(io::Error::other)? {
+                // One damaged copy must not keep the others from the peer.
+                let (extent, sections) =
+                    match self.holder.in_turn(move |it| it.read(id, |_| true, true)).await {
+                        Ok(copy) => copy,
+                        Err(error) => {
+                            outcome = Err(error);
+                            continue;
+                        }
+                    };
+                let stored =
+                    self.net.call(peer, StoreBatches::new(extent, 0, sections), CALL_TIMEOUT).await;
+                stored.map_err(io::Error::other)?.map_err(io::Error::other)?;
+                sleep(PAUSE).await;
+            }
+        }
+        outcome
+    }
+}

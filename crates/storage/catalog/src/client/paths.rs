@@ -1,0 +1,216 @@
+//! Takes a gateway's batch to its range: directly where `crowding` allows that, or else through a relay.
+//!
+//! A relay that is merely slow has the range's own delay, which a second would add to. So a late relay
+//! is probed, and the next is asked only if the probe goes unanswered.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use keyfall_member::Square;
+use keyfall_net::{Ask, Lane, Miss, Overloaded, RpcError, Score};
+use keyfall_types::{FormatVersion, NodeId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Client;
+use super::directory::Route;
+use super::reach::RangeCall;
+use super::relay::ANSWERS_WITHIN;
+use crate::wire::{Batch, NotRelayed, Outcome, Relay, RelayReply, Write};
+
+/// A range that takes longer is in trouble, and the retries of all gateways would keep it there.
+const DIRECT_FOR: Duration = Duration::from_millis(250);
+const LISTING_DIRECT_FOR: Duration = Duration::from_secs(2);
+/// After so many, a gateway relays for itself.
+const RELAYS_TRIED: usize = 3;
+const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = ANSWERS_WITHIN.saturating_add(Duration::from_millis(1500));
+
+/// A relay may be silent for at least half the time before its first probe.
+fn question(batch: &Batch) -> Ask {
+    // A repeated lookup costs its range little, but a repeated commit is logged again.
+    let (name, first_probe_ms) = match batch {
+        Batch::Lookups(_) => ("catalog relayed lookup", 16),
+        Batch::Listings(_) => ("catalog relayed scan", 60),
+        Batch::Commits(_) => ("catalog relayed commit", 60),
+    };
+    Ask {
+        name,
+        lane: Lane::Foreground,
+        soonest_hedge: Duration::from_millis(first_probe_ms),
+        resend_after: Duration::MAX,
+        retries: false,
+        limit: super::DEADLINE,
+    }
+}
+
+/// One of a route's calls that go straight to its range.
+struct DirectCall<'a>(&'a AtomicUsize);
+
+impl<'a> DirectCall<'a> {
+    fn begin(under_way: &'a AtomicUsize, most: usize) -> Option<Self> {
+        let one_more = |calls| (calls < most).then_some(calls + 1);
+        under_way.fetch_update(Relaxed, Relaxed, one_more).ok().map(|_| Self(under_way))
+    }
+}
+
+impl Drop for DirectCall<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Client {
+    /// `None` if the cluster has no relays.
+    pub(super) fn square(&self) -> Option<Square> {
+        let view = Some(self.member.view()).filter(|view| view.format >= FormatVersion::V5)?;
+        self.square.get(&view, self.net.me())
+    }
+
+    pub(super) fn is_relayed(&self, route: &Route) -> bool {
+        self.square().is_some_and(|square| route.way(&square).direct_calls == 0)
+    }
+
+    /// One outcome for each request, or none if nobody answered.
+    pub(super) async fn deliver(
+        self: &Arc<Self>,
+        route: &Route,
+        batch: Batch,
+    ) -> Result<Vec<Outcome>, Overloaded> {
+        let Some(square) = self.square() else {
+            return Ok(self.call_range(route, batch).await.unwrap_or_default());
+        };
+        if route.crowding(|it| it.refuses(batch.kind(), Instant::now())) {
+            return Err(Overloaded);
+        }
+        let sends = AtomicUsize::new(0);
+        if let Some(_call) = DirectCall::begin(&route.direct_calls, route.way(&square).direct_calls)
+        {
+            let limit =
+                if matches!(batch, Batch::Listings(_)) { LISTING_DIRECT_FOR } else { DIRECT_FOR };
+            if let Ok(outcomes) = timeout(limit, self.call_range(route, batch.clone())).await {
+                return Ok(outcomes.unwrap_or_default());
+            }
+            route.crowding(|it| it.handle_trouble(square.node_count(), Instant::now()));
+            sends.store(1, Relaxed);
+        }
+        let relays = self.relays(route, &square);
+        let mut outcomes = Box::pin(self.ask_relays(route, &relays, &batch, &sends)).await?;
+        if sends.into_inner() > 1 {
+            Write::note_unanswered_send(&mut outcomes);
+        }
+        Ok(outcomes)
+    }
+
+    /// In the order to ask them. This node is among them.
+    fn relays(&self, route: &Route, square: &Square) -> Vec<NodeId> {
+        let (view, me, voters) = (self.member.view(), self.net.me(), route.voters());
+        let lot = xxhash_rust::xxh3::xxh3_64(&route.target().range.0.to_le_bytes());
+        // A node that an operator evicts must see no more names, and the range's voters have no time.
+        let is_fit = |node: &NodeId| {
+            view.is_up(*node)
+                && !voters.contains(node)
+                && !view.is_denied_keys(*node)
+                && !view.is_abandoned(*node)
+                && self.net.score(*node) != Score::Limping
+        };
+        // All gateways choose the same few, whatever each has seen, or trouble would multiply the relays.
+        let in_turn = square.relays(lot, route.way(square).relays);
+        let mut relays: Vec<_> = in_turn.filter(is_fit).take(RELAYS_TRIED).collect();
+        let in_vain = route.crowding(|it| it.relay_asked_in_vain(Instant::now()));
+        relays.sort_by_cached_key(|node| {
+            (self.net.score(*node).max(Score::Slow), Some(*node) == in_vain)
+        });
+        if !relays.contains(&me) {
+            relays.push(me);
+        }
+        relays
+    }
+
+    /// `sends` counts those that may have applied.
+    async fn ask_relays(
+        &self,
+        route: &Route,
+        relays: &[NodeId],
+        batch: &Batch,
+        sends: &AtomicUsize,
+    ) -> Result<Vec<Outcome>, Overloaded> {
+        // So many relays have failed or gone silent.
+        let passed = &watch::Sender::new(0);
+        let (ask, began) = (question(batch), Instant::now());
+        let pass = |count: usize| passed.send_modify(|passed| *passed = count.max(*passed));
+        let until_passed = async |count| _ = passed.subscribe().wait_for(|it| *it >= count).await;
+        let attempt = async |nth: usize, _| {
+            if let Some(before) = nth.checked_sub(1) {
+                let is_last_resort = nth == RELAYS_TRIED;
+                let least = if is_last_resort { LONGEST_SILENCE } else { ask.soonest_hedge / 2 };
+                tokio::select! {
+                    biased;
+                    () = until_passed(nth) => {}
+                    () = self.until_silent(route, relays[before], began, least) => pass(nth),
+                }
+            }
+            self.ask_relay(route, relays[nth], batch.clone(), sends).await.ok_or_else(|| {
+                pass(nth + 1);
+                Miss::Elsewhere(())
+            })
+        };
+        let turns = || (0..relays.len()).take(*passed.borrow() + 2).collect();
+        self.net.ask(&ask, turns, attempt).await.unwrap_or(Ok(Vec::new()))
+    }
+
+    /// The longer a relay has been at work, the longer it may be silent. Its answers to this node's other
+    /// calls save a probe.
+    async fn until_silent(&self, route: &Route, relay: NodeId, began: Instant, least: Duration) {
+        loop {
+            let patience = (began.elapsed() / 2).clamp(least, LONGEST_SILENCE);
+            if !route.crowding(|it| it.has_heard(relay, Instant::now() - patience)) {
+                if timeout(patience, self.net.is_running(relay, CALL_TIMEOUT)).await != Ok(true) {
+                    return;
+                }
+                route.crowding(|it| it.handle_relay_heard(relay, Instant::now()));
+            }
+            sleep(2 * patience).await;
+        }
+    }
+
+    /// `None` if another relay might do better.
+    async fn ask_relay(
+        &self,
+        route: &Route,
+        relay: NodeId,
+        batch: Batch,
+        sends: &AtomicUsize,
+    ) -> Option<Result<Vec<Outcome>, Overloaded>> {
+        let kind = batch.kind();
+        let call =
+            Relay { range: route.descriptor(), revision: self.member.view().revision, batch };
+        sends.fetch_add(1, Relaxed);
+        let reply = self.net.call(relay, call, CALL_TIMEOUT).await.inspect_err(|cause| {
+            route.note_trouble(relay, cause);
+            let may_have_run = matches!(cause, RpcError::Timeout | RpcError::Broken);
+            sends.fetch_sub(usize::from(!may_have_run), Relaxed);
+        });
+        let RelayReply { result, hint } = reply.ok()?;
+        self.directory.take_hint(route, hint);
+        route.crowding(|it| it.handle_relay_heard(relay, Instant::now()));
+        match result.inspect_err(|cause| route.note_trouble(relay, cause)) {
+            Ok(outcomes) => Some(Ok(outcomes)),
+            Err(NotRelayed::Unanswered(cause)) => {
+                route.adopt_trouble(cause);
+                route.crowding(|it| it.handle_relay_asked_in_vain(relay, Instant::now()));
+                Some(Ok(Vec::new()))
+            }
+            Err(NotRelayed::Overloaded) => {
+                route.crowding(|it| it.handle_refusal(kind, Instant::now()));
+                Some(Err(Overloaded))
+            }
+            Err(NotRelayed::Unfit) => {
+                sends.fetch_sub(1, Relaxed);
+                self.net.note_refusal(relay);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Carries out lifecycle rules in the ranges that this node leads.
+//!
+//! Each bucket's part of a range has its own pass. The passes take a page each in turn, so a new rule
+//! never waits for a large bucket. Nothing is stored: a new leader begins again.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_objects::{
+    BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle, ObjectChange, Query,
+    buckets_with_lifecycle,
+};
+use keyfall_proto::catalog::{ObjectName, Position, Span};
+use keyfall_proto::quota::Quota;
+use keyfall_sched::{Class, Scheduler};
+use keyfall_types::{RangeId, Timestamp};
+use prometheus_client::metrics::counter::Counter;
+use tokio::time::{Instant, sleep_until};
+
+use super::{Ranges, Server};
+use crate::Catalog;
+
+/// How often the ranges are searched for buckets with rules.
+const PERIOD: Duration = Duration::from_secs(3);
+/// For a node that leads very many buckets.
+const REST_PER_WORK: u32 = 50;
+const LONGEST_PERIOD: Duration = Duration::from_secs(30);
+const ROWS_PER_PAGE: usize = 1000;
+/// What a page is charged with the scheduler.
+const PAGE_BYTES: usize = 256 << 10;
+const BYTES_PER_EXPIRY: usize = 4 << 10;
+const PASSES_AT_ONCE: usize = 4;
+const EXPIRIES_IN_FLIGHT: usize = 16;
+/// So small buckets are looked at each minute, and large ones each hour.
+const REST_PER_PAGE: Duration = Duration::from_mins(1);
+const LEAST_PASSES_PER_DAY: u32 = 24;
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+struct Expirer {
+    server: Arc<Server>,
+    catalog: Catalog,
+    scheduler: Scheduler,
+    expired: Counter,
+    failures: Counter,
+}
+
+/// What a pass is about. If any of it changes, the pass begins again.
+#[derive(PartialEq)]
+struct Scope {
+    range: RangeId,
+    bucket: BucketName,
+    span: Span,
+    epoch: u64,
+}
+
+struct Pass {
+    scope: Scope,
+    next_page_at: Instant,
+    /// With the length of a day, and the number of pages so far. `None` between passes.
+    search: Option<(ExpirySearch, Duration, u32)>,
+}
+
+impl Ranges {
+    /// Runs until it is dropped.
+    pub fn expire(
+        &self,
+        catalog: Catalog,
+        scheduler: Scheduler,
+    ) -> impl Future<Output = ()> + use<> {
+        let (server, (expired, failures)) = (self.server.clone(), <(Counter, Counter)>::default());
+        let mut registry = self.server.member.metrics().lock();
+        registry.register(
+            "lifecycle_expired",
+            "Versions and uploads that lifecycle rules expired",
+            expired.clone(),
+        );
+        registry.register(
+            "lifecycle_failures",
+            "Passes of lifecycle rules that had to begin again",
+            failures.clone(),
+        );
+        Expirer { server, catalog, scheduler, expired, failures }.run()
+    }
+}
+
+impl Expirer {
+    async fn run(self) {
+        let (mut passes, mut refresh_at) = (BTreeMap::new(), Instant::now() + PERIOD);
+        loop {
+            let pages_at = passes.values().map(|pass: &Pass| pass.next_page_at);
+            sleep_until(pages_at.fold(refresh_at, Instant::min)).await;
+            let now = Instant::now();
+            if now >= refresh_at {
+                passes = self.refreshed(passes).await;
+                let rest = (now.elapsed() * REST_PER_WORK).clamp(PERIOD, LONGEST_PERIOD);
+                refresh_at = Instant::now() + rest;
+            }
+            let due: Vec<_> = passes.values_mut().filter(|pass| pass.next_page_at <= now).collect();
+            stream::iter(due).for_each_concurrent(PASSES_AT_ONCE, |pass| self.advance(pass)).await;
+        }
+    }
+
+    async fn refreshed(&self, mut old: BTreeMap<Position, Pass>) -> BTreeMap<Position, Pass> {
+        let mut passes = BTreeMap::new();
+        for hosted in self.server.all_hosted() {
+            let Some(reader) = hosted.replica.reader().filter(|_| hosted.group.is_leader()) else {
+                continue;
+            };
+            let bounds = reader.span().clone();
+            let found =
+                reader.scan_in_background(move |rows| buckets_with_lifecycle(rows, &bounds));
+            for (bucket, epoch) in found.await.unwrap_or_default() {
+                let Some(span) = bucket.span("").intersect(reader.span()) else { continue };
+                let start = span.start.clone();
+                let scope = Scope { range: hosted.replica.id(), bucket, span, epoch };
+                let same = old.remove(&start).filter(|pass| pass.scope == scope);
+                passes.insert(
+                    start,
+                    same.unwrap_or(Pass { scope, next_page_at: Instant::now(), search: None }),
+                );
+            }
+        }
+        passes
+    }
+
+    async fn advance(&self, pass: &mut Pass) {
+        let rest = self.take_page(pass).await.unwrap_or_else(|error| {
+            tracing::info!(range = %pass.scope.range, %error, "lifecycle rules must wait");
+            self.failures.inc();
+            REST_AFTER_FAILURE
+        });
+        pass.next_page_at = Instant::now() + rest;
+    }
+
+    /// Returns how long to rest.
+    async fn take_page(&self, pass: &mut Pass) -> Result<Duration, Failure> {
+        let (mut search, day, pages) = match pass.search.take() {
+            Some(under_way) => under_way,
+            None => {
+                let Scope { bucket, span, epoch, .. } = &pass.scope;
+                let answer = self.catalog.read(Query::Lifecycle(bucket.clone())).await?;
+                let rules = answer.ok().and_then(|answer| Lifecycle::try_from(answer).ok());
+                // Otherwise a change of the bucket is on its way to this range.
+                let Some(rules) = rules.filter(|rules| rules.epoch == *epoch) else {
+                    return Ok(PERIOD);
+                };
+                let day = rules.day;
+                (ExpirySearch::new(bucket, span, rules), day, 0)
+            }
+        };
+        drop(self.scheduler.turn(Class::Compaction, PAGE_BYTES).await);
+        let member = &self.server.member;
+        let steady = member.steady_clock().filter(|_| !member.view().restoration.awaits_disks);
+        let least_time =
+            steady.ok_or("the steady clock is not known")?.plus(member.known_downtime());
+        let clock =
+            Clock { now: Timestamp::now(), retention_now: member.retention_clock(), steady };
+        let due = {
+            let hosted = self.server.hosted(pass.scope.range);
+            let reader = hosted.and_then(|hosted| hosted.replica.reader());
+            let span = &pass.scope.span;
+            let reader =
+                reader.filter(|reader| reader.span().intersect(span).as_ref() == Some(span));
+            let Some(reader) = reader else { return Ok(PERIOD) };
+            let page = reader.scan_in_background(move |rows| {
+                (search.next_page(rows, clock, least_time, ROWS_PER_PAGE), search)
+            });
+            let (due, rest) = page.await?;
+            search = rest;
+            due
+        };
+        let expire = |(name, expiry)| self.expire(name, expiry);
+        stream::iter(due).map(Ok).try_for_each_concurrent(EXPIRIES_IN_FLIGHT, expire).await?;
+        if search.is_done() {
+            return Ok((REST_PER_PAGE * (pages + 1)).min(day / LEAST_PASSES_PER_DAY));
+        }
+        pass.search = Some((search, day, pages + 1));
+        Ok(Duration::ZERO)
+    }
+
+    /// A refusal is no failure: the version or the rule has changed since the search.
+    async fn expire(&self, name: ObjectName, expiry: Expiry) -> Result<(), Failure> {
+        drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
+        let (member, tenant) = (&self.server.member, name.tenant);
+        let commit = Commit {
+            nonce: rand::random(),
+            exposure: member.view().exposure_to_note(tenant).cloned(),
+            keeps_steady_time: true,
+            ..Commit::default()
+        };
+        let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));
+        if self.catalog.write(Command::Object(name, change)).await?.is_ok() {
+            self.expired.inc();
+            if member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
+                member.update_load(|load| {
+                    load.activity.entry(tenant).or_default().has_deleted = true
+                });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,294 @@
+//! Lets in only as many requests as the cluster answers promptly, and turns the excess away early.
+//!
+//! By Little's law, a limit of `rate x TARGET` requests at work grows while they take less than
+//! `TARGET`, and stops growing when they queue inside the cluster. The queue then forms here, where
+//! tenants take turns and nothing has been spent on it. Reads and writes share it, so both keep their share.
+
+mod curb;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use s3s::S3Result;
+use tokio::time::Instant;
+
+use self::curb::Curb;
+use crate::budget::{Budget, PATIENCE, RECHECK, Share};
+
+const TARGET: Duration = Duration::from_millis(15);
+/// On top of what the rate allows: a margin for bursts, and for a gateway to win its share of the cluster.
+const ALWAYS_AT_WORK: u64 = 24;
+/// The margin grows up to this with the usual load, so that a slow spell holds none of that back.
+const MOST_MARGIN: u64 = 64;
+const TICK: Duration = RECHECK;
+/// Rates are taken over this many ticks. A request that works longer has stalled, as in a failover, and
+/// no longer keeps others out.
+const TICKS: usize = 4;
+const WINDOW: Duration = TICK.saturating_mul(TICKS as u32);
+/// A growing queue is no burst once the work of so many ticks has arrived, over three ticks or more.
+const OVERLOADED_AT_TICKS_OF_WORK: f32 = 9.0;
+/// It halves in seven seconds.
+const BEST_RATE_KEPT_A_TICK: f32 = 0.995;
+/// After the last refusal. A small excess takes about as long to fill the queue again.
+const OVERLOAD_LASTS_TICKS: u64 = 20;
+/// The usual load is a mean over about five seconds.
+const USUAL_KEPT_A_CALM_TICK: f32 = 0.99;
+/// It halves in a minute, so a queue that lasts for long is no longer put down to a slow spell.
+const USUAL_KEPT_A_CROWDED_TICK: f32 = 0.9994;
+const UNUSUAL_FROM_TIMES: f32 = 1.5;
+/// A tenant that sends nothing for ten seconds is forgotten.
+const TENANT_STAYS_TICKS: u64 = 200;
+
+#[derive(Clone, Copy, Default)]
+struct Tick {
+    arrived: u64,
+    admitted: u64,
+    ended: u64,
+    /// Those that went to work in this tick, and are still at it.
+    working: u64,
+    /// Those that stalled in this tick, less the stalled ones that ended in it.
+    stalled: i64,
+}
+
+/// The requests of a gateway or of one tenant there, by ticks.
+#[derive(Default)]
+struct Load {
+    now: u64,
+    ticks: [Tick; TICKS],
+    /// All that are admitted: at work, stalled, or waiting for their clients.
+    held: u64,
+    /// What has arrived since the queue began to grow.
+    ticks_of_work: f32,
+    /// The most that were admitted in `TICKS`, of late.
+    best_rate: f32,
+    overloaded_until: u64,
+    /// They have arrived, and are neither admitted nor refused yet.
+    waiting: u64,
+    /// The last tick that began with some waiting.
+    last_waited: u64,
+    /// In `TICKS`, while it was not crowded.
+    usual_arrivals: f32,
+}
+
+impl Load {
+    fn sum(&self, count: impl Fn(&Tick) -> u64) -> u64 {
+        self.ticks.iter().map(count).sum()
+    }
+
+    fn tick(&mut self, number: u64) -> &mut Tick {
+        &mut self.ticks[number as usize % TICKS]
+    }
+
+    fn advance_to(&mut self, now: u64) {
+        let idle_ticks = now.saturating_sub(self.now + TICKS as u64);
+        if idle_ticks > 0 {
+            self.usual_arrivals *= USUAL_KEPT_A_CALM_TICK.powf(idle_ticks as f32);
+        }
+        for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
+            self.learn_usual_arrivals();
+            if self.waiting > 0 {
+                self.last_waited = number;
+            }
+            // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
+            let admitted = self.sum(|tick| tick.admitted) as f32;
+            self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
+            let is_growing = self.sum(|tick| tick.arrived) as f32 > self.best_rate * 1.125;
+            // Slow requests end about as fast as they stall. In a failover they pile up.
+            let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
+            let is_growing = is_growing && stalled < ALWAYS_AT_WORK as i64 / 2;
+            let work = self.tick(number - 1).arrived as f32 / self.best_tick() as f32;
+            let work = work.min(OVERLOADED_AT_TICKS_OF_WORK / 3.0);
+            self.ticks_of_work = if is_growing { self.ticks_of_work + work } else { 0.0 };
+            *self.tick(number) =
+                Tick { stalled: self.tick(number).working as i64, ..Tick::default() };
+        }
+        self.now = self.now.max(now);
+    }
+
+    fn best_tick(&self) -> u64 {
+        self.ticks.iter().map(|tick| tick.admitted).fold(1, u64::max)
+    }
+
+    /// Under overload, whoever would wait for over a tick holds a connection for nothing.
+    fn turns_away(&mut self, waited: Duration, ahead: usize) -> bool {
+        let is_overloaded =
+            self.now < self.overloaded_until || self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
+        let turns_away = waited >= PATIENCE
+            || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2);
+        if turns_away {
+            self.overloaded_until = self.now + OVERLOAD_LASTS_TICKS;
+        }
+        turns_away
+    }
+
+    fn learn_usual_arrivals(&mut self) {
+        let arrived = self.sum(|tick| tick.arrived) as f32;
+        self.usual_arrivals = match self.is_crowded() {
+            true => self.usual_arrivals * USUAL_KEPT_A_CROWDED_TICK,
+            false => arrived + (self.usual_arrivals - arrived) * USUAL_KEPT_A_CALM_TICK,
+        };
+    }
+
+    fn has_unusual_arrivals(&self) -> bool {
+        self.sum(|tick| tick.arrived) as f32 > self.usual_arrivals * UNUSUAL_FROM_TIMES
+    }
+
+    fn demand(&self) -> u64 {
+        self.sum(|tick| tick.working) + self.waiting
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.demand() > ALWAYS_AT_WORK + self.allowed_by_rate()
+    }
+
+    fn allowed_by_rate(&self) -> u64 {
+        (self.sum(|tick| tick.admitted) as f32 * TARGET.div_duration_f32(WINDOW)) as u64
+    }
+
+    fn not_working(&self) -> u64 {
+        self.held - self.sum(|tick| tick.working)
+    }
+
+    fn most_held(&self) -> u64 {
+        let usual = if self.has_unusual_arrivals() { 0 } else { self.usual_arrivals as u64 };
+        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate() + self.not_working()
+    }
+
+    fn end_work(&mut self, since_tick: Option<u64>) {
+        match since_tick {
+            Some(since) if since + TICKS as u64 > self.now => self.tick(since).working -= 1,
+            Some(_) => self.tick(self.now).stalled -= 1,
+            None => {}
+        }
+    }
+}
+
+#[derive(Default)]
+struct Loads {
+    all: Load,
+    tenants: BTreeMap<TenantId, (Load, Curb)>,
+    forget_tenants_at: u64,
+}
+
+impl Loads {
+    fn advance_to(&mut self, now: u64) {
+        self.all.advance_to(now);
+        if now >= self.forget_tenants_at {
+            self.forget_tenants_at = now + TENANT_STAYS_TICKS / 10;
+            self.tenants.retain(|_, (its, _)| {
+                its.held + its.waiting > 0 || now < its.now + TENANT_STAYS_TICKS
+            });
+        }
+    }
+}
+
+pub(crate) struct Gate {
+    budget: Budget,
+    most_requests: u64,
+    opened: Instant,
+    loads: Mutex<Loads>,
+}
+
+/// A request that is admitted, or waits to be.
+pub(crate) struct Pass {
+    gate: Arc<Gate>,
+    tenant: TenantId,
+    /// As a tick, and exactly.
+    working_since: Option<(u64, Instant)>,
+    worked: Duration,
+    /// `None` while it waits.
+    share: Option<Share>,
+}
+
+impl Gate {
+    pub fn new(most_requests: u64) -> Arc<Self> {
+        let (budget, opened) = (Budget::new(0), Instant::now());
+        Arc::new(Self { budget, most_requests, opened, loads: Mutex::default() })
+    }
+
+    /// Changes the gateway's load and the tenant's alike. `work` is that of a request that has ended.
+    /// Returns the tick.
+    fn update(&self, tenant: TenantId, work: Option<Duration>, change: impl Fn(&mut Load)) -> u64 {
+        let mut loads = self.loads.lock();
+        let now = (self.opened.elapsed().as_millis() / TICK.as_millis()) as u64;
+        loads.advance_to(now);
+        change(&mut loads.all);
+        let (most_held, has_company) = (loads.all.most_held(), loads.tenants.len() > 1);
+        let (its, curb) = loads.tenants.entry(tenant).or_default();
+        its.advance_to(now);
+        change(its);
+        work.inspect(|work| curb.note_work(*work));
+        let cap = curb.most_held(its, has_company);
+        if curb.is_on_trial(now) {
+            // Its backlog is no sign of an overload.
+            loads.all.ticks_of_work = 0.0;
+        }
+        drop(loads);
+        let capacity = Budget::capacity_for_one_to_hold(most_held).min(self.most_requests);
+        self.budget.resize(capacity, tenant, cap);
+        now
+    }
+
+    pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Pass> {
+        self.update(tenant, None, |load| {
+            load.tick(load.now).arrived += 1;
+            load.waiting += 1;
+        });
+        let (working_since, worked, share) = Default::default();
+        let mut pass = Pass { gate: self.clone(), tenant, working_since, worked, share };
+        let gives_up = |waited, ahead| {
+            self.update(tenant, None, |_| ());
+            self.loads.lock().all.turns_away(waited, ahead)
+        };
+        pass.share = Some(self.budget.take_unless(tenant, 1, gives_up).await?);
+        let now = self.update(tenant, None, |load| {
+            load.waiting -= 1;
+            load.held += 1;
+            load.tick(load.now).admitted += 1;
+            load.tick(load.now).working += 1;
+        });
+        pass.working_since = Some((now, Instant::now()));
+        Ok(pass)
+    }
+}
+
+impl Pass {
+    /// A request that waits for its client is no load.
+    pub fn set_working(&mut self, is_working: bool) {
+        if is_working != self.working_since.is_some() {
+            let since = self.stop_working();
+            let now = self.gate.update(self.tenant, None, |load| {
+                load.end_work(since);
+                load.tick(load.now).working += u64::from(is_working);
+            });
+            self.working_since = is_working.then(|| (now, Instant::now()));
+        }
+    }
+
+    /// Returns the tick in which it began to.
+    fn stop_working(&mut self) -> Option<u64> {
+        let (tick, began) = self.working_since.take()?;
+        self.worked += began.elapsed();
+        Some(tick)
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        if self.share.is_none() {
+            self.gate.update(self.tenant, None, |load| load.waiting -= 1);
+            return;
+        }
+        let since = self.stop_working();
+        self.gate.update(self.tenant, Some(self.worked), |load| {
+            load.end_work(since);
+            load.held -= 1;
+            load.tick(load.now).ended += 1;
+        });
+    }
+}

@@ -1,0 +1,38 @@
+//! The headers with which `keyfall import` gives a version the id, date and ETag that it had elsewhere.
+
+use http::HeaderMap;
+use keyfall_objects::{Commit, Etag, Origin};
+use keyfall_proto::import::{AFTER, ETAG, MODIFIED, VERSION_ID, version_named};
+use keyfall_types::Timestamp;
+use s3s::{S3Result, s3_error};
+
+use super::Caller;
+use super::convert::{self, number_header, text_header};
+
+impl Caller {
+    /// `commit`, with the origin that `headers` give, if any.
+    pub(super) fn with_origin(&self, commit: Commit, headers: &HeaderMap) -> S3Result<Commit> {
+        if ![VERSION_ID, MODIFIED, ETAG, AFTER].iter().any(|name| headers.contains_key(*name)) {
+            return Ok(commit);
+        } else if !self.rights.imports() {
+            return Err(s3_error!(
+                AccessDenied,
+                "Only `keyfall import` may set a version's id and date."
+            ));
+        }
+        let unusable = |what| s3_error!(InvalidArgument, "Keyfall cannot keep such {what}.");
+        let id = text_header(headers, VERSION_ID).unwrap_or_default();
+        let etag =
+            text_header(headers, ETAG).map(|it| Etag::parse(it).ok_or_else(|| unusable("an ETag")));
+        let origin = Origin {
+            id: id.into(),
+            modified: Timestamp(
+                number_header(headers, MODIFIED).ok_or_else(|| unusable("a date"))?,
+            ),
+            etag: etag.transpose()?,
+            after: convert::parse_version(text_header(headers, AFTER))?,
+        };
+        let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
+        Ok(Commit { chosen_id, origin: Some(origin.into()), ..commit })
+    }
+}

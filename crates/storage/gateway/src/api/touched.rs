@@ -1,0 +1,36 @@
+//! What only an operation can tell the access log.
+
+use std::sync::Arc;
+
+use keyfall_proto::access_log::LoggedObject;
+use keyfall_types::Timestamp;
+use parking_lot::Mutex;
+
+#[derive(Clone, Default)]
+pub(crate) struct Touched(Arc<Mutex<Touches>>);
+
+#[derive(Default)]
+pub(crate) struct Touches {
+    /// The last version that it found, and when that was written.
+    pub version: Option<(String, Timestamp)>,
+    /// Those that are not in the request's path.
+    pub objects: Vec<LoggedObject>,
+}
+
+impl Touched {
+    pub(super) fn note_version(&self, id: String, modified: Timestamp) {
+        self.0.lock().version = Some((id, modified));
+    }
+
+    pub(super) fn note_object(&self, bucket: &str, key: &str, version_id: Option<String>) {
+        self.0.lock().objects.push(LoggedObject {
+            bucket: bucket.into(),
+            key: key.into(),
+            version_id,
+        });
+    }
+
+    pub fn take(&self) -> Touches {
+        std::mem::take(&mut self.0.lock())
+    }
+}

@@ -1,0 +1,187 @@
+//! Makes each request's record for the access log.
+
+use std::net::IpAddr;
+
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
+use http::{HeaderMap, HeaderValue, Method, Request, Uri};
+use keyfall_proto::access_log::{AccessRecord, NO_TENANT};
+use percent_encoding::percent_decode_str;
+use s3s::path::{S3Path, parse_virtual_hosted_style};
+use s3s::{Body, HttpResponse};
+
+use super::body::Exchange;
+use super::{Front, guards};
+use crate::api::number_header;
+use crate::config::AddressRange;
+
+/// The client hung up before it had an answer. Web servers use this number for that.
+const NO_ANSWER: u16 = 499;
+/// Of an access key or a version id. Nothing longer is either.
+const MAX_ID_BYTES: usize = 256;
+
+/// The other end of a request's connection.
+#[derive(Clone, Copy)]
+pub(super) struct PeerAddress(pub IpAddr);
+
+/// What a request asks for.
+pub(super) struct Target {
+    operation: Option<String>,
+    bucket: Option<String>,
+    key: Option<String>,
+}
+
+impl Target {
+    pub fn new(operation: Option<&str>, path: &S3Path) -> Self {
+        let [operation, bucket, key] = [operation, path.get_bucket_name(), path.get_object_key()]
+            .map(|it| it.map(String::from));
+        Self { operation, bucket, key }
+    }
+}
+
+/// Goes into the log when it is dropped, so a request that is cut short has its record too.
+pub(super) struct LogEntry<'a> {
+    front: &'a Front,
+    exchange: Exchange,
+    record: AccessRecord,
+    method: Method,
+    uri: Uri,
+    host: Option<HeaderValue>,
+    authorization: Option<HeaderValue>,
+    is_copy: bool,
+}
+
+impl<'a> LogEntry<'a> {
+    pub fn begin(front: &'a Front, request: &Request<Body>, exchange: &Exchange) -> Self {
+        front.recorder.begin_request();
+        let (headers, peer) = (request.headers(), request.extensions().get::<PeerAddress>());
+        let address = peer.map(|peer| client_address(peer.0, headers, &front.trusted_proxies));
+        Self {
+            front,
+            exchange: exchange.clone(),
+            record: AccessRecord { address, status: NO_ANSWER, ..AccessRecord::default() },
+            method: request.method().clone(),
+            uri: request.uri().clone(),
+            host: front.domain.as_ref().and(headers.get(HOST)).cloned(),
+            authorization: headers.get(AUTHORIZATION).cloned(),
+            is_copy: request.method() == Method::PUT && headers.contains_key("x-amz-copy-source"),
+        }
+    }
+
+    pub fn note_answer(&mut self, response: &HttpResponse) {
+        let (record, headers) = (&mut self.record, response.headers());
+        let text = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
+        record.status = response.status().as_u16();
+        record.request_id = text("x-amz-request-id").unwrap_or_default();
+        record.version_id = text("x-amz-version-id");
+        if self.method == Method::GET && response.status().is_success() {
+            let known = || response.body().bytes().map(|body| body.len() as u64);
+            record.bytes =
+                number_header(headers, CONTENT_LENGTH.as_str()).or_else(known).unwrap_or(0);
+        }
+    }
+
+    fn parameter(&self, name: &str) -> Option<String> {
+        guards::parameters(&self.uri).find(|pair| pair.0 == name).map(|pair| pair.1.into_owned())
+    }
+
+    fn claimed_key(&self) -> Option<String> {
+        let header = self.authorization.as_ref().and_then(|value| value.to_str().ok());
+        let credential = header.and_then(|text| Some(text.split_once("Credential=")?.1.to_owned()));
+        let credential = credential.or_else(|| self.parameter("X-Amz-Credential"))?;
+        Some(credential.split('/').next()?.to_owned()).filter(|id| id.len() <= MAX_ID_BYTES)
+    }
+
+    /// For a request that was refused before s3s read it.
+    fn guess_target(&self) -> Option<Target> {
+        let host = self.host.as_ref().zip(self.front.domain.as_ref());
+        let bucket = host.and_then(|(host, domain)| domain.bucket_in(host.to_str().ok()?));
+        let path = percent_decode_str(self.uri.path()).decode_utf8().ok()?;
+        let path = parse_virtual_hosted_style(bucket.as_deref(), &path).ok()?;
+        let is_plain = guards::parameters(&self.uri).all(|(name, _)| {
+            ["versionId", "x-id", "X-Amz-", "response-"].iter().any(|it| name.starts_with(it))
+        });
+        let operation = match self.method {
+            _ if !is_plain || path.get_object_key().is_none() => None,
+            Method::GET => Some("GetObject"),
+            Method::HEAD => Some("HeadObject"),
+            Method::PUT => Some(if self.is_copy { "CopyObject" } else { "PutObject" }),
+            Method::DELETE => Some("DeleteObject"),
+            _ => None,
+        };
+        Some(Target::new(operation, &path))
+    }
+}
+
+impl Drop for LogEntry<'_> {
+    fn drop(&mut self) {
+        let mut record = std::mem::take(&mut self.record);
+        let mut state = self.exchange.lock();
+        record.access_key = state.access_key.take().or_else(|| self.claimed_key());
+        let owner =
+            || Some(self.front.member.view().access_keys.get(record.access_key.as_ref()?)?.tenant);
+        let tenant = state.tenant.or_else(owner);
+        if let Some(Target { operation, bucket, key }) =
+            state.target.take().or_else(|| self.guess_target())
+        {
+            record.operation = operation;
+            // Names go with their tenant when it is deleted, so none is kept without one.
+            if tenant.is_some() {
+                (record.bucket, record.key) = (bucket, key);
+            }
+        }
+        if !self.method.is_safe() {
+            record.bytes = state.received_bytes;
+        }
+        let touched = state.touched.take().map(|it| it.take()).unwrap_or_default();
+        drop(state);
+        (record.objects, record.modified) =
+            (touched.objects, touched.version.as_ref().map(|it| it.1));
+        if record.version_id.is_none() && record.key.is_some() {
+            let found = touched.version.filter(|_| !self.is_copy).map(|it| it.0);
+            let asked = || self.parameter("versionId").filter(|id| id.len() <= MAX_ID_BYTES);
+            record.version_id = found.or_else(asked);
+        }
+        self.front.recorder.record(tenant.unwrap_or(NO_TENANT), record);
+    }
+}
+
+/// Each proxy adds its own client at the end of `X-Forwarded-For`. Whatever comes before the last
+/// address that is no trusted proxy's may be made up.
+fn client_address(peer: IpAddr, headers: &HeaderMap, proxies: &[AddressRange]) -> IpAddr {
+    let lines = headers.get_all("x-forwarded-for").into_iter().rev();
+    let mut hops = lines.flat_map(|line| line.to_str().unwrap_or("").rsplit(',').map(str::trim));
+    let with_port = |hop: &str| hop.parse::<std::net::SocketAddr>().ok().map(|it| it.ip());
+    let mut address = peer.to_canonical();
+    while proxies.iter().any(|range| range.contains(address))
+        && let Some(earlier) =
+            hops.next().and_then(|hop| hop.parse().ok().or_else(|| with_port(hop)))
+    {
+        address = earlier.to_canonical();
+    }
+    address
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_listed_proxy_is_believed_about_its_client() {
+        let proxies =
+            ["10.0.0.0/24", "fd00::1"].map(|it| AddressRange::try_from(it.to_owned()).unwrap());
+        let client = |peer: &str, lines: &[&str]| {
+            let mut headers = HeaderMap::new();
+            lines.iter().for_each(|it| _ = headers.append("x-forwarded-for", it.parse().unwrap()));
+            client_address(peer.parse().unwrap(), &headers, &proxies).to_string()
+        };
+        assert_eq!(client("10.0.1.1", &["192.0.2.1"]), "10.0.1.1");
+        assert_eq!(client("::ffff:10.0.0.9", &["192.0.2.66, 192.0.2.1"]), "192.0.2.1");
+        assert_eq!(client("fd00::1", &["192.0.2.66", "192.0.2.1:80, 10.0.0.2"]), "192.0.2.1");
+        assert_eq!(client("10.0.0.9", &["192.0.2.66, unknown"]), "10.0.0.9");
+        assert!(
+            ["10.0.0.0/33", "proxy"]
+                .iter()
+                .all(|it| AddressRange::try_from(it.to_string()).is_err())
+        );
+    }
+}

@@ -1,0 +1,115 @@
+//! Decides what a lifecycle rule has due.
+//!
+//! A search only proposes. The range decides again as it applies each [`Expiry`], by its rows and
+//! clocks of that moment.
+
+mod search;
+
+use std::time::Duration;
+
+use keyfall_proto::catalog::ObjectName;
+use keyfall_types::Timestamp;
+
+pub use self::search::ExpirySearch;
+use crate::{
+    Clock, Expiration, Expiring, Expiry, Object, Rows, Rule, Upload, Version, history, uploads,
+};
+
+/// How far down a key's history one command counts newer objects.
+const MOST_COUNTED_ROWS: usize = 1000;
+
+#[derive(Clone, Copy)]
+struct Calendar {
+    clock: Clock,
+    least_time: Timestamp,
+    day: Duration,
+}
+
+/// Where a version stands among its key's.
+enum Place<'a> {
+    Latest { is_only: bool },
+    Noncurrent { successor: &'a Version, newer_objects: u32 },
+}
+
+impl Calendar {
+    /// The wall clocks and the steady clock must agree, so that no jump brings it on early.
+    fn has_come(self, when: Expiration, date: Timestamp, steady_time: Option<Timestamp>) -> bool {
+        let surely = match (when, steady_time) {
+            (Expiration::Date(date), _) => self.least_time >= date,
+            (Expiration::Days(days), None) => self.least_time.since(date) >= self.day * days,
+            (Expiration::Days(days), Some(then)) => {
+                self.clock.steady.is_some_and(|now| now.since(then) >= self.day * days)
+            }
+        };
+        surely && self.clock.retention_now >= when.date(date, self.day)
+    }
+
+    fn is_version_due(self, rule: &Rule, key: &str, version: &Version, place: &Place) -> bool {
+        let has_come = |when, of: &Version| self.has_come(when, of.modified, of.steady_time);
+        let object = version.object.as_ref();
+        let matches = match object {
+            Some(object) => rule.filter.matches(key, object.size, &object.attributes.tags),
+            None => rule.filter.matches(key, 0, &Vec::new()),
+        };
+        matches
+            && match *place {
+                Place::Latest { .. } if object.is_some() => {
+                    rule.current.is_some_and(|when| has_come(when, version))
+                }
+                Place::Latest { is_only } => {
+                    let by_age = rule.current.filter(|when| matches!(when, Expiration::Days(_)));
+                    is_only
+                        && (rule.lone_markers == Some(true)
+                            || by_age.is_some_and(|when| has_come(when, version)))
+                }
+                Place::Noncurrent { successor, newer_objects } => {
+                    rule.noncurrent.is_some_and(|rule| {
+                        let is_kept = |it: &Object| {
+                            newer_objects < rule.kept
+                                || it.attributes.lock.protects(self.clock, false)
+                        };
+                        has_come(Expiration::Days(rule.days), successor)
+                            && !object.is_some_and(is_kept)
+                    })
+                }
+            }
+    }
+
+    fn is_upload_due(self, rule: &Rule, key: &str, upload: &Upload) -> bool {
+        let has_come =
+            |days| self.has_come(Expiration::Days(days), upload.started, upload.steady_time);
+        key.starts_with(&rule.filter.prefix) && rule.upload_days.is_some_and(has_come)
+    }
+}
+
+pub(crate) fn is_due(rows: &dyn Rows, clock: Clock, name: &ObjectName, expiry: &Expiry) -> bool {
+    let (at, rule) = (&name.position(), &expiry.rule);
+    let calendar = Calendar { clock, least_time: expiry.least_time, day: expiry.day };
+    let (id, modified, successor) = match expiry.target {
+        Expiring::Version { id, modified, successor } => (id, modified, successor),
+        Expiring::Upload(id) => {
+            let upload = uploads::find(rows, at, id);
+            return upload.is_ok_and(|upload| calendar.is_upload_due(rule, &name.key, &upload));
+        }
+    };
+    let find = |id| history::find(rows, at, id).ok();
+    let version = find(Some(id)).filter(|version| version.modified == modified);
+    let (Some(version), Some(latest), Some(next)) = (version, find(None), find(successor)) else {
+        return false;
+    };
+    let mut noncurrent = history::older_than(rows, at, latest.sequence);
+    let place = match successor {
+        None if version.sequence == latest.sequence => {
+            Place::Latest { is_only: noncurrent.next().is_none() }
+        }
+        Some(_) if version.sequence < next.sequence => {
+            let newer =
+                noncurrent.take(MOST_COUNTED_ROWS).take_while(|it| it.sequence > version.sequence);
+            let enough = rule.noncurrent.map_or(0, |rule| rule.kept as usize);
+            let newer_objects = newer.filter(|it| it.object.is_some()).take(enough).count() as u32;
+            Place::Noncurrent { successor: &next, newer_objects }
+        }
+        _ => return false,
+    };
+    calendar.is_version_due(rule, &name.key, &version, &place)
+}

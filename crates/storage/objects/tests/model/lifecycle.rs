@@ -1,0 +1,220 @@
+//! What lifecycle rules remove, and all that may happen between a search and its commands.
+
+use std::time::Duration;
+
+use keyfall_objects::*;
+use keyfall_proto::catalog::ObjectName;
+use keyfall_types::{Timestamp, UploadId, VersionId};
+
+use crate::ranges::{Ranges, answer, bucket};
+
+const DAY: u64 = 86_400_000;
+
+type Due = Vec<(ObjectName, Expiry)>;
+
+fn enabled() -> Rule {
+    Rule { is_enabled: true, ..Rule::default() }
+}
+
+fn after_days(days: u32) -> Rule {
+    Rule { current: Some(Expiration::Days(days)), ..enabled() }
+}
+
+fn noncurrent(days: u32, kept: u32) -> Rule {
+    Rule { noncurrent: Some(NoncurrentExpiration { days, kept }), ..enabled() }
+}
+
+impl Ranges {
+    fn with_rules(object_lock: bool, rules: &[Rule]) -> Self {
+        let mut ranges = Self::with_bucket(object_lock);
+        ranges.set_rules(rules);
+        ranges.set_time(0);
+        ranges
+    }
+
+    fn set_rules(&mut self, rules: &[Rule]) {
+        let rules = Lifecycle { rules: rules.into(), day: Duration::from_millis(DAY), epoch: 0 };
+        self.change_bucket(HomeChange::SetLifecycle(rules)).unwrap();
+    }
+
+    fn add(&mut self, key: &str) -> VersionId {
+        self.put(key, Lock::default()).unwrap().version.unwrap_or(VersionId::NULL)
+    }
+
+    fn amend(&mut self, key: &str, version: VersionId, amendment: Amendment) {
+        self.change(key, ObjectChange::Amend { version: Some(version), amendment }).unwrap();
+    }
+
+    /// In pages of one row, so that each key's versions span pages.
+    fn search(&self) -> Due {
+        let rules: Lifecycle = answer(self.read(Query::Lifecycle(bucket()))).unwrap();
+        let mut due = Vec::new();
+        for (span, rows) in &self.all {
+            let mut search = ExpirySearch::new(&bucket(), span, rules.clone());
+            while !search.is_done() {
+                due.extend(search.next_page(rows, self.clock, self.clock.steady.unwrap(), 1));
+            }
+        }
+        due
+    }
+
+    /// Returns how many were applied.
+    fn carry_out(&mut self, due: Due) -> usize {
+        let commands = due
+            .into_iter()
+            .map(|(name, it)| Command::Object(name, ObjectChange::Expire(it.into())));
+        commands.filter_map(|command| self.write(command).ok()).count()
+    }
+
+    fn expire_at(&mut self, ms: u64) -> usize {
+        self.set_time(ms);
+        let due = self.search();
+        assert_eq!(self.carry_out(due.clone()), due.len());
+        due.len()
+    }
+
+    fn keys(&self, of: Listed) -> Vec<String> {
+        self.list(of, "", "", 100).into_iter().map(|entry| entry.name).collect()
+    }
+
+    fn has(&self, key: &str, id: VersionId) -> bool {
+        self.find(key, Some(id), Wanted::Nothing).is_ok()
+    }
+}
+
+#[test]
+fn an_object_expires_at_the_midnight_after_its_days_if_it_meets_the_whole_filter() {
+    let tag = |value: &str| vec![("class".to_owned(), value.to_owned())];
+    let rule = |prefix: &str, tags, larger_than, smaller_than| {
+        let filter = Filter {
+            prefix: prefix.into(),
+            tags,
+            larger_than,
+            smaller_than,
+            is_bare_prefix: false,
+        };
+        Rule { filter, ..after_days(2) }
+    };
+    let rules = [
+        rule("log", tag("old"), None, None),
+        rule("logs/", Vec::new(), Some(9), Some(11)),
+        rule("large", Vec::new(), Some(10), None),
+        rule("small", Vec::new(), None, Some(10)),
+        Rule { is_enabled: false, ..after_days(1) },
+    ];
+    let mut ranges = Ranges::with_rules(false, &rules);
+    ranges.set_time(DAY / 2);
+    for key in ["large", "log-new", "log-old", "logs", "logs/a", "logs/b", "small"] {
+        ranges.add(key);
+    }
+    ranges.amend("log-new", VersionId::NULL, Amendment::Tags(tag("new")));
+    ranges.amend("log-old", VersionId::NULL, Amendment::Tags(tag("old")));
+    ranges.split("logs/b");
+    assert_eq!(ranges.expire_at(3 * DAY - 1), 0);
+    assert_eq!(ranges.expire_at(3 * DAY), 3);
+    assert_eq!(ranges.keys(Listed::Versions), ["large", "log-new", "logs", "small"]);
+    assert_eq!(ranges.live_writes(), 4);
+}
+
+#[test]
+fn a_versioned_key_gets_a_marker_then_loses_its_versions_and_then_the_marker() {
+    let mut ranges = Ranges::with_rules(true, &[after_days(10), noncurrent(3, 0)]);
+    let first = ranges.add("a");
+    ranges.set_time(5 * DAY);
+    let second = ranges.add("a");
+    assert_eq!([7, 8].map(|days| ranges.expire_at(days * DAY)), [0, 1]);
+    assert!(!ranges.has("a", first));
+    assert_eq!([14, 15, 17].map(|days| ranges.expire_at(days * DAY)), [0, 1, 0]);
+    assert!(ranges.has("a", second) && ranges.keys(Listed::Objects).is_empty());
+    assert_eq!([18, 24, 25].map(|days| ranges.expire_at(days * DAY)), [1, 0, 1]);
+    assert!(ranges.keys(Listed::Versions).is_empty() && ranges.live_writes() == 0);
+}
+
+#[test]
+fn locked_versions_and_the_newest_noncurrent_ones_stay() {
+    let mut ranges =
+        Ranges::with_rules(true, &[Rule { lone_markers: Some(true), ..noncurrent(1, 2) }]);
+    let ids = [(); 6].map(|()| ranges.add("a"));
+    ranges.delete("a", None, false).unwrap();
+    ranges.delete("lone", None, false).unwrap();
+    let retention =
+        Some(Retention::new(RetentionMode::Governance, Timestamp(9 * DAY), ranges.clock));
+    ranges.amend("a", ids[0], Amendment::LegalHold(true));
+    ranges.amend("a", ids[1], Amendment::Retention { retention, bypass_governance: false });
+    assert_eq!(ranges.expire_at(8 * DAY), 3);
+    assert_eq!(ids.map(|id| ranges.has("a", id)), [true, true, false, false, true, true]);
+    assert_eq!(ranges.expire_at(9 * DAY), 1);
+    assert!(ranges.has("a", ids[0]) && ranges.keys(Listed::Objects).is_empty());
+}
+
+#[test]
+fn what_happens_after_the_search_saves_a_noncurrent_version() {
+    let tags = vec![("a".to_owned(), "b".to_owned())];
+    let rule =
+        Rule { filter: Filter { tags: tags.clone(), ..Filter::default() }, ..noncurrent(1, 1) };
+    let removed_after = |meanwhile: &dyn Fn(&mut Ranges, [VersionId; 3])| {
+        let mut ranges = Ranges::with_rules(true, std::slice::from_ref(&rule));
+        let ids = [(); 3].map(|()| ranges.add("a"));
+        ranges.amend("a", ids[0], Amendment::Tags(tags.clone()));
+        ranges.set_time(9 * DAY);
+        let due = ranges.search();
+        meanwhile(&mut ranges, ids);
+        ranges.carry_out(due);
+        !ranges.has("a", ids[0])
+    };
+    assert!(removed_after(&|_, _| ()));
+    assert!(!removed_after(&|it, ids| it.amend("a", ids[0], Amendment::LegalHold(true))));
+    assert!(!removed_after(&|it, ids| it.amend("a", ids[0], Amendment::Tags(Vec::new()))));
+    assert!(!removed_after(&|it, _| it.set_rules(&[noncurrent(99, 0)])));
+    assert!(!removed_after(&|it, _| it.set_rules(&[])));
+    for newer in [1, 2] {
+        assert!(!removed_after(&|it, ids| _ = it.delete("a", Some(ids[newer]), false)));
+    }
+}
+
+#[test]
+fn a_write_after_the_search_is_neither_removed_nor_hidden() {
+    let past = Rule { current: Some(Expiration::Date(Timestamp(DAY))), ..enabled() };
+    for is_versioned in [false, true] {
+        let mut ranges = Ranges::with_rules(is_versioned, std::slice::from_ref(&past));
+        ranges.add("a");
+        ranges.set_time(2 * DAY);
+        let due = ranges.search();
+        ranges.add("a");
+        assert_eq!((due.len(), ranges.carry_out(due)), (1, 0));
+    }
+}
+
+#[test]
+fn no_wall_clock_brings_an_expiry_on_early() {
+    let rule =
+        Rule { upload_days: Some(30), current: Some(Expiration::Days(30)), ..noncurrent(30, 0) };
+    let dated = Rule { current: Some(Expiration::Date(Timestamp(140 * DAY))), ..enabled() };
+    let mut ranges = Ranges::with_rules(true, &[rule, dated]);
+    // The wall clock is 100 days behind at the writes, and far ahead afterwards.
+    ranges.clock.steady = Some(Timestamp(100 * DAY));
+    ranges.add("a");
+    ranges.add("a");
+    let (upload, attributes) = (UploadId([1; 16]), Attributes::default());
+    let start =
+        ObjectChange::StartUpload { upload, checksum: None, attributes, keeps_steady_time: true };
+    ranges.change("a", start).unwrap();
+    ranges.set_time(130 * DAY);
+    let due = ranges.search();
+    ranges.set_time(999 * DAY);
+    ranges.clock.steady = Some(Timestamp(130 * DAY - 1));
+    assert_eq!((ranges.search().len(), ranges.carry_out(due)), (0, 0));
+    assert_eq!(ranges.expire_at(130 * DAY), 3);
+    assert!(ranges.keys(Listed::Uploads).is_empty());
+}
+
+#[test]
+fn a_new_bucket_has_none_of_its_namesakes_rules() {
+    let mut ranges = Ranges::with_rules(false, &[after_days(1)]);
+    ranges.change_bucket(HomeChange::SetCors(vec![CorsRule::default()])).unwrap();
+    ranges.change_bucket(HomeChange::Delete).unwrap();
+    ranges.change_bucket(HomeChange::Create { object_lock: false }).unwrap();
+    let (span, rows) = &ranges.all[0];
+    assert!(buckets_with_lifecycle(rows, span).is_empty());
+    assert_eq!(rows.scan(Table::Settings, &[], None).count(), 0);
+}

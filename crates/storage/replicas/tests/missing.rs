@@ -1,0 +1,64 @@
+//! When a read may call a chunk missing, if its group moves on from a member that is down.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_key_client::{FakeKeyService, KeyClient};
+use keyfall_member::Member;
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ReadChunk, StoreError};
+use keyfall_proto::view::{ClusterView, Group, GroupMember, Node, NodeKind};
+use keyfall_replicas::{Demand, ReplicaError, Replicas};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, TenantId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+const TENANT: TenantId = TenantId(1);
+const GATEWAY: NodeId = NodeId(5);
+const CONTENT: &[u8] = b"content";
+
+fn view(epoch: GroupEpoch, members: [u32; 3]) -> ClusterView {
+    let mut view = FakeKeyService::view(&[NodeId(2000)], TENANT, 1);
+    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(2000)].clone() };
+    view.nodes.extend((1..=GATEWAY.0).map(|id| (NodeId(id), storage.clone())));
+    let members = members.map(|id| GroupMember { node: NodeId(id), filled: true });
+    view.groups.insert(GroupId(1), Group { epoch, members, moving: None });
+    view
+}
+
+/// The read has waited 5 s for node 1 when node 4 takes its place. The members lack the chunk
+/// until `repair` later.
+async fn read_across_a_move(repair: Duration) -> Result<Bytes, ReplicaError> {
+    let (network, moved) = (Network::new(1), Instant::now() + Duration::from_secs(5));
+    let _members = [2, 3, 4].map(|id| {
+        let net = network.join(NodeId(id), Role::Storage);
+        net.handle(move |_, _: ReadChunk| {
+            let is_repaired = Instant::now() >= moved + repair;
+            std::future::ready(is_repaired.then(|| CONTENT.into()).ok_or(StoreError::NotHere))
+        });
+        net
+    });
+    let net = network.join(GATEWAY, Role::Storage);
+    let (member, handle) = Member::fake(GATEWAY, view(GroupEpoch(1), [1, 2, 3]));
+    let keys = KeyClient::new(net.clone(), member.clone());
+    let replicas = Replicas::new(net, member, keys, watch::channel(0).1);
+    let (digest, len) = (keyfall_crypto::digest(CONTENT), CONTENT.len() as u32);
+    let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
+    let moving = async {
+        sleep_until(moved).await;
+        handle.publish(view(GroupEpoch(2), [4, 2, 3]));
+    };
+    tokio::join!(replicas.read(TENANT, &chunk, Demand::Once), moving).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_from_before_a_move_gets_a_chunk_that_is_repaired_just_after_it() {
+    assert_eq!(read_across_a_move(Duration::from_secs(1)).await, Ok(CONTENT.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_from_before_a_move_calls_a_chunk_missing_that_no_member_gets() {
+    assert_eq!(read_across_a_move(Duration::from_secs(3600)).await, Err(ReplicaError::Missing));
+}

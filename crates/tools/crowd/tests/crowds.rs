@@ -1,0 +1,50 @@
+//! Short forms of `bench/crowd`. All times are simulated.
+
+use std::process::Command;
+
+use keyfall_crowd::{Kind, Report, Scenario};
+
+fn run(line: &str) -> Report {
+    let report =
+        keyfall_crowd::run(&Scenario::from_words(&Vec::from_iter(line.split(' '))).unwrap());
+    println!("{report}");
+    report
+}
+
+#[test]
+fn a_thousand_gateways_are_served_by_a_young_bucket() {
+    assert!(run("young-bucket --seconds 2").has_passed());
+}
+
+#[test]
+fn a_thousand_gateways_read_and_overwrite_one_key_while_its_leader_and_others_freeze() {
+    assert!(run("hot-key --slice 32 --seconds 2 --freeze 50 --faults-at 1").has_passed());
+}
+
+#[test]
+fn a_range_past_its_capacity_keeps_serving_and_refuses_the_rest_quickly() {
+    let report = run("ascending --ranges 1 --slice 1000 --nodes 300 --cores 0.3 --seconds 11");
+    // For the first seconds, the range works off what it took for a burst.
+    let (all, last) = (report.tally(0..11), report.tally(8..11));
+    assert!(all.wrong == 0 && all.failed.is_empty());
+    assert!(last.answered() > 3 * 2000 && last.refused_ms.len() > 3 * 2000);
+    assert!(last.refused_ms.iter().filter(|ms| **ms > 50).count() < last.refused_ms.len() / 100);
+}
+
+#[test]
+fn splits_and_moves_do_not_stall_reads() {
+    let report = run("young-bucket --nodes 100 --cores 2 --seconds 10");
+    assert!(report.has_passed());
+    assert!(report.tally(0..10).quantile_ms(Kind::Read, 0.999) < 100);
+}
+
+#[test]
+fn a_run_replays_from_its_seed() {
+    let line = "reference --nodes 9 --ranges 3 --slice 20 --seconds 2";
+    let run = || {
+        Command::new(env!("CARGO_BIN_EXE_keyfall-crowd")).args(line.split(' ')).output().unwrap()
+    };
+    let first = run();
+    assert!(first.status.success());
+    assert_eq!(first, run());
+}

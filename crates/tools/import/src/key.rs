@@ -1,0 +1,209 @@
+//! Brings one key's history in Keyfall up to the source's, and compares the two.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use keyfall_s3_client::{Client, Entry, Error, Method, element};
+use parking_lot::Mutex;
+
+use crate::bucket::{Bucket, Side};
+use crate::copy::{Append, for_body};
+use crate::description::{Description, Retention};
+use crate::history::{Fate, fates, id_of, is_same};
+use crate::listing;
+use crate::retry::Failure::{self, Source, Target};
+
+struct Key {
+    bucket: Arc<Bucket>,
+    /// The source's, oldest first. Never empty.
+    versions: Vec<Entry>,
+    /// Until something is sent, a bucket that was empty needs no listing.
+    is_surely_new: AtomicBool,
+    /// One for each version.
+    states: Mutex<Vec<State>>,
+}
+
+enum State {
+    Unknown,
+    /// An earlier run has copied it.
+    Present,
+    /// With a header that it had to do without.
+    Copied(Option<&'static str>),
+    Failed(Failure),
+}
+
+pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow::Result<()> {
+    let states = Mutex::new(versions.iter().map(|_| State::Unknown).collect());
+    let key = Key { is_surely_new: bucket.was_empty.into(), bucket, versions, states };
+    let (import, name) = (&key.bucket.import, &*key.bucket.name);
+    let appended = import.patiently(|target| key.append_new(target)).await;
+    let states = std::mem::take(&mut *key.states.lock());
+    import.counts.lock().versions_seen += states.len() as u64;
+    let mut is_whole = true;
+    for (version, state) in key.versions.iter().zip(states) {
+        let outcome = match state {
+            State::Copied(None) if !import.verifies => Ok(()),
+            State::Present | State::Copied(_) => {
+                import.patiently(|target| key.reconcile(target, version)).await
+            }
+            State::Failed(failure) => Err(failure),
+            State::Unknown => {
+                Err(Failure::not_carried("it was not copied, since its key's import failed"))
+            }
+        };
+        is_whole &= import.note((name, Some(version)), outcome)?.is_some();
+    }
+    let outcome = match appended {
+        Ok(false) if is_whole => Err(Failure::not_carried(
+            "Keyfall has a later version than this, which the source lacks",
+        )),
+        appended => appended.map(drop),
+    };
+    import.note((name, key.versions.last()), outcome).map(drop)
+}
+
+impl Key {
+    /// Returns whether both stores then have the same latest version. It stops at one that fails,
+    /// which could not take its place once a newer one was there.
+    async fn append_new(&self, target: Client) -> Result<bool, Failure> {
+        let (bucket, target) = (&*self.bucket, &target);
+        let held = match self.is_surely_new.swap(false, Ordering::Relaxed) {
+            true => Vec::new(),
+            false => {
+                listing::of_key(target, &bucket.name, &self.versions[0].key, self.versions.len())
+                    .await
+                    .map_err(Target)?
+            }
+        };
+        let mut latest = held.last();
+        for (nth, (version, fate)) in
+            self.versions.iter().zip(fates(&self.versions, &held)).enumerate()
+        {
+            let state = match fate {
+                Fate::Present => State::Present,
+                Fate::TooLate => State::Failed(Failure::not_carried(
+                    "it was not copied, since Keyfall has a later version of the key",
+                )),
+                Fate::Appended => {
+                    match (Append { bucket, target, version, after: latest.map(id_of) }).run().await
+                    {
+                        Ok(not_carried) => {
+                            latest = Some(version);
+                            let mut counts = bucket.import.counts.lock();
+                            counts.versions_copied += 1;
+                            counts.bytes_copied += version.size;
+                            State::Copied(not_carried)
+                        }
+                        Err(failure) if failure.may_pass() => return Err(failure),
+                        Err(failure) => {
+                            self.states.lock()[nth] = State::Failed(failure);
+                            break;
+                        }
+                    }
+                }
+            };
+            self.states.lock()[nth] = state;
+        }
+        Ok(latest.zip(self.versions.last()).is_some_and(|(a, b)| is_same(a, b)))
+    }
+
+    /// Gives a version that Keyfall has the source's tags and locks. It weakens no lock.
+    async fn reconcile(&self, target: Client, version: &Entry) -> Result<(), Failure> {
+        let (bucket, import) = (&*self.bucket, &self.bucket.import);
+        if !version.delete_marker {
+            bucket.check_rights(version).await?;
+            let (wanted, held) = tokio::join!(
+                self.read(bucket.source(), version),
+                self.read(bucket.target(&target), version)
+            );
+            let ((wanted, wanted_bytes), (held, held_bytes)) =
+                (wanted.map_err(Source)?, held.map_err(Target)?);
+            self.update(&target, version, &wanted, &held).await?;
+            if wanted_bytes != held_bytes {
+                return Err(Failure::not_carried("its bytes differ"));
+            } else if wanted.metadata != held.metadata {
+                return Err(Failure::not_carried("its metadata differs"));
+            } else if let Some(header) = wanted.not_carried {
+                return Err(Failure::not_carried(format!("it was copied without its {header}")));
+            }
+        }
+        import.counts.lock().versions_verified += u64::from(import.verifies);
+        Ok(())
+    }
+
+    /// With the digest of its bytes, if they are to be verified.
+    async fn read(
+        &self,
+        side: Side<'_>,
+        version: &Entry,
+    ) -> Result<(Description, Option<blake3::Hash>), Error> {
+        if !self.bucket.import.verifies {
+            return Ok((Description::read(side, version).await?, None));
+        }
+        let request = side.request(Method::GET, version);
+        let (mut download, mut hasher) =
+            (for_body(side.store, version.size).download(request).await?, blake3::Hasher::new());
+        while let Some(piece) = download.next().await? {
+            hasher.update(&piece);
+        }
+        let description = Description::of_answer(side, version, &download.headers).await?;
+        Ok((description, Some(hasher.finalize())))
+    }
+
+    async fn update(
+        &self,
+        target: &Client,
+        version: &Entry,
+        wanted: &Description,
+        held: &Description,
+    ) -> Result<(), Failure> {
+        let mut changes = Vec::new();
+        if wanted.is_held && !held.is_held {
+            changes.push(("legal-hold", "<LegalHold><Status>ON</Status></LegalHold>".to_owned()));
+        }
+        if wanted.tags != held.tags {
+            let tag = |(key, value): (&String, &String)| {
+                ["<Tag>", &element("Key", key), &element("Value", value), "</Tag>"].concat()
+            };
+            let tags: String = wanted.tags.iter().map(tag).collect();
+            changes.push(("tagging", format!("<Tagging><TagSet>{tags}</TagSet></Tagging>")));
+        }
+        if let Some(Retention { mode, until }) =
+            wanted.retention.as_ref().filter(|_| wanted.retention != held.retention)
+        {
+            let date = element("RetainUntilDate", &until.to_string());
+            changes.push((
+                "retention",
+                format!("<Retention>{}{date}</Retention>", element("Mode", mode)),
+            ));
+        }
+        let stricter = || {
+            Failure::not_carried(
+                "its lock differs in a way that only a key that may release locks can follow",
+            )
+        };
+        let is_updated = !changes.is_empty();
+        for (kind, xml) in changes {
+            // The access key may not bypass a retention, so Keyfall itself refuses a shorter one.
+            match target
+                .send(
+                    self.bucket
+                        .target(target)
+                        .request(Method::PUT, version)
+                        .query(kind, "")
+                        .digested_body(xml),
+                )
+                .await
+            {
+                Err(error) if error.code() == "AccessDenied" && kind == "retention" => {
+                    return Err(stricter());
+                }
+                sent => drop(sent.map_err(Target)?),
+            }
+        }
+        self.bucket.import.counts.lock().versions_updated += u64::from(is_updated);
+        let is_stricter = held.is_held && !wanted.is_held
+            || held.retention.is_some() && wanted.retention.is_none();
+        if is_stricter { Err(stricter()) } else { Ok(()) }
+    }
+}

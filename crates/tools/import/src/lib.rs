@@ -1,0 +1,124 @@
+//! Copies buckets from another S3 store into Keyfall, with their history and locks.
+//!
+//! It keeps no state. For each key it compares the two stores' versions and appends those that
+//! Keyfall lacks, oldest first, so a run that follows a kill or comes later does only what is left.
+
+mod bucket;
+mod copy;
+mod description;
+mod history;
+mod key;
+mod listing;
+mod profile;
+mod retry;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_s3_client::{Client, Method, Request};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::bucket::Bucket;
+pub use crate::profile::{public_roots, source_client};
+
+const BUCKETS_AT_ONCE: usize = 4;
+
+pub struct Import {
+    source: Client,
+    /// Keyfall's nodes, under an access key that may import.
+    targets: Vec<Client>,
+    next_target: AtomicUsize,
+    /// Tasks that were given up since the last success.
+    given_up: AtomicUsize,
+    verifies: bool,
+    parallel: usize,
+    /// One permit for each body that is on its way.
+    transfers: Semaphore,
+    counts: Mutex<Counts>,
+    on_problem: Box<dyn Fn(Problem) + Send + Sync>,
+}
+
+/// Versions include delete markers.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Counts {
+    pub buckets: u64,
+    pub versions_seen: u64,
+    pub versions_copied: u64,
+    pub bytes_copied: u64,
+    /// Those whose tags or locks had changed since an earlier run.
+    pub versions_updated: u64,
+    pub versions_verified: u64,
+    pub problems: u64,
+}
+
+/// Something that is not in Keyfall as it is in the source.
+#[derive(Serialize)]
+pub struct Problem {
+    pub bucket: String,
+    pub key: Option<String>,
+    pub version_id: Option<String>,
+    pub problem: String,
+}
+
+impl Import {
+    /// `targets` must not be empty.
+    pub fn new(
+        source: Client,
+        targets: Vec<Client>,
+        verifies: bool,
+        parallel: usize,
+        on_problem: impl Fn(Problem) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (next_target, given_up, counts) = Default::default();
+        let (transfers, on_problem) = (Semaphore::new(parallel), Box::new(on_problem));
+        Arc::new(Self {
+            source,
+            targets,
+            next_target,
+            given_up,
+            verifies,
+            parallel,
+            transfers,
+            counts,
+            on_problem,
+        })
+    }
+
+    pub fn counts(&self) -> Counts {
+        *self.counts.lock()
+    }
+
+    /// Imports these buckets, or with none all of the source's. Fails only if it cannot go on.
+    pub async fn run(self: &Arc<Self>, mut buckets: Vec<String>) -> Result<()> {
+        if buckets.is_empty() {
+            let listed = self.source.send(Request::new(Method::GET, "", "")).await;
+            buckets = listed
+                .and_then(|it| it.texts("Name"))
+                .context("cannot list the source's buckets")?;
+        }
+        buckets.sort();
+        buckets.dedup();
+        let import = |name: String| async move {
+            self.import_bucket(&name).await.with_context(|| format!("in the bucket {name:?}"))
+        };
+        stream::iter(buckets).map(Ok).try_for_each_concurrent(BUCKETS_AT_ONCE, import).await
+    }
+
+    async fn import_bucket(self: &Arc<Self>, name: &str) -> Result<()> {
+        let prepared = self.patiently(|target| Bucket::prepare(self.clone(), target, name)).await;
+        let Some(bucket) = self.note((name, None), prepared)?.map(Arc::new) else { return Ok(()) };
+        let import_key = |versions| {
+            let task = AbortOnDropHandle::new(tokio::spawn(key::import(bucket.clone(), versions)));
+            async { task.await? }
+        };
+        listing::keys(&bucket).try_for_each_concurrent(self.parallel, import_key).await?;
+        bucket.carry_settings().await?;
+        self.counts.lock().buckets += 1;
+        Ok(())
+    }
+}

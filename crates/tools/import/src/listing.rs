@@ -1,0 +1,105 @@
+//! Reads listings of versions, a key at a time.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result};
+use futures::{Stream, TryStreamExt, stream};
+use keyfall_s3_client::{Client, Entry, Error, Marker};
+
+use crate::bucket::Bucket;
+use crate::retry::Failure;
+
+/// The source's versions of each key, oldest first.
+pub(crate) fn keys(bucket: &Bucket) -> impl Stream<Item = Result<Vec<Entry>>> {
+    let (import, name) = (&*bucket.import, &*bucket.name);
+    let next_page = move |state: Option<(Option<Marker>, Vec<Entry>)>| async move {
+        let Some((from, mut entries)) = state else { return anyhow::Ok(None) };
+        let list = |_| async {
+            let page = match bucket.is_versioned {
+                true => import.source.versions_page(name, "", from.as_ref()).await,
+                false => import.source.list_page(name, "", from.as_ref()).await,
+            };
+            page.map_err(Failure::Source)
+        };
+        let page = import.patiently(list).await.context("cannot list the versions")?;
+        entries.extend(interleaved(page.entries));
+        let of_keys = entries.chunk_by(|a, b| a.key == b.key);
+        let mut keys: Vec<_> = of_keys.map(<[Entry]>::to_vec).collect();
+        // The last key may go on in the next page.
+        let state = page.next.map(|next| (Some(next), keys.pop().unwrap_or_default()));
+        keys.iter_mut().for_each(|versions| versions.reverse());
+        Ok(Some((stream::iter(keys.into_iter().map(Ok)), state)))
+    };
+    stream::try_unfold(Some((None, Vec::new())), next_page).try_flatten()
+}
+
+fn place(entry: &Entry) -> (&str, bool, Reverse<i64>) {
+    (&entry.key, !entry.is_latest, Reverse(entry.modified_ms))
+}
+
+/// Some stores list a page's objects and its delete markers apart, each in their order.
+fn interleaved(entries: Vec<Entry>) -> Vec<Entry> {
+    let kinds = entries.chunk_by(|a, b| a.delete_marker == b.delete_marker).count();
+    if kinds != 2 {
+        return entries;
+    }
+    let first_kind = entries[0].delete_marker;
+    let (first, second): (Vec<_>, Vec<_>) =
+        entries.into_iter().partition(|it| it.delete_marker == first_kind);
+    let (mut first, mut second) = (first.into_iter().peekable(), second.into_iter().peekable());
+    let next = || {
+        let goes_first =
+            |entry: &Entry| second.peek().is_none_or(|other| place(entry) <= place(other));
+        first.next_if(goes_first).or_else(|| second.next())
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// Keyfall's versions of one key, oldest first. There are probably no more than `expected`.
+pub(crate) async fn of_key(
+    target: &Client,
+    bucket: &str,
+    key: &str,
+    expected: usize,
+) -> Result<Vec<Entry>, Error> {
+    let (mut versions, mut from) = (Vec::new(), None);
+    loop {
+        let most = (expected + 1 + versions.len()).min(1000);
+        let page = target.some_versions(bucket, key, from.as_ref(), most).await?;
+        from = page.next.filter(|_| page.entries.iter().all(|entry| entry.key == key));
+        versions.extend(page.entries.into_iter().filter(|entry| entry.key == key));
+        if from.is_none() {
+            versions.reverse();
+            return Ok(versions);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::tests::version;
+
+    #[test]
+    fn markers_that_are_listed_apart_take_their_places_again() {
+        let entry = |key: &str, second, is_latest, delete_marker| Entry {
+            key: key.into(),
+            is_latest,
+            delete_marker,
+            ..version("id", second)
+        };
+        let right = vec![
+            entry("a", 3, true, true),
+            entry("a", 3, false, false),
+            entry("a", 2, false, true),
+            entry("a", 1, false, false),
+            entry("b", 1, true, false),
+            entry("b", 2, false, false),
+        ];
+        for markers_first in [false, true] {
+            let mut apart = right.clone();
+            apart.sort_by_key(|entry| entry.delete_marker != markers_first);
+            assert_eq!(interleaved(apart), right);
+        }
+    }
+}

@@ -1,0 +1,341 @@
+"""`keyfall import` from a real MinIO. boto3 compares the two stores."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import time
+import tomllib
+import urllib.request
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pytest
+
+import raw
+from cluster import MIB, Cluster, Tenant, eventually, refused, run
+from minio import KEYS, PASSWORD, USER, Minio, outcome_of
+
+if TYPE_CHECKING:
+    from mypy_boto3_s3 import S3Client
+
+LISTED = ("Key", "VersionId", "IsLatest", "ETag", "Size")
+READ = (
+    "VersionId",
+    "ETag",
+    "LastModified",
+    "Metadata",
+    "ContentType",
+    "CacheControl",
+    "ObjectLockMode",
+    "ObjectLockRetainUntilDate",
+    "ObjectLockLegalHoldStatus",
+)
+HELD = {"ObjectLockLegalHoldStatus": "ON"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster.running(tmp_path_factory.mktemp("import") / "cluster", tls=True) as running:
+        yield running
+    shutil.rmtree(running.directory)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Minio]:
+    with Minio.running(tmp_path_factory.mktemp("minio")) as running:
+        yield running
+
+
+class Source:
+    """A new bucket in MinIO."""
+
+    def __init__(self, minio: Minio, *, locked: bool) -> None:
+        self.s3, self.name = minio.s3, uuid.uuid4().hex
+        self.option = f"--bucket={self.name}"
+        self.s3.create_bucket(Bucket=self.name, ObjectLockEnabledForBucket=locked)
+
+    def put(self, key: str, **more: Any) -> dict[str, Any]:
+        """Returns the arguments that name the version."""
+        where: dict[str, Any] = {"Bucket": self.name, "Key": key}
+        more.setdefault("Body", os.urandom(1000))
+        answer = self.s3.put_object(**where, **more)
+        return where | {"VersionId": answer.get("VersionId", "null")}
+
+    def put_parts(self, key: str, sizes: list[int], **more: Any) -> None:
+        upload: dict[str, Any] = {"Bucket": self.name, "Key": key}
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload, **more)["UploadId"]
+        parts: Any = [
+            {
+                "PartNumber": n,
+                "ETag": self.s3.upload_part(**upload, PartNumber=n, Body=os.urandom(size))["ETag"],
+            }
+            for n, size in enumerate(sizes, 1)
+        ]
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    def delete(self, key: str) -> None:
+        self.s3.delete_object(Bucket=self.name, Key=key)
+
+    def assert_same_in(self, tenant: Tenant) -> None:
+        assert contents(tenant.client(), self.name) == contents(self.s3, self.name)
+
+
+def contents(s3: S3Client, bucket: str) -> list[Any]:
+    def describe(entry: Any) -> list[Any]:
+        facts = [entry["LastModified"].replace(microsecond=0), *map(entry.get, LISTED)]
+        if "ETag" not in entry:
+            return facts
+        where = {"Bucket": bucket, "Key": entry["Key"], "VersionId": entry["VersionId"]}
+        got: Any = {"VersionId": "null"} | s3.get_object(**where)
+        tags = {tag["Key"]: tag["Value"] for tag in s3.get_object_tagging(**where)["TagSet"]}
+        return [*facts, *map(got.get, READ), tags, hash(got["Body"].read())]
+
+    pages: Any = list(s3.get_paginator("list_object_versions").paginate(Bucket=bucket))
+    kinds = ("Versions", "DeleteMarkers")
+    with ThreadPoolExecutor(8) as pool:
+        return list(
+            pool.map(
+                describe, (it for kind in kinds for page in pages for it in page.get(kind, []))
+            )
+        )
+
+
+def after(seconds: int) -> datetime:
+    return datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=seconds)
+
+
+def retained(mode: str, seconds: int) -> dict[str, Any]:
+    return {"ObjectLockMode": mode, "ObjectLockRetainUntilDate": after(seconds)}
+
+
+def test_a_bucket_arrives_with_its_history_locks_and_settings(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    lapsed = source.put("record", **retained("COMPLIANCE", 3))
+    held = source.put("record", **HELD, Tagging="a=b%20c&d=", Metadata={"note": "two  spaces"})
+    source.delete("record")
+    kept = source.put(
+        "record", **retained("GOVERNANCE", 9999), ContentType="a/b", CacheControl="no-cache"
+    )
+    free = source.put("odd +%&<é\x01 name", Body=b"")
+    source.put("sealed", ServerSideEncryption="aws:kms", SSEKMSKeyId="key")
+    source.put_parts("parts", [6 * MIB, 5 * MIB, 7], **HELD, Tagging="e=f")
+    source.delete("parts")
+    default: Any = {
+        "ObjectLockEnabled": "Enabled",
+        "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}},
+    }
+    source.s3.put_object_lock_configuration(Bucket=source.name, ObjectLockConfiguration=default)
+    rule: Any = {
+        "ID": "a",
+        "Status": "Enabled",
+        "Filter": {"Prefix": "x"},
+        "Expiration": {"Days": 9},
+    }
+    source.s3.put_bucket_lifecycle_configuration(
+        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
+    )
+    time.sleep(3)
+
+    counts, problems = minio.run_import(tenant, source.option, "--verify")
+
+    assert (problems, counts["versions_copied"], counts["versions_verified"]) == ([], 8, 8)
+    source.assert_same_in(tenant)
+    assert (
+        s3.get_object_lock_configuration(Bucket=source.name)["ObjectLockConfiguration"] == default
+    )
+    assert s3.get_bucket_lifecycle_configuration(Bucket=source.name)["Rules"] == [rule]
+    for locked in (held, kept):
+        with refused("AccessDenied"):
+            s3.delete_object(**locked)
+    for unlocked in (lapsed, free):
+        assert s3.delete_object(**unlocked)["VersionId"] == unlocked["VersionId"]
+        with refused("NoSuchVersion"):
+            s3.get_object(**unlocked)
+    assert len(tenant.cluster.admin("access-key", "list", tenant.name)) == 1
+    assert any("imports" in str(entry.get("detail")) for entry in tenant.audit())
+    tenant.reprotect()
+    config = f"--config={tenant.cluster.directory}/admin.toml"
+    assert held["VersionId"] in run(
+        os.environ["KEYFALL"], "exposure", tenant.name, "--json", config
+    )
+
+
+def test_the_access_log_and_the_audit_show_imported_ids(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    version = source.put("a", **HELD)
+    minio.run_import(tenant, source.option)
+
+    s3.get_object(Bucket=source.name, Key="a")["Body"].read()
+    s3.put_object_legal_hold(**version, LegalHold={"Status": "OFF"})
+
+    config = f"--config={tenant.cluster.directory}/admin.toml"
+    lines = run(os.environ["KEYFALL"], "access-log", tenant.name, "--json", config).splitlines()
+    reads = [it for it in map(json.loads, lines) if it.get("operation") == "GetObject"]
+    assert [it["version_id"] for it in reads] == [version["VersionId"]]
+    lifted = [it["detail"] for it in tenant.audit() if it["action"] == "lift-hold"]
+    assert lifted == [f"object version {version['VersionId']}"]
+
+
+def test_another_run_brings_what_is_new_and_weakens_no_lock(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    first, other = source.put("a", **retained("GOVERNANCE", 5000)), source.put("b")
+    minio.run_import(tenant, source.option)
+    source.put("a")
+    source.delete("b")
+    longer: Any = {"Mode": "GOVERNANCE", "RetainUntilDate": after(9000)}
+    source.s3.put_object_retention(**first, Retention=longer)
+    source.s3.put_object_legal_hold(**other, LegalHold={"Status": "ON"})
+    source.s3.put_object_tagging(**other, Tagging={"TagSet": [{"Key": "k", "Value": "v"}]})
+
+    counts, problems = minio.run_import(tenant, source.option)
+
+    assert (problems, counts["versions_copied"], counts["versions_updated"]) == ([], 2, 2)
+    source.assert_same_in(tenant)
+    shorter = longer | {"RetainUntilDate": after(100)}
+    source.s3.put_object_retention(**first, Retention=shorter, BypassGovernanceRetention=True)
+    source.s3.put_object_legal_hold(**other, LegalHold={"Status": "OFF"})
+    _, problems = minio.run_import(tenant, source.option)
+    assert {it["version_id"] for it in problems} == {first["VersionId"], other["VersionId"]}
+    assert s3.get_object_retention(**first)["Retention"] == longer
+    assert s3.get_object_legal_hold(**other)["LegalHold"] == {"Status": "ON"}
+
+
+def test_null_versions_follow_the_source_but_replace_no_clients_write(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    for status in (None, None, "Enabled", "Suspended"):
+        if status:
+            config: Any = {"Status": status}
+            source.s3.put_bucket_versioning(Bucket=source.name, VersioningConfiguration=config)
+        source.put("a b+c")
+        assert minio.run_import(tenant, source.option)[1] == []
+        source.assert_same_in(tenant)
+
+    source = Source(minio, locked=False)
+    source.put("before")
+    s3.create_bucket(Bucket=source.name)
+    for key in ("before", "after"):
+        s3.put_object(Bucket=source.name, Key=key, Body=b"own")
+    source.put("after")
+    assert {it["key"] for it in minio.run_import(tenant, source.option)[1]} == {"before", "after"}
+    assert {it["Size"] for it in s3.list_objects_v2(Bucket=source.name)["Contents"]} == {3}
+
+
+def test_what_cannot_be_carried_is_named_and_the_rest_arrives(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=False)
+    source.put("a")
+    statement = {
+        "Effect": "Allow",
+        "Principal": "*",
+        "Action": "s3:GetObject",
+        "Resource": f"arn:aws:s3:::{source.name}/*",
+    }
+    policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+    source.s3.put_bucket_policy(Bucket=source.name, Policy=policy)
+
+    _, problems = minio.run_import(tenant, source.option, "--bucket=missing")
+
+    said = {it["bucket"]: it["problem"] for it in problems}
+    assert "policy" in said[source.name]
+    assert "NoSuchBucket" in said["missing"]
+    assert [it["Name"] for it in tenant.client().list_buckets()["Buckets"]] == [source.name]
+    source.assert_same_in(tenant)
+
+
+def test_an_import_outlasts_its_own_kill_a_nodes_and_a_job(minio: Minio, tenant: Tenant) -> None:
+    source, cluster = Source(minio, locked=True), tenant.cluster
+    locks = [{}, HELD, retained("COMPLIANCE", 9999)]
+    with ThreadPoolExecutor(8) as pool:
+        list(
+            pool.map(
+                lambda key: [source.put(str(key), **locks[n % 3]) for n in range(7)], range(160)
+            )
+        )
+
+    def begin_and_await(objects: int) -> Any:
+        importing = minio.begin_import(tenant, source.option, "--parallel=2")
+        eventually(lambda: cluster.admin("tenant", "usage", tenant.name)[0]["objects"] >= objects)
+        assert importing.poll() is None
+        return importing
+
+    with begin_and_await(20) as killed:
+        killed.kill()
+    importing = begin_and_await(200)
+    os.kill(cluster.nodes()[1]["pid"], signal.SIGKILL)
+    eventually(lambda: cluster.nodes()[1]["pid"] is None)
+    cluster.dev("start", "storage-2")
+    tenant.reprotect()
+
+    counts, problems = outcome_of(importing)
+    assert (problems, counts["versions_seen"]) == ([], 1120)
+    assert counts["versions_copied"] <= 1100
+    source.assert_same_in(tenant)
+
+
+def test_verify_finds_bytes_that_differ_behind_the_same_etag(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=False)
+    source.put("a")
+    head = source.s3.head_object(Bucket=source.name, Key="a")
+    origin = {
+        "x-amz-keyfall-import-version-id": "null",
+        "x-amz-keyfall-import-modified": str(int(head["LastModified"].timestamp() * 1000)),
+        "x-amz-keyfall-import-etag": head["ETag"].strip('"'),
+    }
+    tenant.client().create_bucket(Bucket=source.name)
+    forgery = ("PUT", f"/{source.name}/a", origin, bytes(1000))
+    assert raw.send_signed(tenant, *forgery).code == "AccessDenied"
+    assert raw.send_signed(with_importing_key(tenant), *forgery).status == 200
+
+    assert minio.run_import(tenant, source.option)[1] == []
+    _, problems = minio.run_import(tenant, source.option, "--verify")
+    assert [it["problem"] for it in problems] == ["its bytes differ"]
+
+
+def with_importing_key(tenant: Tenant) -> Tenant:
+    admin = tomllib.loads((tenant.cluster.directory / "admin.toml").read_text())
+    request = urllib.request.Request(
+        f"{admin['endpoints'][0]}/v1/tenants/{tenant.name}/access-keys",
+        json.dumps({"write": True, "release_locks": False, "terms": {"imports": True}}).encode(),
+        {"Authorization": f"Bearer {admin['token']}", "Content-Type": "application/json"},
+    )
+    with urllib.request.urlopen(
+        request, context=ssl.create_default_context(cafile=tenant.ca)
+    ) as it:
+        keys = json.load(it)
+    return replace(tenant, access_key=keys["access_key"], secret_key=keys["secret_key"])
+
+
+def test_credentials_come_from_the_environment_or_a_profile(
+    minio: Minio, tenant: Tenant, tmp_path: Path
+) -> None:
+    source = Source(minio, locked=False)
+    source.put("a")
+    for env, code in (({}, 2), (KEYS | {"AWS_SECRET_ACCESS_KEY": "wrong"}, 1)):
+        with minio.begin_import(tenant, env=env) as importing:
+            assert importing.wait() == code
+    file = tmp_path / "credentials"
+    file.write_text(f"[old]\naws_access_key_id = {USER}\naws_secret_access_key = {PASSWORD}\n")
+    profile = {"AWS_PROFILE": "old", "AWS_SHARED_CREDENTIALS_FILE": str(file)}
+    assert minio.run_import(tenant, source.option, env=profile)[0]["versions_copied"] == 1
+
+
+def test_every_bucket_comes_from_another_keyfall_over_https(tenant: Tenant, s3: S3Client) -> None:
+    other = tenant.cluster.new_tenant()
+    ids = [s3.put_object(Bucket="data", Key="a", Body=bytes(n))["VersionId"] for n in range(3)]
+    s3.delete_object(Bucket="data", Key="a", VersionId=ids[0])
+    s3.delete_object(Bucket="data", Key="a")
+    env = dict(zip(KEYS, (tenant.access_key, tenant.secret_key), strict=True))
+
+    assert Minio(tenant.url, s3).run_import(other, env=env | {"AWS_CA_BUNDLE": tenant.ca})[1] == []
+
+    assert contents(other.client(), "data") == contents(s3, "data")
