@@ -1,5 +1,7 @@
 # Surges on one range, and stalls that were not the catalog's
 
+[Relays](relays.md) have since replaced surge mode, spread reads and the followers' combining.
+
 ## A cold range
 
 **Problem.** On 150 machines, 8,000 writes a second that began at once timed out for 20 s. Each gateway had too few

@@ -17,3 +17,9 @@ and did so twice, since large chunks were cached from their second read. That is
 The figures are arithmetic. In the test, with 100 gateways, the holders send a chunk 10 times in all, and 33 or 34 times each without relays. The three changes were not timed apart; [aged runs](aged-runs.md) has the runs after them.
 
 A relay costs a step, so it is only for chunks of 256 KiB or more, and for objects that this gateway has served in the last 10 s. One client that reads a large object twice in that time doubles its traffic for nothing.
+
+## Small chunks
+
+On 1,000 nodes a small popular chunk would cost its one preferred holder 1,200 calls a second. But relaying every repeated read would put many of the reference cluster's reads behind one more machine.
+So the limit goes by what a call from every gateway would cost the holder: the chunk plus 40 KiB for the call, times N, against 32 MiB. That is 178 KiB at 150 nodes, and every chunk from 820 on.
+In the test, 1,000 gateways make the holders send a chunk of 1,000 bytes 31 times. The relays are now those of the catalog's [square](relays.md). This has not run on machines.

@@ -1,5 +1,7 @@
 # Shares follow capacity and speed
 
+Shares by speed and the rule for falling behind have since given way to [one finish line](one-finish-line.md).
+
 **Problem.** Every node got the same number of groups. Three disks of 500 MB beside three of 3,000 filled completely. The slowest node sets a
 job's time, and swept 240 MB/s where the median did 750. An emptied node pulled its 800 GB alone, and a dead one was rebuilt only after
 `evict_after`.

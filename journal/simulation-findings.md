@@ -58,7 +58,7 @@ All in the debug profile. Each run was stopped by hand, so its count is rounded 
 | Seed | Complaint | Cause | What was done |
 |---|---|---|---|
 | 2092, of an earlier build | Never at rest | The product: `bugs/erased-learner-stalls-its-range.md` | Fixed |
-| 102197 | Two members lack a chunk | The product: `bugs/move-trusts-a-short-rollback.md` | Open |
+| 102197 | Two members lack a chunk | The product: `bugs/move-trusts-a-short-rollback.md` | Fixed |
 | 100328 | A sound disk was taken for a lost one | The check. An abandoned node was killed as it registered, so its disk never stored its new incarnation, and it got another | A disk counts as sound in an incarnation once a start has ended in it, as already held for the first |
 | 100428, 101217 | A settled voter lacks notes | The faults. A power cut that was called off still marked its voter as lost, and the check then demanded notes that were only late | The mark is made when the power is cut |
 | 300717 | The root key is lost | The check, by reading. It sought the sealing key on every key node, also on one that had just left and erased its root key | It passes over former key nodes. The seed was not run again |

@@ -29,9 +29,15 @@ The script `restores-operator-migrated` is as strict as its original. It only ad
 
 - The first review passed a wider write-off in the restart model, made after seeds had failed. It hid [a second leader](bugs/abandoning-forgets-later-voters.md). That is fixed for ranges, and the model now checks for two leaders.
 - Control's search does not wait for silent key nodes, which the model calls the flaw `SilentNodesHaveNoReplica`. `docs/restarts.md` states that limit, and `docs/promises.md` now does too.
-- Seed 102197 showed [a bug that is open](bugs/move-trusts-a-short-rollback.md). The simulation's draws have changed since, and no scenario forces it. Seed 300717 was not run again after its check was changed.
+- Seed 102197 showed [a bug](bugs/move-trusts-a-short-rollback.md) that was fixed later. The simulation's draws have changed since, so a scenario forces it. Seed 300717 was not run again after its check was changed.
 - A key node had begun to end when its `keys/` went, though an earlier fix chose to run on. [That is undone](bugs/volume-mounted-over-running-key-node.md).
 
 ## After the reviews
 
 `real_files_have_all_that_was_applied_before_the_log_may_be_cut` failed once, since a merge removed a file while the test copied the folder. It now pauses merges, which also keeps their syncs from standing in for the one that it checks. Nobody else has read that change.
+
+## With relays
+
+- `a_surge_is_spread_at_once_and_a_lesser_load_is_not` went with surge mode. `the_rate_of_arrivals_rises_at_once_and_falls_slowly` tests what replaced it.
+- In `replicas/tests/relay.rs` the three stand-in holders are no longer storage nodes in the view. They cannot relay, and the square would put them in a row with gateways. The assertions are unchanged.
+- `a_range_past_its_capacity_keeps_serving_and_refuses_the_rest_quickly` first judged seconds 5 to 7. In one of seven seeds the range was then still recovering from the first burst. It now judges seconds 8 to 11, by the same rates and times.

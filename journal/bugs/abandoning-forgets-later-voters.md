@@ -14,9 +14,16 @@ Voters A, B and C become A, B, D and then A, D, E while C is down. B goes back t
 | Go on without one silent node, which cannot lead alone | It may hold writes that no order gave up |
 | **Wait for every node that is neither abandoned nor evicted** | Chosen for ranges. A second node that is down keeps those ranges waiting, and `status` names it |
 
-Control cannot wait so. Its list is a config and an old checkpoint, which may name voters that left long ago, and no order could give those up. It asks them and goes on. The manual and the command say what that leaves.
+At first control did not wait so. Its list was a config and an old checkpoint, which may name voters that left long ago, so it asked them and went on. That left the bug open for control.
+
+| Option for control | Verdict |
+|---|---|
+| Wait for every voter of the config | A config seldom names later voters, and may name one that never joined |
+| **Ask every node for the voters of its stored view or log, take away those that any has seen leave, and wait for the rest** | Chosen (`member/voter_roll.rs`). A second control can serve only through storage nodes, and each of those has stored its voters |
+| Also wait for most storage nodes to answer | It would close the case in which all that know are cut off. But the order must work with most key voters alone, and the same holds for no other order. Left as a stated limit |
 
 **The model** now writes off an entry only if no node but the abandoned holds it as a voter. It also fails if two leaders each have a quorum in no later term, and an aimed event changes the voters, forgets that and gives the order.
 Its random draws changed, so the six seeds could not be run again one by one. With the search 40,000 seeds pass, of which a quarter abandon.
 
 **Tests.** `voters_that_forgot_two_changes_of_members_elect_no_second_leader`, `abandoning_must_search_for_later_voters` and `the_search_must_wait_for_every_node`. The first fails under the rule removal `abandon-search`. The last two take the search, or its wait, out of the model, and both then fail at seed 3839.
+`voters_that_only_storage_nodes_remember_are_not_left_to_lead_a_second_control` covers control, and fails under the rule removal `voter-roll`.

@@ -20,3 +20,6 @@ Two ways were thought through, and neither was built:
 
 - Writes need a second log that holds all earlier entries, and in the test those are twice the free space. A voter that skipped them would have the longest log and no state. If the leader were then lost, it could neither lead nor vote for the node that returns.
 - A new leader could serve reads before it commits, if it knows that its whole log is committed. That holds only for a range that was idle when its leader died, and it would change what every read and lease of both kinds of node relies on.
+
+**Later.** In [the ledger](../space-ledger.md), every command counts against the log's own allowance, which replaces the one for backlogs. The outage is still left. A third way was weighed: a range of three could refuse new objects rather than leave
+a full voter behind. Then one full disk would stop every PUT in a cluster of three, to spare an outage that takes two faults. `a_voter_that_is_full_alone_falls_behind_and_later_catches_up` demands the opposite.

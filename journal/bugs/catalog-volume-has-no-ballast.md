@@ -13,7 +13,9 @@ Under a 16th of the headroom it gives that up and logs an error that names the f
 
 **Test.** `test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog` fails without the fix and passes with it. It now fills the volume in one step, lest its last writes take the ballast's space.
 
-**Open.** A program that goes on writing takes the ballast's space as it comes free, and the node then does not start until there is room (`t9disks-slow_writer_takes_catalog_ballast.py`, from a model-run test of this fix).
-Space cannot pass from one file to another without being free for a moment. `test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume` is expected to fail.
+**Left at first.** A program that goes on writing takes the ballast's space as it comes free, and the node then does not start until there is room (`t9disks-slow_writer_takes_catalog_ballast.py`, from a model-run test of this fix).
+Space cannot pass from one file to another without being free for a moment. `test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume` was expected to fail.
 
-No trouble names the volume: `test_status_names_a_full_volume_of_the_catalogs_own` is expected to fail. It was not tried. A `space` trouble also makes other nodes pass this one over for copies, for which it has room.
+No trouble names the volume: `test_status_names_a_full_volume_of_the_catalogs_own` was expected to fail. It was not tried. A `space` trouble also makes other nodes pass this one over for copies, for which it has room.
+
+**Second fix.** With [the ledger](../space-ledger.md), the log's file owns its next blocks, so no space has to pass between files. The new trouble `catalog-space` names the volume, and changes no placement. Both tests pass unchanged.

@@ -22,3 +22,6 @@ A trial may hold the rest of the quota for a moment. Only btrfs was tried.
 
 **Tests.** `a_quotas_refusal_is_a_full_disk_for_every_handle_on_the_volume` and `a_quota_that_was_used_up_before_the_start_leaves_only_what_is_freed_later` failed with `EDQUOT` not recognised.
 They make the error up, since a real quota needs root. Only the script checks that `RealFile`'s calls pass through the mapping.
+
+**Later.** In [the ledger](../space-ledger.md), the ballast is the trial's file, a write of the log that meets the quota is made again in the ballast's space, and a raised quota is forgotten whole.
+The tests above gave way to two in `base/disk/tests/ledger.rs`, on a disk in memory that has a quota.

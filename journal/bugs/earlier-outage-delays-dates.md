@@ -25,3 +25,5 @@ it would trade dates that are late for retentions that end early. Nor does the t
 `an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hastens_one`. The script holds, and so does that for clocks that are ahead.
 `test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine` failed before the count outlasted a reboot, and passes now.
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` shows what is left, and is expected to fail.
+
+**The operator as witness.** Commit c5bfed4a added `keyfall confirm-time`, an audited order that counted the gap as downtime. It was taken out again: given while every clock is ahead, it ends `COMPLIANCE` retention early, which P5 forbids even to an admin.

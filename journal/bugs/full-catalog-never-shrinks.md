@@ -17,7 +17,10 @@ One run may take half the disk, so with a third of the rows deleted evenly that 
 
 Pieces have `a_run_whose_live_rows_do_not_fit_is_purged_in_pieces_from_format_4`, `the_blocks_of_a_piece_stay_while_an_older_view_may_read_them` and `a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step`. `test_deleting_objects_shrinks_a_catalog_that_filled_the_disk` deletes a third or all on real small disks, and failed for a third before the fix.
 
-**Open.** A voter with under half its headroom free, even once it has freed its log, still gets no deletes, so its rows stay until something else makes room. A fix must let it drop its rows and keep its log and its vote. `test_deletes_make_room_on_a_voter_that_is_too_full_to_follow` is expected to fail.
+**Later.** Purges and pieces were replaced by [the ledger](../space-ledger.md), which keeps the space for a merge of all runs. That space also lets a voter follow deletes after another program has filled its volume.
+`test_deletes_make_room_on_a_voter_that_is_too_full_to_follow` was an expected failure before that, and passes unchanged.
+
+**Left.** A voter whose ballast is used up too, by that program or by objects that its range went on taking, still gets no deletes. A fix must let it drop its rows and keep its log and its vote.
 
 Two ways were thought through, and neither was built:
 

@@ -28,6 +28,8 @@ Afterwards the job was named as waiting for the node 11 s after the hang, and en
 **Limits.** Only `segments/` and the catalog's log are stamped each second. A hang of the catalog's rows alone, with its log mounted elsewhere, is not noticed, and neither is one of a key node's `control/`
 beyond its leadership. A leader whose disk crawls, but moves within 1.5 s, stays.
 
+Both hangs were [noticed later](limping-node-keeps-leading.md), by the age of any call to a disk.
+
 **Tests.** With the two limits raised out of reach, these failed: `a_volume_whose_syncs_hang_is_named_as_trouble_until_one_ends_in_time`,
 `stamping_for_a_proof_gives_up_on_a_volume_that_hangs_and_leaves_one_job_there` and `a_leader_whose_disk_hangs_is_replaced_within_three_seconds`.
 `a_leader_whose_disk_hangs_stays_while_no_quorum_of_others_does_better` guards against needless elections, and passes either way.

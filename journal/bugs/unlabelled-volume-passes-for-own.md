@@ -32,8 +32,7 @@ So does `roll`, with images of both volumes. A node whose root key is lost at th
 
 **Left.**
 
-- While the data directory has format 4, any `audit/` without a superblock is accepted and written to.
-- A stranger's `keys/` without a superblock passes if it has no key file, or if two nodes were given one root key.
+- Any `audit/` passed during format 4, and so did a `keys/` with no key file or under a shared root key, [until a later fix](strangers-volume-at-the-upgrade.md).
 - `backup restore`, and a node that has left and cannot read its root key, do not judge such a `keys/`.
 
 **Tests.** Each failed with its check switched off.

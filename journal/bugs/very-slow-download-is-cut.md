@@ -6,6 +6,8 @@ Found by a model-run test of the S3 clients.
 
 **Likely cause.** The client's kernel opens its window about 128 KiB at a time, so the node sees no progress for over 30 s.
 
-**Why it stays.** On the wire such a client cannot be told from one that has stopped reading: both answer each probe with a closed window. To keep the one, a node would have to keep the other for longer than the promised 30 s.
+**Fix.** On the wire such a client cannot be told from one that has stopped reading. But the timeout is there only to free buffers and connections for others. So a download
+now has eight timeouts for each step while half of both are free, and one as before when they are not, or when the node stops. On a crowded node a reader under 5 KB/s can still be cut.
 
-**Open.** `test_a_download_at_3_kib_a_second_is_not_cut` in `tests/clients/known_issues` is expected to fail.
+**Tests.** `test_a_download_at_3_kib_a_second_is_not_cut` was an expected failure, and passes. `a_slow_reader_is_served_and_a_trickle_is_not` keeps its numbers, but now on a crowded node.
+`a_reader_whose_progress_shows_late_is_served_unless_the_node_is_crowded` has the new limit.

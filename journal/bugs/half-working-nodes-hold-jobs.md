@@ -1,0 +1,28 @@
+# What the simulation and the fault run found beside half-working nodes
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A seed's job never ended beside one dead node and one that took no calls | Their group's fill waited for every member that was up | Beside a member that is down, a fill passes over one that is sick from limping, and ends in doubt. Only one of the two has a lease, so they can acknowledge no write together. Two limping members could, and so are not passed over | `a_job_ends_beside_a_dead_node_whose_partner_half_works`, seen failing |
+| A job beside hung reads took over 55 s | Each fill waited out a timeout for a member that had nothing to add | Sick and limping members are asked last, and only if the fill is not complete | `a_move_waits_for_no_limping_member_that_has_nothing_to_add`, seen failing |
+| The fault run's `cut-from-some` gave 503 for lifting a hold | Other voters did not relay that audit entry to control's leader | They do, and those of locks and lifecycle rules too | `a_hold_is_lifted_through_a_node_that_cannot_reach_the_leader_of_control`, seen failing |
+| A dead node's range never got its new voter | That node was cut from two voters, so its new replica could not recover (rule 11) | A limping node gets a new replica only if no other can | The first test, seen failing with scenario seed 2; `a_node_with_broken_links_gets_no_new_replica_while_another_could` |
+| My first guess at that cause, which was wrong there but a fault too | The leader could not reach the new voter | It hands the range over | `a_range_gets_a_new_voter_that_its_leader_cannot_reach`, seen failing |
+
+**Still open.** A job waits if two members of a group both take no calls, or if the only node that could take a dead one's ranges is cut from two of their voters. Neither was run.
+`status` should list those nodes as `node-limping`, and mending or stopping one should end the wait.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| Seeds 0 to 299 | One failed: the first row |
+| Seeds from 300, until past 873 | One met the fourth row's setting. Two needed the operator's step for a deleted superblock. One showed that a recall read another cluster's disk, which was fixed apart |
+| Seeds 0 to 399, before the fourth row's fix | One failed with such a recovering replica. In another two sweeps never ran. The likely cause is a late order to pause, since that build's operator had stopped taking those back; this was not confirmed. Both seeds pass now, but draw other faults |
+| The fault run, nine nodes in three zones, 6 minutes | 12 faults and 35 jobs. It failed on the third row |
+| The same for 9 minutes, with `large-packets-lost`, `zone-down` and `limp-beside-dead` | 15 faults and 52 jobs. It passed, and healthy nodes' clients had no error |
+
+## Review of passing over a limping member
+
+I found no way for it to lose a chunk. One source never makes a fill complete, so a survey follows, and holds up evictions and destructions.
+A former member drops only what most members list. A chunk that only the dead and the limping member have cannot be read until one answers.
+`rule_10_a_limping_member_that_a_move_passed_over_keeps_the_last_copy_and_hands_it_over` runs that case.
