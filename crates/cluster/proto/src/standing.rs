@@ -88,6 +88,9 @@ pub struct Standing {
     /// The nodes whose silence keeps one of its Raft replicas from voting.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub awaited: BTreeSet<NodeId>,
+    /// Its config keeps this disk for the catalog.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub catalog_only: bool,
 }
 
 impl Standing {

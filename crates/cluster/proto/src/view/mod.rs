@@ -1,6 +1,7 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
 mod delta;
+mod disks;
 mod pairing;
 mod registry;
 mod rights;
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use delta::{ViewDelta, ViewUpdate, changes};
+pub use disks::{count_nodes, disk_name};
 use imbl::{OrdMap, OrdSet};
 use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,
@@ -280,6 +282,9 @@ pub struct Condition {
     /// 1 or 2 if it stalls more often than most nodes. It then leads fewer ranges, and is asked later.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub restlessness: u8,
+    /// This disk is kept for the catalog, so it gets no groups and gives up those that it has.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub catalog_only: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -67,7 +67,7 @@ impl Placements {
             state.view.nodes.get(id).is_some_and(|it| it.membership == Membership::Member)
         };
         if to.iter().filter(|id| stays(id)).count()
-            < planner::voters_wanted(state.staying_storage().count())
+            < planner::voters_wanted(state.staying_nodes().count())
         {
             to = planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
         }

@@ -27,7 +27,7 @@ pub(super) struct Balance {
 
 /// Follows the disk's capacity.
 pub fn shares(state: &State) -> BTreeMap<NodeId, u64> {
-    let records = || state.staying_storage().map(|(id, _)| (id, &state.nodes[&id]));
+    let records = || state.staying_disks().map(|(id, _)| (id, &state.nodes[&id]));
     let known = records().map(|(_, record)| record.capacity_bytes).filter(|bytes| *bytes > 0);
     let mut capacities: Vec<_> = known.collect();
     capacities.sort_unstable();

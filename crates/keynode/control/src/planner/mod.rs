@@ -61,7 +61,9 @@ fn can_wait(state: &State, node: NodeId) -> bool {
 /// A node may be sound, and yet unable to reach one source. Another target may fare better.
 pub fn can_fill(state: &State, node: NodeId) -> bool {
     let standing = state.nodes[&node].standing.as_ref();
-    state.view.has_space(node) && standing.is_none_or(|standing| standing.fill_failure.is_none())
+    state.view.has_space(node)
+        && !state.view.condition(node).catalog_only
+        && standing.is_none_or(|standing| standing.fill_failure.is_none())
 }
 
 /// A group takes no writes while it moves, so a move that cannot finish must not linger. Nor does

@@ -54,7 +54,7 @@ impl<'a> Mover<'a> {
     fn new(state: &'a State) -> Self {
         let members = state.view.groups.values().flat_map(|group| group.members);
         let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
-        let staying = state.staying_storage().map(|(id, _)| id);
+        let staying = state.staying_disks().map(|(id, _)| id);
         let givers: Vec<_> =
             staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
@@ -125,6 +125,7 @@ impl<'a> Mover<'a> {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
             view.nodes[node].membership != Membership::Member
+                || view.condition(*node).catalog_only
                 || overdue.contains(node)
                 || early.contains(node)
                 || (!filled && spreads_refill(*node) && refills_slowly())
@@ -145,14 +146,16 @@ impl<'a> Mover<'a> {
             let (cohort, from) = (cohort_of(self.state, *id), member.node);
             let staying = without(group.nodes(), from);
             let free = self.ready.iter().copied().filter(|node| {
-                !group.has_member(*node) && self.may_move(*node, MAX_REBUILDS_PER_NODE)
+                !group.has_member(*node)
+                    && node.is_apart_from(&staying)
+                    && self.may_move(*node, MAX_REBUILDS_PER_NODE)
             });
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
             let stays = view.nodes[&from].membership == Membership::Member;
             let fits = |node| self.zones.fits(&staying, node);
             let is_of_use = member.filled && can_wait(state, from);
             let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
-                true => state.staying_storage().any(|(node, _)| fits(node)),
+                true => state.staying_disks().any(|(node, _)| fits(node)),
                 false => self.ready.iter().copied().any(fits),
             };
             let has_space = |node: &NodeId| {
@@ -184,7 +187,8 @@ impl<'a> Mover<'a> {
     fn move_back(&mut self) {
         for to in self.ready.clone() {
             for (id, group, taker) in self.due_back(to) {
-                let from = group.nodes().min_by_key(|from| {
+                let makes_way = |from: &NodeId| to.is_apart_from(&without(group.nodes(), *from));
+                let from = group.nodes().filter(makes_way).min_by_key(|from| {
                     let after = without(group.nodes(), *from).into_iter().chain([to]);
                     let weight = self.balance.last_weight(cohort_of(self.state, id), *from);
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))

@@ -16,7 +16,7 @@ const FEWEST_GROUPS_PER_NODE: usize = 20;
 /// A cohort on the staying nodes that `is_ready` accepts, if they have too few groups.
 pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<Step> {
     let nodes: Vec<_> =
-        state.staying_storage().map(|(id, _)| id).filter(|id| is_ready(*id)).collect();
+        state.staying_disks().map(|(id, _)| id).filter(|id| is_ready(*id)).collect();
     let existing = state.view.groups.len();
     if existing * COPIES >= FEWEST_GROUPS_PER_NODE * nodes.len() {
         return None;
@@ -28,7 +28,7 @@ pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<S
 /// no disk had stored a view. Any members will do, since the holders hand their copies over.
 pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
     let count = stored.0.checked_sub(state.next_group().0).filter(|_| state.was_restored())? + 1;
-    let nodes = state.staying_storage().map(|(id, _)| id).filter(|id| state.view.has_space(*id));
+    let nodes = state.staying_disks().map(|(id, _)| id).filter(|id| state.view.has_space(*id));
     cohort(state, &Vec::from_iter(nodes), count as usize)
 }
 

@@ -31,15 +31,20 @@ impl<'a> Outages<'a> {
     /// Whether so many nodes fail that the fault is more likely the network's or a key node's.
     ///
     /// One zone may fail as a whole, so the worst is left out. So are the nodes that an operator
-    /// has sent away. Of the rest, a third may fail.
+    /// has sent away. Of the rest, a third may fail. A node fails if most of its disks do.
     pub fn is_widespread(&self) -> bool {
-        let mut zones = BTreeMap::<&str, (usize, usize)>::new();
-        for (id, node) in self.state.storage_members() {
+        let add = |(unfit, all): &mut (usize, usize), is_unfit: bool| {
+            (*unfit, *all) = (*unfit + usize::from(is_unfit), *all + 1);
+        };
+        let (mut nodes, mut zones) = (BTreeMap::new(), BTreeMap::new());
+        for (id, disk) in self.state.storage_members() {
             let is_unfit = self.lasted.contains_key(&id);
             if !(is_unfit && self.state.nodes[&id].stays_out) {
-                let (unfit, all) = zones.entry(&node.zone).or_default();
-                (*unfit, *all) = (*unfit + usize::from(is_unfit), *all + 1);
+                add(nodes.entry((&disk.zone, id.node())).or_default(), is_unfit);
             }
+        }
+        for ((zone, _), (unfit, all)) in nodes {
+            add(zones.entry(zone).or_default(), unfit * 2 > all);
         }
         let unfit: usize = zones.values().map(|zone| zone.0).sum();
         let all: usize = zones.values().map(|zone| zone.1).sum();

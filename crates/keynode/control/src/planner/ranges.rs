@@ -17,9 +17,9 @@ pub fn place_range(
     load: impl Fn(NodeId) -> u32,
     is_ready: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let staying: Vec<_> = state.staying_storage().map(|(id, _)| id).collect();
+    let staying: Vec<_> = state.staying_nodes().map(|(id, _)| id).collect();
     let wanted = voters_wanted(staying.len());
-    let zones = Zones::new(state, wanted);
+    let zones = Zones::for_range(state, wanted);
     let lightest = |others: &[NodeId], keeps_apart: bool| {
         let free = staying.iter().copied().filter(|node| is_ready(*node) && !others.contains(node));
         free.filter(|node| !keeps_apart || zones.fits(others, *node))

@@ -10,8 +10,9 @@ pub(super) fn replacements(state: &State) -> Vec<Step> {
     let steps = state.view.groups.iter().filter_map(|(id, group)| {
         let from = state.retired_members(group).next().filter(|_| group.moving.is_none())?;
         let staying = without(group.nodes(), from);
-        let free = state.staying_storage().map(|(node, _)| node);
+        let free = state.staying_disks().map(|(node, _)| node);
         let free = free.filter(|node| state.view.has_space(*node) && !group.has_member(*node));
+        let free = free.filter(|node| node.is_apart_from(&staying));
         let to = free.min_by_key(|node| (!zones.fits(&staying, *node), shuffle(*node, id.0)))?;
         Some(Step::StartMove(*id, group.epoch, Move { from, to }))
     });

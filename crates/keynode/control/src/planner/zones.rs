@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::{COPIES, Node};
 use keyfall_types::NodeId;
 
 use crate::state::State;
@@ -13,23 +13,28 @@ pub(super) struct Zones<'a> {
     most_in_one: usize,
 }
 
-fn most_in_one_zone(state: &State, replicas: usize, leaving: Option<NodeId>) -> usize {
+fn most_in_one_zone<'a>(
+    staying: impl Iterator<Item = (NodeId, &'a Node)>,
+    replicas: usize,
+    leaving: &[NodeId],
+) -> usize {
+    let staying = staying.filter(|(id, _)| !leaving.contains(id));
+    let zone_of_node = BTreeMap::from_iter(staying.map(|(id, it)| (id.node(), &it.zone)));
     let mut sizes = BTreeMap::<_, usize>::new();
-    let staying = state.staying_storage().filter(|(id, _)| Some(*id) != leaving);
-    staying.for_each(|(_, node)| *sizes.entry(&node.zone).or_default() += 1);
+    zone_of_node.into_values().for_each(|zone| *sizes.entry(zone).or_default() += 1);
     let capacity = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
     (1..replicas).find(|limit| capacity(*limit) >= replicas).unwrap_or(replicas)
 }
 
 /// Whether one zone would have to hold more of a chunk's copies, or newly most of a range's voters.
-pub fn crowds_zones_without(state: &State, node: NodeId) -> bool {
-    let staying = state.staying_storage().count();
-    let outlasts_a_zone = |leaving: Option<NodeId>| {
-        let voters = voters_wanted(staying - usize::from(leaving.is_some()));
-        most_in_one_zone(state, voters, leaving) * 2 < voters
+pub fn crowds_zones_without(state: &State, leaving: &[NodeId]) -> bool {
+    let outlasts_a_zone = |leaving: &[NodeId]| {
+        let staying = state.staying_nodes().filter(|(id, _)| !leaving.contains(id));
+        let voters = voters_wanted(staying.count());
+        most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
     };
-    most_in_one_zone(state, COPIES, Some(node)) > most_in_one_zone(state, COPIES, None)
-        || (outlasts_a_zone(None) && !outlasts_a_zone(Some(node)))
+    let most_copies = |leaving| most_in_one_zone(state.staying_disks(), COPIES, leaving);
+    most_copies(leaving) > most_copies(&[]) || (outlasts_a_zone(&[]) && !outlasts_a_zone(leaving))
 }
 
 /// How many of `nodes` the zone with most of them has.
@@ -44,8 +49,16 @@ pub fn voters_wanted(staying: usize) -> usize {
 }
 
 impl<'a> Zones<'a> {
-    pub fn new(state: &'a State, replicas: usize) -> Self {
-        let most_in_one = most_in_one_zone(state, replicas, None);
+    /// For a placement group.
+    pub fn new(state: &'a State, copies: usize) -> Self {
+        Self::with(state, most_in_one_zone(state.staying_disks(), copies, &[]))
+    }
+
+    pub fn for_range(state: &'a State, voters: usize) -> Self {
+        Self::with(state, most_in_one_zone(state.staying_nodes(), voters, &[]))
+    }
+
+    fn with(state: &'a State, most_in_one: usize) -> Self {
         let zone_of = state.view.nodes.iter().map(|(id, node)| (*id, node.zone.as_str())).collect();
         Self { zone_of, most_in_one }
     }
@@ -54,7 +67,7 @@ impl<'a> Zones<'a> {
     pub fn fits(&self, others: &[NodeId], node: NodeId) -> bool {
         let zone = self.zone_of.get(&node);
         let neighbours = others.iter().filter(|other| self.zone_of.get(other) == zone);
-        !others.contains(&node) && neighbours.count() < self.most_in_one
+        node.is_apart_from(others) && neighbours.count() < self.most_in_one
     }
 }
 

@@ -8,7 +8,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::settings::Genesis;
-use keyfall_proto::view::{COPIES, NodeKind};
+use keyfall_proto::view::{COPIES, NodeKind, count_nodes};
 use keyfall_types::RangeId;
 
 use super::{State, check_name, invalid};
@@ -19,7 +19,8 @@ const FEWEST_FIRST_RANGES: usize = 4;
 const MOST_FIRST_RANGES: usize = 32;
 
 pub fn check_genesis(genesis: &Genesis) -> ControlResult<()> {
-    let count = |kind| genesis.nodes.iter().filter(|node| node.kind == kind).count();
+    let count =
+        |kind| count_nodes(genesis.nodes.iter().filter(|it| it.kind == kind).map(|it| it.id));
     if count(NodeKind::KeyVoter) == 0 || count(NodeKind::Storage) < COPIES {
         return invalid(format!(
             "a cluster needs a voting key node and {COPIES} storage nodes; add them to `genesis`"
@@ -51,7 +52,7 @@ impl State {
             self.take_step(step);
         }
         let count =
-            (self.storage_members().count() / 4).clamp(FEWEST_FIRST_RANGES, MOST_FIRST_RANGES);
+            (self.staying_nodes().count() / 4).clamp(FEWEST_FIRST_RANGES, MOST_FIRST_RANGES);
         let ranges = (0..count as u64).map(|index| self.add_first_range(index, count as u64));
         self.view.first_ranges = Arc::new(ranges.collect());
         Ok(())

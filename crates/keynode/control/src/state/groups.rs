@@ -2,11 +2,9 @@
 
 mod returns;
 
-use std::collections::BTreeSet;
-
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
-use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind};
+use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind, count_nodes};
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 
 use super::{State, Step, invalid};
@@ -26,9 +24,11 @@ impl State {
             Step::AddGroups { first, members } => self.add_groups(first, &members),
             Step::StartMove(id, epoch, step) => {
                 let fits = |group: &Group| {
+                    let staying = Vec::from_iter(group.nodes().filter(|it| *it != step.from));
                     group.moving.is_none()
                         && group.has_member(step.from)
                         && !group.has_member(step.to)
+                        && step.to.is_apart_from(&staying)
                 };
                 if self.takes_groups(step.to) && self.group_at(id, epoch).is_some_and(fits) {
                     if self.retired_members(&self.view.groups[&id]).any(|it| it == step.from) {
@@ -85,7 +85,7 @@ impl State {
 
     fn add_groups(&mut self, first: GroupId, groups: &[[NodeId; COPIES]]) {
         let fits = |nodes: &[NodeId; COPIES]| {
-            BTreeSet::from(*nodes).len() == COPIES && nodes.iter().all(|n| self.takes_groups(*n))
+            count_nodes(*nodes) == COPIES && nodes.iter().all(|n| self.takes_groups(*n))
         };
         if first == self.next_group() && groups.iter().all(fits) {
             self.cohorts.push(first);

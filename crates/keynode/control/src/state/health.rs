@@ -54,6 +54,7 @@ impl State {
         self.change_condition(id, |condition| {
             condition.sick = standing.is_sick() || condition.limp.is_some_and(|it| it.is_sickness);
             condition.full = standing.is_full();
+            condition.catalog_only = standing.catalog_only;
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
         if standing.is_full() || standing.fill_failure.is_some() {

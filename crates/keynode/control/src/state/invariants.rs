@@ -1,9 +1,7 @@
 //! What holds after every command. Tests and the simulation check it; a release does not, since
 //! the same panic would end every voter at every start.
 
-use std::collections::BTreeSet;
-
-use keyfall_proto::view::{COPIES, Membership, NodeKind};
+use keyfall_proto::view::{COPIES, Membership, NodeKind, count_nodes};
 
 use super::{DepartureStage, Stage, State, SurveyPurpose};
 
@@ -21,7 +19,7 @@ impl State {
             assert!(node.up || record.standing.is_none(), "node {id}");
         }
         for (id, group) in &view.groups {
-            assert_eq!(BTreeSet::from_iter(group.nodes()).len(), COPIES, "group {id}");
+            assert_eq!(count_nodes(group.nodes()), COPIES, "group {id}");
             for node in group.nodes() {
                 assert!(view.nodes[&node].kind == NodeKind::Storage && !view.is_evicted(node));
             }

@@ -13,6 +13,7 @@ mod destruction;
 mod directory;
 mod disks;
 mod format;
+mod further_disks;
 mod genesis;
 mod groups;
 mod health;

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind, count_nodes};
 use keyfall_types::{
     FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
 };
@@ -159,7 +159,7 @@ impl State {
 
     fn range_gaps(&self) -> impl Iterator<Item = Gap> {
         let ranges = self.directory.onward_from(&Position::default());
-        let wanted = planner::voters_wanted(self.staying_storage().count());
+        let wanted = planner::voters_wanted(self.staying_nodes().count());
         let absent = ranges.flat_map(move |range| {
             // A range that is short of voters needs all of those that it has.
             let is_short = range.voters.len() < wanted;
@@ -268,13 +268,15 @@ impl State {
         if self.awaits_confirmation() || self.may_have_retired(id) {
             return Vec::new();
         }
-        if self.staying_storage().filter(|(other, _)| *other != id).count() < COPIES {
+        let other = |(other, _)| (other != id).then_some(other);
+        let for_groups = count_nodes(self.staying_disks().filter_map(other));
+        if for_groups.min(self.staying_nodes().filter_map(other).count()) < COPIES {
             return vec![Gap::TooFewNodes(id)];
         }
         // The copies of a node that is unfit are lost to its zone already.
         let is_of_use =
             self.view.is_fit(id) && self.view.nodes[&id].membership == Membership::Member;
-        if self.asks_for_standing() && is_of_use && planner::crowds_zones_without(self, id) {
+        if self.asks_for_standing() && is_of_use && planner::crowds_zones_without(self, &[id]) {
             return vec![Gap::TooFewZones(id)];
         }
         let mut gaps = Vec::new();

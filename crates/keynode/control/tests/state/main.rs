@@ -19,5 +19,6 @@ mod pins;
 mod placement;
 mod restore;
 mod safety;
+mod several_disks;
 mod status;
 mod world;
