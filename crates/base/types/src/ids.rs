@@ -43,9 +43,7 @@ numbers! {
     TenantId(u64);
     /// A version of a tenant's key, from 1.
     KeyVersion(u32);
-    /// A placement group.
-    GroupId(u32);
-    /// Grows whenever a placement group closes, opens or changes a member (rule 10).
+    /// Grows whenever a placement group closes, opens or changes a member (rule 10). Halves inherit it.
     GroupEpoch(u64);
     /// A range of the catalog. Never zero.
     RangeId(u64);
@@ -85,7 +83,7 @@ macro_rules! byte_strings {
 }
 
 byte_strings! {
-    /// A chunk. Drawn at random; its content and its placement group never change.
+    /// A chunk. Drawn at random; its content never changes.
     ChunkId(16);
     /// A BLAKE3 hash, such as that of a chunk's plaintext.
     Digest(32);

@@ -3,6 +3,7 @@
 mod backoff;
 pub mod duration;
 mod format;
+mod group_id;
 mod ids;
 mod sizes;
 mod time;
@@ -10,6 +11,7 @@ mod time;
 pub use backoff::{Backoff, jittered};
 pub use format::with::*;
 pub use format::{FormatVersion, from_marked, is_default_before_v5, to_marked};
+pub use group_id::GroupId;
 pub use ids::*;
 pub use sizes::{encoded_bytes, until_bytes};
 pub use time::Timestamp;

@@ -29,11 +29,19 @@ pub struct Owner {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkRef {
     pub id: ChunkId,
+    /// The origin of its group.
     pub group: GroupId,
     /// Of the plaintext.
     pub digest: Digest,
     /// Plaintext bytes.
     pub len: u32,
+}
+
+impl ChunkRef {
+    /// Every group that ever has the chunk contains this one.
+    pub fn narrowest_group(&self) -> GroupId {
+        self.group.narrowed_to(self.id)
+    }
 }
 
 /// What a record says about itself.

@@ -6,6 +6,7 @@ mod pairing;
 mod registry;
 mod rights;
 mod sources;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -40,6 +41,7 @@ pub struct ClusterView {
     /// The key from which access keys' secrets are derived. Sealing keys derive from it too.
     pub credential_key: Option<Fingerprint>,
     pub nodes: OrdMap<NodeId, Node>,
+    /// They never overlap. Find a chunk's with [`Self::group_of`], since its origin may have split.
     pub groups: OrdMap<GroupId, Group>,
     pub tenants: OrdMap<TenantId, Arc<Tenant>>,
     /// By access key id. Secrets are not here: the key service derives them.
@@ -463,7 +465,7 @@ pub struct AccessKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub span: Span,
-    /// Only chunks in these groups, or all.
+    /// Only chunks in these groups, which may have split since, or all.
     pub groups: Option<BTreeSet<GroupId>>,
     pub copies_needed: u8,
     /// Whether a copy under a revoked key counts. It does for an eviction during a job.
