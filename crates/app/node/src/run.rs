@@ -70,6 +70,7 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
     tokio::select! {
         () = shutdown.cancelled() => {}
+        () = member.foreground().watch_for_stalls() => {}
         Err(error) = pins.watch() => return Err(error),
         cause = node.must_restart() => {
             // A restart would take the directory beneath a mount for an empty disk.

@@ -5,19 +5,45 @@ use std::time::Duration;
 
 use keyfall_proto::waits::{ClientWaits, Histogram};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 const SLICE: Duration = Duration::from_millis(100);
 const SLICES: usize = 32;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A timer that is less late than this shows only its own coarseness.
+const SHORTEST_STALL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct ForegroundLatency(Mutex<Recorded>);
 
 #[derive(Default)]
 struct Recorded {
-    /// Each has the time at which it began. The newest comes first.
-    slices: VecDeque<(Instant, Histogram)>,
+    /// The newest comes first.
+    slices: VecDeque<Slice>,
     unreported: ClientWaits,
+    unreported_stalls: Histogram,
+}
+
+struct Slice {
+    began: Instant,
+    latencies: Histogram,
+    longest_stall: Duration,
+}
+
+impl Recorded {
+    fn newest_slice(&mut self) -> &mut Slice {
+        let began = Instant::now();
+        if self.slices.front().is_none_or(|slice| began >= slice.began + SLICE) {
+            let (latencies, longest_stall) = Default::default();
+            self.slices.truncate(SLICES - 1);
+            self.slices.push_front(Slice { began, latencies, longest_stall });
+        }
+        &mut self.slices[0]
+    }
+
+    fn within(&self, window: Duration) -> impl Iterator<Item = &Slice> {
+        self.slices.iter().take_while(move |slice| slice.began.elapsed() < window + SLICE)
+    }
 }
 
 impl ForegroundLatency {
@@ -30,30 +56,50 @@ impl ForegroundLatency {
     }
 
     fn record_in(&self, latency: Duration, kind: fn(&mut ClientWaits) -> &mut Histogram) {
-        let now = Instant::now();
-        let Recorded { slices, unreported } = &mut *self.0.lock();
-        if slices.front().is_none_or(|(began, _)| now >= *began + SLICE) {
-            slices.truncate(SLICES - 1);
-            slices.push_front((now, Histogram::default()));
-        }
-        slices[0].1.record(latency, 1);
-        kind(unreported).record(latency, 1);
+        let mut recorded = self.0.lock();
+        recorded.newest_slice().latencies.record(latency, 1);
+        kind(&mut recorded.unreported).record(latency, 1);
     }
 
-    pub(crate) fn take_unreported(&self) -> ClientWaits {
-        std::mem::take(&mut self.0.lock().unreported)
+    /// Notes each time for which the process stands still while it has clients. Requests then wait
+    /// in their sockets, where nothing times them.
+    pub async fn watch_for_stalls<Never>(&self) -> Never {
+        loop {
+            let is_used = |slice: &Slice| slice.latencies.count() > 0;
+            let has_clients = self.0.lock().within(SLICE * SLICES as u32).any(is_used);
+            let (began, pause) = (Instant::now(), if has_clients { LOOK_EVERY } else { SLICE });
+            sleep(pause).await;
+            let stall = began.elapsed().saturating_sub(pause);
+            if has_clients && stall >= SHORTEST_STALL {
+                let mut recorded = self.0.lock();
+                recorded.unreported_stalls.record(stall, 1);
+                let slice = recorded.newest_slice();
+                slice.longest_stall = slice.longest_stall.max(stall);
+            }
+        }
+    }
+
+    /// The waits and the stalls since the last call.
+    pub(crate) fn take_unreported(&self) -> (ClientWaits, Histogram) {
+        let Recorded { unreported, unreported_stalls, .. } = &mut *self.0.lock();
+        (std::mem::take(unreported), std::mem::take(unreported_stalls))
     }
 
     /// Over about the last `window`, of three seconds at most.
     pub(crate) fn recent(&self, window: Duration) -> Histogram {
-        let recorded = self.0.lock();
-        let slices = recorded.slices.iter().filter(|(began, _)| began.elapsed() < window + SLICE);
-        slices.map(|(_, slice)| slice).sum()
+        self.0.lock().within(window).map(|slice| &slice.latencies).sum()
     }
 
     /// Over the last second.
     pub fn p99(&self) -> Duration {
-        self.recent(Duration::from_secs(1)).percentile(99)
+        self.p99_over(Duration::from_secs(1))
+    }
+
+    /// Requests are taken to arrive evenly, so those at the start of a stall wait for nearly all of it.
+    pub(crate) fn p99_over(&self, window: Duration) -> Duration {
+        let stall = self.0.lock().within(window).map(|slice| slice.longest_stall).max();
+        let stalled = stall.unwrap_or_default().saturating_sub(window / 100);
+        self.recent(window).percentile(99).max(stalled)
     }
 }
 
@@ -75,8 +121,28 @@ mod tests {
         latency.record_write(Duration::MAX);
         assert!(latency.p99() > Duration::from_hours(1));
 
-        let ClientWaits { reads, writes } = latency.take_unreported();
+        let ClientWaits { reads, writes } = latency.take_unreported().0;
         assert_eq!((reads.count(), writes.count()), (100, 2));
-        assert_eq!(latency.take_unreported(), ClientWaits::default());
+        assert_eq!(latency.take_unreported(), Default::default());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_counts_only_beside_clients() {
+        let latency = ForegroundLatency::default();
+        let stand_still = async || {
+            sleep(2 * SLICE).await;
+            tokio::time::advance(Duration::from_millis(500)).await;
+            sleep(SLICE).await;
+            (latency.take_unreported().1.count(), latency.p99().as_millis() / 100)
+        };
+        let story = async {
+            assert_eq!(stand_still().await, (0, 0));
+            latency.record_read(Duration::from_millis(1));
+            assert_eq!(stand_still().await, (1, 4));
+        };
+        tokio::select! {
+            () = story => {}
+            () = latency.watch_for_stalls() => {}
+        }
     }
 }

@@ -198,10 +198,10 @@ impl Shared {
         let mut load = NodeLoad { activity, ..self.load.lock().clone() };
         load.time = Timestamp::now();
         load.wrong_clock = self.trouble(Work::Clock);
-        let recent = self.foreground.recent(Duration::from_secs(3));
-        [load.foreground_p90_us, load.foreground_p99_us] =
-            [90, 99].map(|percent| recent.percentile_us(percent));
-        load.waits = self.foreground.take_unreported();
+        let window = Duration::from_secs(3);
+        load.foreground_p90_us = self.foreground.recent(window).percentile_us(90);
+        load.foreground_p99_us = keyfall_proto::waits::micros(self.foreground.p99_over(window));
+        (load.waits, load.stalls) = self.foreground.take_unreported();
         load.observations = self.observations(load.sweep_bytes_per_s);
         load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
         load

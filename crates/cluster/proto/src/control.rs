@@ -314,6 +314,9 @@ pub struct NodeLoad {
     /// Of the requests that it has answered since its last renewal.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub waits: crate::waits::ClientWaits,
+    /// How long it has stood still each time since then, beside clients.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub stalls: crate::waits::Histogram,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub meter: SweepMeter,
 }

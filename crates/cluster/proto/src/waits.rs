@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Eight buckets for each doubling of microseconds, so a percentile is at most 12.5% too high.
 const STEPS: u32 = 8;
+/// What p99 should stay under during a job, for reads and for writes, in every ten seconds.
+pub const P99_TARGET: Duration = Duration::from_millis(50);
 /// A request that failed through no fault of its own counts as having taken at least this long.
 pub const WAIT_OF_A_FAILURE: Duration = Duration::from_secs(1);
 
@@ -21,8 +23,12 @@ pub struct ClientWaits {
     pub writes: Histogram,
 }
 
+pub fn micros(wait: Duration) -> u32 {
+    wait.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
 fn bucket_of(wait: Duration) -> u8 {
-    let micros = u32::try_from(wait.as_micros()).unwrap_or(u32::MAX).max(STEPS);
+    let micros = micros(wait).max(STEPS);
     let shift = micros.ilog2() - STEPS.ilog2();
     (shift * STEPS + (micros >> shift)) as u8
 }
@@ -45,6 +51,11 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    /// The upper bound and the count of each bucket.
+    pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
+        self.0.iter().map(|(bucket, count)| (upper_bound(*bucket), *count))
+    }
+
     /// Includes all requests in the bucket of `limit`.
     pub fn count_over(&self, limit: Duration) -> u64 {
         self.0.range(bucket_of(limit)..).map(|(_, count)| count).sum()
@@ -61,7 +72,7 @@ impl Histogram {
     }
 
     pub fn percentile_us(&self, percent: u64) -> u32 {
-        self.percentile(percent).as_micros().try_into().unwrap_or(u32::MAX)
+        micros(self.percentile(percent))
     }
 }
 

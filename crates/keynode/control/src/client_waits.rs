@@ -1,7 +1,8 @@
 //! What the clients of the whole cluster wait, second by second. The caller brings the time.
 //!
 //! A node cannot time the requests that wait while it stands still. So while its renewal is overdue,
-//! its usual requests are taken to have waited since that was due.
+//! its usual requests are taken to have waited since that was due. Once it runs again it says how long it
+//! stood, which also covers a stall between two renewals.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +16,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const SECONDS_KEPT: usize = 10;
 /// A node's own p99 covers as many.
 const SECONDS_OF_A_STALL: usize = 3;
+/// The requests that arrive during a stall are spread over so many lengths of wait.
+const STEPS_OF_A_STALL: u32 = 16;
 
 #[derive(Default)]
 pub struct WaitLog {
@@ -23,6 +26,8 @@ pub struct WaitLog {
     opened_at: Duration,
     /// The newest comes first.
     closed: VecDeque<Second>,
+    /// Timed or presumed since the last [`WaitLog::take_new`].
+    new: ClientWaits,
 }
 
 #[derive(Default)]
@@ -33,9 +38,29 @@ struct Second {
 
 struct LastReport {
     at: Duration,
-    presumed_until: Duration,
+    /// How far the next renewal has been found overdue.
+    overdue: Duration,
+    /// The node has been down since, so no renewal is due. It may yet tell of a stall.
+    has_lapsed: bool,
     reads_per_s: f64,
     writes_per_s: f64,
+}
+
+impl LastReport {
+    /// The requests that arrive in the time between the two waits, and so wait anything between them.
+    fn arrivals(&self, shortest: Duration, longest: Duration, times: u64) -> ClientWaits {
+        let step = longest.saturating_sub(shortest) / STEPS_OF_A_STALL;
+        let spread = |per_s: f64| {
+            let per_step = per_s * step.as_secs_f64() * times as f64;
+            let up_to = |steps: u32| (per_step * f64::from(steps)).round() as u64;
+            let mut waits = Histogram::default();
+            for nth in 0..STEPS_OF_A_STALL {
+                waits.record(longest - step * nth, up_to(nth + 1) - up_to(nth));
+            }
+            waits
+        };
+        ClientWaits { reads: spread(self.reads_per_s), writes: spread(self.writes_per_s) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,9 +73,20 @@ pub struct RecentWaits {
 }
 
 impl WaitLog {
+    /// Call this before [`Self::note`], with the stalls of the same renewal.
+    pub fn note_stalls(&mut self, node: NodeId, stalls: &Histogram) {
+        let Some(last) = self.reports.get(&node) else { return };
+        for (stall, times) in stalls.buckets() {
+            let waits = last.arrivals(last.overdue, stall, times);
+            self.open.presumed.merge(&waits);
+            self.new.merge(&waits);
+        }
+    }
+
     /// `waits` are those since the node's last renewal.
     pub fn note(&mut self, node: NodeId, waits: &ClientWaits, now: Duration) {
         self.open.timed.merge(waits);
+        self.new.merge(waits);
         let last = self.reports.get(&node);
         let elapsed = last.map_or(SECOND, |last| now.saturating_sub(last.at));
         // A renewal that comes early covers too short a time to tell the rate by itself.
@@ -60,7 +96,8 @@ impl WaitLog {
         };
         let report = LastReport {
             at: now,
-            presumed_until: now,
+            overdue: Duration::ZERO,
+            has_lapsed: false,
             reads_per_s: rate(last.map(|last| last.reads_per_s), &waits.reads),
             writes_per_s: rate(last.map(|last| last.writes_per_s), &waits.writes),
         };
@@ -69,8 +106,7 @@ impl WaitLog {
 
     /// Call this several times a second. Returns whether a second has ended.
     pub fn advance(&mut self, view: &ClusterView, now: Duration) -> bool {
-        self.reports.retain(|node, _| view.is_up(*node));
-        self.presume_waits(view.settings.lease / RENEWALS_PER_LEASE, now);
+        self.presume_waits(view, now);
         let has_ended = now.as_secs() > self.opened_at.as_secs();
         if has_ended {
             self.closed.push_front(std::mem::take(&mut self.open));
@@ -80,21 +116,27 @@ impl WaitLog {
         has_ended
     }
 
-    fn presume_waits(&mut self, period: Duration, now: Duration) {
-        let nodes = self.reports.len();
-        let overdue = self.reports.values_mut().filter(|last| now > last.at + period * 5 / 4);
-        let overdue: Vec<_> = overdue.collect();
+    fn presume_waits(&mut self, view: &ClusterView, now: Duration) {
+        let period = view.settings.lease / RENEWALS_PER_LEASE;
+        self.reports.iter_mut().for_each(|(node, last)| last.has_lapsed |= !view.is_up(*node));
+        let mut overdue = Vec::from_iter(self.reports.values_mut().filter(|last| !last.has_lapsed));
+        let nodes = overdue.len();
+        overdue.retain(|last| now > last.at + period * 5 / 4);
         // If most are late, it is control that has kept them waiting.
         if overdue.len() * 2 > nodes {
             return;
         }
         for last in overdue {
-            let due = last.at + period;
-            let uncounted = now - std::mem::replace(&mut last.presumed_until, now).max(due);
-            let requests = |per_s: f64| (per_s * uncounted.as_secs_f64()).round() as u64;
-            self.open.presumed.reads.record(now - due, requests(last.reads_per_s));
-            self.open.presumed.writes.record(now - due, requests(last.writes_per_s));
+            let counted = std::mem::replace(&mut last.overdue, now - last.at - period);
+            let waits = last.arrivals(counted, last.overdue, 1);
+            self.open.presumed.merge(&waits);
+            self.new.merge(&waits);
         }
+    }
+
+    /// All waits since the last call.
+    pub fn take_new(&mut self) -> ClientWaits {
+        std::mem::take(&mut self.new)
     }
 
     /// What gateways have timed in each of the last ten seconds, from the newest back.

@@ -170,6 +170,7 @@ impl Service {
         for (tenant, activity) in &request.load.activity {
             self.activity.lock().entry(*tenant).or_default().add(*activity);
         }
+        self.pacing.lock().waits.note_stalls(node, &request.load.stalls);
         self.pacing.lock().note(node, &request.load);
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();

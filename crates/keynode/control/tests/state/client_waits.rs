@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use keyfall_control::client_waits::{RecentWaits, WaitLog};
-use keyfall_proto::waits::ClientWaits;
+use keyfall_proto::waits::{ClientWaits, Histogram};
 use keyfall_types::NodeId;
 
 use crate::world::World;
@@ -37,4 +37,23 @@ fn the_clients_of_a_node_that_stands_still_count_as_waiting() {
 #[test]
 fn renewals_that_control_holds_up_count_as_no_wait() {
     assert_eq!(recent(|_| true).stall_us, 0);
+}
+
+#[test]
+fn a_stall_counts_once_whether_or_not_it_made_a_renewal_late() {
+    for (stall_ms, renewed_in_quarter) in [(500, 4), (4000, 16)] {
+        let (view, mut log) = (World::new(3).state.view, WaitLog::default());
+        let (mut waits, mut stalls) = (ClientWaits::default(), Histogram::default());
+        waits.reads.record(Duration::from_millis(5), 1000);
+        stalls.record(Duration::from_millis(stall_ms), 1);
+        log.note(NodeId(11), &waits, Duration::ZERO);
+        for now in (0..=renewed_in_quarter).map(|quarter| Duration::from_millis(250 * quarter)) {
+            (12..14).for_each(|id| log.note(NodeId(id), &ClientWaits::default(), now));
+            log.advance(&view, now);
+        }
+        log.note_stalls(NodeId(11), &stalls);
+        let (reads, about_the_stall) = (log.take_new().reads, stall_ms..stall_ms * 5 / 4);
+        assert!(about_the_stall.contains(&(reads.count() - 1000)), "{reads:?}");
+        assert!(about_the_stall.contains(&u64::from(log.recent().read_p99_us / 1000)), "{reads:?}");
+    }
 }
