@@ -43,7 +43,7 @@ A follower applies at once when it is asked for an answer. A name whose write is
 
 ## Ways to ask
 
-`bench/crowd reference`: 150 stalling machines in simulated time, seed 1, one run each, with the same stalls and arrivals. Commit 84e788c3 has every variant, behind `KEYFALL_TRIAL`. Times are in ms.
+`bench/crowd reference`: 150 stalling machines in simulated time, seed 1, one run each, with the same stalls and arrivals. Commit 84e788c3 had every variant, and [is lost](lost-commits.md). Times are in ms.
 The leader's round is measured without its former gap, which had given 14 and 67 at 658 calls, before commits went to all four followers.
 
 | | Read p50, p99 | Just-written p99 | Write p99 | Calls a second, a node |

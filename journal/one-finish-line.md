@@ -8,7 +8,7 @@ The mark `behind` stays, since peers and fills need to know whom to avoid. **Non
 
 ## The model
 
-`cargo test --workspace --test state compare_options -- --ignored --nocapture` runs control's real state and decisions over 150 nodes whose bytes flow like a liquid. It takes four minutes, and leaves out the proof.
+`cargo run --release -p keyfall-control --example job_options` runs control's real state and decisions over 150 nodes whose bytes flow like a liquid. It takes four minutes, and leaves out the proof.
 
 Only the median and the range of the slowest were measured. The rest is assumed:
 

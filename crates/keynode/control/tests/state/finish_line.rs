@@ -6,24 +6,8 @@ use keyfall_proto::control::{NodeLoad, SweepMeter};
 use keyfall_proto::view::Move;
 use keyfall_types::{GroupId, NodeId};
 
-use crate::job_model::{Case, Outcome, run};
+use crate::job_model::{Case, LONG, SENSITIVE, SHORT, SLOW_ANYWAY, run};
 use crate::world::World;
-
-const CALM: [f64; 2] = [0.001, 0.004];
-const SENSITIVE: [f64; 2] = [0.002, 0.015];
-const SLOW_ANYWAY: [f64; 2] = [0.03, 0.042];
-
-const SHORT: Case = Case {
-    nodes: 150,
-    tenant_bytes: 12e9,
-    other_bytes: 1.5e9,
-    spell_s: f64::INFINITY,
-    slow_shares: CALM,
-    paces: true,
-    relieves: true,
-    copies_from_quick_members: true,
-};
-const LONG: Case = Case { tenant_bytes: 800e9, other_bytes: 100e9, ..SHORT };
 
 #[test]
 fn relief_ends_a_job_soon_after_the_median_node_would() {
@@ -143,52 +127,4 @@ fn a_relieved_node_gets_its_share_back_only_after_the_job() {
     assert_eq!(job.report([0; 8]), [0; 0]);
     job.world.finish_group_moves();
     assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 30);
-}
-
-#[test]
-#[ignore = "prints the tables of journal/one-finish-line.md"]
-fn compare_options() {
-    let tenth = |case: Case| Case {
-        tenant_bytes: case.tenant_bytes / 10.0,
-        other_bytes: case.tenant_bytes * 0.9,
-        ..case
-    };
-    for (length, case) in [("12 GB", SHORT), ("800 GB", LONG)] {
-        for (name, case) in [
-            ("calm", case),
-            ("sensitive", Case { slow_shares: SENSITIVE, ..case }),
-            ("slow anyway", Case { slow_shares: SLOW_ANYWAY, ..case }),
-            ("spells of 30 s", Case { spell_s: 30.0, ..case }),
-            ("spells of 10 minutes", Case { spell_s: 600.0, ..case }),
-            ("30 nodes", Case { nodes: 30, ..case }),
-            ("a tenth is the tenant's", tenth(case)),
-        ] {
-            let options = [
-                Case { paces: false, relieves: false, ..case },
-                Case { relieves: false, ..case },
-                Case { paces: false, copies_from_quick_members: false, ..case },
-                Case { paces: false, ..case },
-                case,
-            ];
-            let cells = std::thread::scope(|scope| {
-                options.map(|case| scope.spawn(move || summary(case))).map(|it| it.join().unwrap())
-            });
-            println!("| {length}, {name} | {} |", cells.join(" | "));
-        }
-    }
-}
-
-/// Minutes for 800 GB (median and worst), slow requests in percent (mean and worst 10 s), and moves.
-fn summary(case: Case) -> String {
-    let outcomes = Vec::from_iter((0..5).map(|seed| run(case, seed)));
-    let sorted = |figure: fn(&Outcome) -> f64| {
-        let mut figures = Vec::from_iter(outcomes.iter().map(figure));
-        figures.sort_by(f64::total_cmp);
-        figures
-    };
-    let minutes = |rank: usize| sorted(|it| it.seconds)[rank] * 800e9 / case.tenant_bytes / 60.0;
-    let mean = sorted(|it| it.mean_slow_share)[2] * 100.0;
-    let worst = sorted(|it| it.worst_slow_share_in_10_s)[2] * 100.0;
-    let moves = sorted(|it| it.moves as f64)[2];
-    format!("{:.0} ({:.0}); {mean:.1}, {worst:.1}; {moves}", minutes(2), minutes(4))
 }

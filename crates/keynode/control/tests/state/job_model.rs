@@ -24,6 +24,22 @@ const MEDIAN_BYTES_PER_S: f64 = 640e6;
 const COST_OF_COPYING: f64 = 2.0;
 const HAND_OVER_S: f64 = 1.0;
 
+const CALM: [f64; 2] = [0.001, 0.004];
+pub const SENSITIVE: [f64; 2] = [0.002, 0.015];
+pub const SLOW_ANYWAY: [f64; 2] = [0.03, 0.042];
+
+pub const SHORT: Case = Case {
+    nodes: 150,
+    tenant_bytes: 12e9,
+    other_bytes: 1.5e9,
+    spell_s: f64::INFINITY,
+    slow_shares: CALM,
+    paces: true,
+    relieves: true,
+    copies_from_quick_members: true,
+};
+pub const LONG: Case = Case { tenant_bytes: 800e9, other_bytes: 100e9, ..SHORT };
+
 #[derive(Clone, Copy, Debug)]
 pub struct Case {
     pub nodes: u32,
@@ -44,6 +60,7 @@ pub struct Case {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
     pub seconds: f64,
+    #[allow(dead_code, reason = "only the example `job_options` reads it")]
     pub mean_slow_share: f64,
     pub worst_slow_share_in_10_s: f64,
     pub moves: usize,
