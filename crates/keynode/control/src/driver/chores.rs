@@ -103,6 +103,7 @@ impl Service {
         let (planning, counts) = (Mutex::default(), super::quotas::Counts::default());
         let judge = Mutex::default();
         *self.pacing.lock() = Default::default();
+        self.searches.lock().clear();
         tokio::join!(
             repeat("format", || self.raise_format()),
             repeat("leases", || self.expire_leases()),
@@ -116,6 +117,7 @@ impl Service {
             repeat("forgotten groups", || self.once_current(self.remake_groups())),
             repeat("limping nodes", || self.mark_limping(&judge)),
             repeat("own limp", || self.hand_over_if_limping()),
+            repeat("searches", || self.search_for_lacking_chunks()),
             repeat("pace", || self.keep_pace()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),

@@ -31,6 +31,7 @@ mod recall;
 mod relay;
 mod replica;
 mod restore;
+mod searches;
 mod service;
 mod unlabelled;
 mod voter_list;

@@ -25,7 +25,7 @@ use super::leases::{QUEUED_RENEWALS, QueuedRenewal};
 use super::overrides::Overrides;
 use super::placements::Placements;
 use super::replica::{Logged, Replica};
-use crate::report::Reporter;
+use crate::report::{Reporter, Searches};
 use crate::state::{Command, Outcome, State};
 
 pub(super) const GROUP: GroupKey = GroupKey(1);
@@ -53,6 +53,7 @@ pub(super) struct Service {
     /// The latest start of each node that was heard to read the newest format.
     pub upgraded: watch::Sender<BTreeMap<NodeId, Start>>,
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
+    pub searches: Mutex<Searches>,
     pub pacing: Mutex<super::pacing::Pacing>,
     /// Since each tenant was last counted.
     pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
@@ -180,6 +181,7 @@ impl Service {
             view_stored: Default::default(),
             upgraded,
             loads,
+            searches: Mutex::default(),
             pacing: Mutex::default(),
             activity: Mutex::default(),
             placements,
@@ -295,6 +297,7 @@ impl Service {
             now: Timestamp::now(),
             leader: self.net.me(),
             loads: self.loads.lock().clone(),
+            searches: self.searches.lock().clone(),
             silences: state.nodes.keys().map(|id| (*id, renewals.last(*id).elapsed())).collect(),
             voters: voters.iter().map(|voter| (voter.node, voter.incarnation)).collect(),
             state,

@@ -6,43 +6,10 @@ use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
-use crate::state::{Gap, State, Without};
+use super::lacking::on_object_of;
+use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
-
-/// `handing_over` is a node whose copies a restored control may not have known of.
-fn lacking(state: &State, chunk: &LackingChunk, handing_over: Option<&str>) -> Blocker {
-    let blocker = if let Some(name) = handing_over.filter(|_| chunk.good_copies == 0) {
-        let advice = "Control was restored, and this node has yet to hand copies over to their \
-                      groups. Part of this object may be among them, so delete nothing. If this \
-                      lasts, start any node that is down, and see this node's log.";
-        Blocker::new("too-few-copies", advice).on(name)
-    } else if chunk.good_copies == 0 && state.has_unverified_live_key(chunk.object.tenant) {
-        let advice = "Part of this object cannot be read. Control was restored, and may have the \
-                      wrong key for it. Start any node that is down or was given up, or stop one \
-                      voter and run `keyfall backup restore` there with a later backup, without \
-                      --control. Only if neither can bring the key, delete the version that fails \
-                      to download.";
-        Blocker::new("key-in-doubt", advice)
-    } else if chunk.good_copies == 0 {
-        let advice = "No good copy of part of this object was found. Start any node that is down \
-                      (see `keyfall node list`), or one on the disk or directory that it ran on \
-                      before, and mend any that is in trouble. If none has it, delete the \
-                      version that fails to download, by its version id and after lifting any \
-                      hold. This clears once `delete_grace` has passed, ten minutes by default. If \
-                      the version must stay, an admin can run `keyfall key write-off` for the tenant.";
-        Blocker::new("no-good-copy", advice)
-    } else {
-        let advice = "Part of this object has too few good copies. Repair adds them by itself; \
-                      start any node that is down (see `keyfall node list`).";
-        Blocker::new("too-few-copies", advice)
-    };
-    on_object_of(chunk, blocker)
-}
-
-fn on_object_of(chunk: &LackingChunk, blocker: Blocker) -> Blocker {
-    Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
-}
 
 /// Whether it only says that work is under way.
 pub(super) fn passes_unaided(blocker: &Blocker) -> bool {
@@ -228,7 +195,7 @@ impl Reporter {
         let progress = self.progress(node, tenant).cloned().unwrap_or_default();
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
-        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&self.state, &chunk, None)).collect();
+        let mut blockers: Vec<_> = stuck.map(|chunk| self.lacking(&chunk, None)).collect();
         let of_sweep = progress.trouble.map(|trouble| {
             if progress.lacks_keys {
                 let advice = format!(
@@ -260,8 +227,7 @@ impl Reporter {
         };
         let handing_over = self.loads.iter().find(has_strays).map(|(id, _)| self.name(*id));
         let chunks = self.state.surveys[&survey].lacking();
-        let mut found: Vec<_> =
-            chunks.map(|chunk| lacking(&self.state, chunk, handing_over)).collect();
+        let mut found: Vec<_> = chunks.map(|chunk| self.lacking(chunk, handing_over)).collect();
         found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";

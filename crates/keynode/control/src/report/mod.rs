@@ -4,6 +4,7 @@ mod blockers;
 mod certificate;
 mod dry_run;
 mod evictions;
+mod lacking;
 mod limping;
 mod lost_keys;
 mod nodes;
@@ -20,6 +21,7 @@ use keyfall_proto::control::{NodeLoad, SweepProgress};
 use keyfall_types::{Incarnation, NodeId, TenantId, Timestamp};
 
 pub use certificate::{certificate, certificate_summaries};
+pub use lacking::{Hope, Searches};
 pub use lost_keys::find_key;
 pub use tenants::{access_keys, key_change, keys};
 
@@ -34,6 +36,7 @@ pub struct Reporter {
     pub loads: BTreeMap<NodeId, Arc<NodeLoad>>,
     pub waits: RecentWaits,
     pub silences: BTreeMap<NodeId, Duration>,
+    pub searches: Searches,
     /// Control's own.
     pub voters: BTreeSet<(NodeId, Incarnation)>,
 }

@@ -22,9 +22,10 @@ fn reporter(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> Reporter {
             NodeLoad { sweep_bytes_per_s, sweeps: vec![(TENANT, progress)], ..NodeLoad::default() };
         (NodeId(node), Arc::new(load))
     });
-    let (state, now) = (world.state.clone(), world.now.plus(Duration::from_secs(10)));
-    let (waits, silences, voters) = Default::default();
-    Reporter { state, now, leader: NodeId(1), loads: loads.collect(), waits, silences, voters }
+    let now = world.now.plus(Duration::from_secs(10));
+    // Every disk has been searched in vain for the chunk that these tests lose.
+    let searches = [(ChunkId::default(), Vec::new())].into();
+    Reporter { now, loads: loads.collect(), searches, ..world.reporter() }
 }
 
 fn left(bytes_left: u64) -> SweepProgress {
@@ -137,7 +138,7 @@ fn no_object_is_given_up_while_copies_are_handed_over_after_a_restore() {
     let found = SurveyFinding { lacking, ..finding(world.survey(), Span::everything()) };
     world.apply(Command::Findings(vec![found])).unwrap();
     let advice = |stray_group| {
-        let mut reporter = world.reporter();
+        let mut reporter = reporter(&world, Vec::new());
         reporter.loads.insert(NodeId(12), NodeLoad { stray_group, ..NodeLoad::default() }.into());
         let mut blockers = reporter.destruction_blockers(TENANT).into_iter();
         blockers.find(|blocker| blocker.object.is_some()).unwrap().advice

@@ -234,10 +234,19 @@ impl World {
     }
 
     pub fn reporter(&self) -> Reporter {
-        let (state, (loads, waits, silences)) = (self.state.clone(), Default::default());
+        let (state, (loads, waits, silences, searches)) = (self.state.clone(), Default::default());
         let voters = state.view.key_voters().map(|id| (id, state.view.nodes[&id].incarnation));
         let voters = voters.collect();
-        Reporter { state, now: self.now, leader: NodeId(1), loads, waits, silences, voters }
+        Reporter {
+            state,
+            now: self.now,
+            leader: NodeId(1),
+            loads,
+            waits,
+            silences,
+            searches,
+            voters,
+        }
     }
 
     pub fn info(&self, id: u32) -> NodeInfo {

@@ -1,11 +1,12 @@
 //! Nodes that half work, and say nothing of it themselves.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::control::PlaceRange;
-use keyfall_proto::operator::GetClusterStatus;
+use keyfall_proto::operator::{Blocker, GetClusterStatus};
 use keyfall_sim::cluster::{Crash, Defect, LOCKED_BUCKET, Node, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::{operator, simulate};
 use tokio::time::{Instant, sleep, timeout};
@@ -38,8 +39,12 @@ fn afflict(scene: &Scene, node: &Arc<Node>, defect: Defect) -> AbortOnDropHandle
     AbortOnDropHandle::new(tokio::spawn(defect.afflict(scene.cluster.clone(), node.clone())))
 }
 
+async fn problems(scene: &Scene) -> Vec<Blocker> {
+    operator::ask(&scene.cluster, GetClusterStatus).await.unwrap().problems
+}
+
 async fn named_as_limping(scene: &Scene) -> Vec<String> {
-    let problems = operator::ask(&scene.cluster, GetClusterStatus).await.unwrap().problems;
+    let problems = problems(scene).await;
     problems.into_iter().filter(|it| it.kind == "node-limping").filter_map(|it| it.node).collect()
 }
 
@@ -289,5 +294,32 @@ fn a_node_with_broken_links_gets_no_new_replica_while_another_could() {
             let placed = async move { gateway.member.call_control(ask).await };
             assert!(!gateway.process.run(placed).await.unwrap().unwrap().contains(&bad.id));
         }
+    });
+}
+
+#[test]
+fn an_object_whose_copies_are_only_out_of_reach_is_not_called_lost() {
+    simulate(async {
+        let scene = nine_in_zones().await;
+        let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "shared"));
+        let chunk = scene.put(&object).await;
+        let (members, _) = scene.placement(chunk.group);
+        lose(&members[2], &chunk).await;
+        members[0].crash(cluster, Crash::Kill);
+        let affliction = afflict(&scene, &members[1], Defect::TakesNoCalls);
+        scene.reprotect().await;
+        let mut named = BTreeSet::new();
+        for _ in 0..5 * LONG.as_secs() {
+            sleep(Duration::from_secs(1)).await;
+            for problem in problems(&scene).await {
+                assert!(!problem.advice.contains("delete the version"), "{problem:?}");
+                if problem.advice.contains("copy-out-of-reach") {
+                    named.extend(problem.node);
+                }
+            }
+        }
+        assert_eq!(named, [members[1].name()].into());
+        drop(affliction);
+        assert!(until(LONG * 5, || scene.is_destroyed()).await, "the job never ended");
     });
 }

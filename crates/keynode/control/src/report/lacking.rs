@@ -1,0 +1,98 @@
+//! What to tell the operator of a chunk that has too few good copies.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::control::LackingChunk;
+use keyfall_proto::operator::{Blocker, abandon_command};
+use keyfall_types::{ChunkId, FormatVersion, NodeId};
+
+use super::Reporter;
+
+/// Why a member may yet supply a chunk. A later one leaves more hope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hope {
+    Unreadable,
+    NoAnswer,
+    Copy,
+}
+
+/// For each chunk that was searched for, the members that have not shown that they lack it.
+pub type Searches = BTreeMap<ChunkId, Vec<(NodeId, Hope)>>;
+
+pub(super) fn on_object_of(chunk: &LackingChunk, blocker: Blocker) -> Blocker {
+    Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
+}
+
+impl Reporter {
+    /// `handing_over` is a node whose copies a restored control may not have known of.
+    pub(super) fn lacking(&self, chunk: &LackingChunk, handing_over: Option<&str>) -> Blocker {
+        let blocker = if chunk.good_copies > 0 {
+            let advice = "Part of this object has too few good copies. Repair adds them by itself; \
+                          start any node that is down, and mend any that limps (see `keyfall node list`).";
+            Blocker::new("too-few-copies", advice)
+        } else if let Some(name) = handing_over {
+            let advice = "Control was restored, and this node has yet to hand copies over to their \
+                          groups. Part of this object may be among them, so delete nothing. If this \
+                          lasts, start any node that is down, and see this node's log.";
+            Blocker::new("too-few-copies", advice).on(name)
+        } else if self.state.has_unverified_live_key(chunk.object.tenant) {
+            let advice = "Part of this object cannot be read. Control was restored, and may have the \
+                          wrong key for it. Start any node that is down or was given up, or stop one \
+                          voter and run `keyfall backup restore` there with a later backup, without \
+                          --control. Only if neither can bring the key, delete the version that fails \
+                          to download.";
+            Blocker::new("key-in-doubt", advice)
+        } else {
+            self.outcome_of_search(chunk.chunk)
+        };
+        on_object_of(chunk, blocker)
+    }
+
+    fn outcome_of_search(&self, chunk: ChunkId) -> Blocker {
+        let Some(hopes) = self.searches.get(&chunk) else {
+            let advice = "No copy of part of this object has been confirmed, and the nodes are \
+                          searching their disks for one. Delete nothing.";
+            return Blocker::new("too-few-copies", advice);
+        };
+        match hopes.iter().max_by_key(|(_, hope)| *hope) {
+            Some(&(node, Hope::Copy)) => {
+                let advice = "This node has a sound copy of part of this object, which other nodes \
+                              have not reached. Delete nothing. If this lasts, mend the network \
+                              between the storage nodes, and see this node's log.";
+                self.on_node(node, "copy-out-of-reach", advice)
+            }
+            Some(&(node, Hope::NoAnswer)) => {
+                let silent = hopes.iter().filter(|(_, hope)| *hope == Hope::NoAnswer);
+                let names = Vec::from_iter(silent.map(|(id, _)| self.name(*id)));
+                let mut advice = format!(
+                    "Part of this object may be only on nodes that do not answer ({}). Delete \
+                     nothing. Start them, or mend their links.",
+                    names.join(", ")
+                );
+                advice += &match self.state.format() >= FormatVersion::V5 {
+                    true => {
+                        format!(" If they are gone for good, run `{}`.", abandon_command(names))
+                    }
+                    false => " Upgrade any that run the earlier release.".into(),
+                };
+                self.on_node(node, "copy-out-of-reach", advice)
+            }
+            Some(&(node, Hope::Unreadable)) => {
+                let advice = "Part of this object may be only in a file that this node cannot \
+                              read. Mend its disk. Only if that cannot be done, delete the version \
+                              that fails to download.";
+                self.on_node(node, "copy-out-of-reach", advice)
+            }
+            None => {
+                let advice = "Every node has searched its disk, and none has a good copy of part of \
+                              this object. Start any node that was given up, or one on the disk or \
+                              directory that it ran on before. If none has it, delete the version \
+                              that fails to download, by its version id and after lifting any hold. \
+                              This clears once `delete_grace` has passed, ten minutes by default. If \
+                              the version must stay, an admin can run `keyfall key write-off` for \
+                              the tenant.";
+                Blocker::new("no-good-copy", advice)
+            }
+        }
+    }
+}
