@@ -6,6 +6,7 @@ mod ledger;
 mod lost_and_found;
 #[cfg(feature = "memory")]
 mod memory;
+mod numbers;
 mod pending;
 mod real;
 mod rot;
@@ -20,6 +21,7 @@ pub use ledger::{BALLAST, Balance, Ballast, Class, Earmark, Ledger, Reserved};
 pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
+pub use numbers::{has_jobs, work_for_disk};
 pub use pending::{PendingCall, oldest_call};
 pub use real::{Pin, RealDisk, drop_cache};
 pub use rot::{is_refusal, pause_after_check};

@@ -6,10 +6,15 @@ use std::fs;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// In the order in which they began.
-static CALLS: Mutex<BTreeMap<u64, (Instant, &str, RawFd)>> = Mutex::new(BTreeMap::new());
+type Calls = BTreeMap<u64, (Instant, &'static str, RawFd)>;
+
+fn calls_of_this_disk() -> MutexGuard<'static, Calls> {
+    static CALLS: [Mutex<Calls>; 256] = [const { Mutex::new(Calls::new()) }; _];
+    CALLS[usize::from(crate::numbers::current())].lock()
+}
 
 pub struct PendingCall {
     /// Such as "a sync of data/control/1/raft/3.log".
@@ -21,13 +26,13 @@ struct Listed(u64);
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        CALLS.lock().remove(&self.0);
+        calls_of_this_disk().remove(&self.0);
     }
 }
 
 pub(crate) fn watch<T>(kind: &'static str, file: &fs::File, call: impl FnOnce() -> T) -> T {
     let _listed = {
-        let (began, mut calls) = (Instant::now(), CALLS.lock());
+        let (began, mut calls) = (Instant::now(), calls_of_this_disk());
         let number = calls.last_key_value().map_or(0, |(last, _)| last + 1);
         calls.insert(number, (began, kind, file.as_raw_fd()));
         Listed(number)
@@ -35,10 +40,10 @@ pub(crate) fn watch<T>(kind: &'static str, file: &fs::File, call: impl FnOnce() 
     call()
 }
 
-/// The oldest read, write or sync that has not returned, if it began at least `least_age` ago.
+/// The oldest read, write or sync of this thread's disk that has not returned, if it began at least `least_age` ago.
 pub fn oldest_call(least_age: Duration) -> Option<PendingCall> {
     // The lock keeps the call from ending, and so its file open.
-    let calls = CALLS.lock();
+    let calls = calls_of_this_disk();
     let (began, kind, file) = calls.values().next()?;
     let age = Some(began.elapsed()).filter(|age| *age >= least_age)?;
     let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_else(|_| "a file".into());
@@ -57,6 +62,11 @@ mod tests {
         watch("sync", &fs::File::open(&folder).unwrap(), || {
             // Another test's call may be older for a moment.
             assert!((0..200).inspect(|_| std::thread::sleep(age)).any(|_| is_named()));
+            let of_another_disk = std::thread::spawn(move || {
+                crate::work_for_disk(1);
+                oldest_call(age)
+            });
+            assert!(of_another_disk.join().unwrap().is_none());
         });
         assert!(!is_named());
     }

@@ -14,6 +14,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
+use crate::numbers::{self, Counted};
 use crate::pending::watch;
 use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space, Threads};
 
@@ -23,8 +24,8 @@ const ZEROES_AT_ONCE: usize = 1 << 20;
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
 
-/// By device.
-static LEDGERS: parking_lot::Mutex<BTreeMap<u64, Arc<Ledger>>> =
+/// By the number of the disk, and by device.
+static LEDGERS: parking_lot::Mutex<BTreeMap<(u8, u64), Arc<Ledger>>> =
     parking_lot::Mutex::new(BTreeMap::new());
 
 pub struct RealDisk {
@@ -118,6 +119,7 @@ fn is_mount_in(dir: &Path, path: &Path) -> bool {
 }
 
 struct Pools {
+    disk: u8,
     reads: Threads,
     writes: Threads,
     background: Threads,
@@ -150,6 +152,7 @@ impl RealDisk {
 
     fn with_access(dir: &Path, writable: bool) -> io::Result<Self> {
         let pools = Pools {
+            disk: numbers::current(),
             reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
             writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
             background: Threads::new("background", BACKGROUND_THREADS, lower_priority)?,
@@ -210,7 +213,11 @@ impl Disk for RealDisk {
             Queue::BulkReads => &self.pools.bulk_reads,
             Queue::BulkWrites => &self.pools.bulk_writes,
         };
-        threads.handle().spawn_blocking(job);
+        let counted = Counted::on_disk(self.pools.disk);
+        threads.handle().spawn_blocking(move || {
+            job();
+            drop(counted);
+        });
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -297,7 +304,7 @@ impl Disk for RealDisk {
 
     fn ledger(&self) -> Arc<Ledger> {
         let find = || {
-            let device = fs::metadata(&self.dir).ok()?.dev();
+            let device = (self.pools.disk, fs::metadata(&self.dir).ok()?.dev());
             Some(self.ledger.get_or_init(|| LEDGERS.lock().entry(device).or_default().clone()))
         };
         // A folder that cannot be found takes no writes, so there is nothing to account for.

@@ -10,7 +10,11 @@ pub struct Threads(Option<Runtime>);
 impl Threads {
     pub fn new(name: &str, limit: usize, on_start: fn()) -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();
-        builder.thread_name(name).max_blocking_threads(limit).on_thread_start(on_start);
+        let disk = crate::numbers::assigned();
+        builder.thread_name(name).max_blocking_threads(limit).on_thread_start(move || {
+            disk.into_iter().for_each(crate::work_for_disk);
+            on_start();
+        });
         Ok(Self(Some(builder.build()?)))
     }
 

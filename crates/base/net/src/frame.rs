@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame   = length: u32le | call id: u64le | payload     length counts the payload
-//! request = postcard(method: str, deadline) | postcard(request) | attachment
+//! request = postcard(method: str, deadline, disks) | postcard(request) | attachment
 //! reply   = postcard(Result<reply, RpcError>) | attachment      under the id of its request
 //! ```
 
@@ -11,6 +11,7 @@ use keyfall_types::FormatVersion;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disks::Ends;
 use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
@@ -26,6 +27,8 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 pub(crate) struct Head<'a> {
     pub method: &'a str,
     pub deadline: Option<Deadline>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub disks: Ends,
 }
 
 /// Ready for the socket.
@@ -39,9 +42,10 @@ impl Frame {
     pub fn request<R: Request>(
         mut request: R,
         deadline: Option<Deadline>,
+        disks: Ends,
     ) -> Result<Self, RpcError> {
         let attachment = request.attachment().map(std::mem::take).unwrap_or_default();
-        Self::encode(&(Head { method: R::METHOD, deadline }, request), attachment)
+        Self::encode(&(Head { method: R::METHOD, deadline, disks }, request), attachment)
     }
 
     pub fn reply<R: Request>(mut reply: R::Reply) -> Self {

@@ -44,8 +44,9 @@ impl Net {
                 let check = Check { number, me, nodes: host.addresses.read().len() };
                 let mut due = Vec::new();
                 for (nth, (node, lane)) in wanted().into_iter().enumerate() {
-                    if node != me && check.is_due(nth, || client.has_link(node, lane)) {
-                        due.push(client.open_link(node, lane));
+                    if node.node() != me.node() && check.is_due(nth, || client.has_link(node, lane))
+                    {
+                        due.push(client.open_link(&host, node, lane));
                     }
                 }
                 // A link that fails is tried again at a later check.

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ask::Asking;
+use crate::disks::{Attachment, Disks, Ends};
 use crate::frame::{self, Frame};
 use crate::handlers::Handlers;
 use crate::peers::{Peers, Rank, Score};
@@ -41,7 +42,7 @@ pub(crate) struct Ping;
 
 crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key], OPEN_TO_ANY_HOST; }
 
-/// What the identities of one node have in common.
+/// What the identities of one node have in common, or of one of its disks.
 pub(crate) struct Host {
     pub id: NodeId,
     pub handlers: Handlers,
@@ -52,6 +53,14 @@ pub(crate) struct Host {
     started: Instant,
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
+    counts: Arc<Counts>,
+    pub disks: Disks,
+    pub attachment: Option<Attachment>,
+}
+
+/// Of the whole node.
+#[derive(Default)]
+struct Counts {
     bytes_sent: [AtomicU64; Lane::ALL.len()],
     traffic: AtomicU64,
     methods: Mutex<BTreeMap<&'static str, Method>>,
@@ -66,6 +75,10 @@ struct Method {
 
 impl Host {
     pub fn new(id: NodeId) -> Arc<Self> {
+        Self::with(id, None)
+    }
+
+    pub fn with(id: NodeId, attachment: Option<Attachment>) -> Arc<Self> {
         let handlers = Handlers::default();
         handlers.insert::<Ping>(Box::new(|_, Ping| async {}.boxed()));
         Arc::new(Self {
@@ -78,9 +91,9 @@ impl Host {
             started: Instant::now(),
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
-            bytes_sent: Default::default(),
-            traffic: AtomicU64::new(0),
-            methods: Mutex::default(),
+            counts: attachment.as_ref().map(|it| it.node.counts.clone()).unwrap_or_default(),
+            disks: Disks::default(),
+            attachment,
         })
     }
 
@@ -90,6 +103,7 @@ impl Host {
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
         let stopped = self.stopped.clone();
+        let _there = self.attachment.as_ref().map(|it| it.runtime.enter());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
@@ -100,8 +114,8 @@ impl Host {
     }
 
     pub fn count_sent(&self, lane: Lane, frame: &Frame) {
-        self.bytes_sent[lane as usize].fetch_add(frame.len() as u64, Ordering::Relaxed);
-        self.traffic.fetch_add(frame.len() as u64 + MESSAGE_COST_BYTES, Ordering::Relaxed);
+        self.counts.bytes_sent[lane as usize].fetch_add(frame.len() as u64, Ordering::Relaxed);
+        self.counts.traffic.fetch_add(frame.len() as u64 + MESSAGE_COST_BYTES, Ordering::Relaxed);
     }
 
     pub fn stop(&self) {
@@ -260,17 +274,31 @@ impl Net {
             return Err(RpcError::Unreachable("this node has stopped".into()));
         }
         if to == self.me() {
-            return self.call_self(request, timeout).await;
+            return self.call_here(&self.host, request, timeout).await;
         }
-        self.host.methods.lock().entry(R::METHOD).or_default().sent += 1;
+        self.host.counts.methods.lock().entry(R::METHOD).or_default().sent += 1;
         // Other lanes carry long polls and bulk work, which say nothing about latency.
         let timed = R::LANE == Lane::Foreground && R::METHOD != Ping::METHOD;
         let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, R::METHOD));
-        let (version, payload) = self.exchange(to, request, timeout).await?;
-        let reply = version.coding(|| frame::decode_reply::<R>(&payload));
-        self.host.traffic.fetch_add(payload.len() as u64, Ordering::Relaxed);
-        frame::discard(payload);
+        let reply = match self.host.attachment.as_ref().filter(|it| it.node.id == to.node()) {
+            Some(Attachment { node, .. }) => {
+                let call =
+                    async { self.call_here(&*node.disk(to.disk())?, request, timeout).await };
+                call.await.inspect(|_| self.host.peers.answered(to))
+            }
+            None => {
+                let (version, payload) = self.exchange(to, request, timeout).await?;
+                let reply = version.coding(|| frame::decode_reply::<R>(&payload));
+                self.host.counts.traffic.fetch_add(payload.len() as u64, Ordering::Relaxed);
+                frame::discard(payload);
+                reply
+            }
+        };
         match (&reply, &mut stopwatch) {
+            // The node is there, but that disk is not.
+            (Err(RpcError::Unreachable(_) | RpcError::Broken | RpcError::Timeout), _) => {
+                self.host.peers.failed(to);
+            }
             (Err(_), Some(_)) => self.note_refusal(to),
             (Ok(_), Some(stopwatch)) => stopwatch.answered = true,
             (_, None) => {}
@@ -278,13 +306,14 @@ impl Net {
         reply
     }
 
-    async fn call_self<R: Request>(
+    async fn call_here<R: Request>(
         &self,
+        server: &Host,
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, RpcError> {
         let caller = Peer { node: self.me(), role: self.role };
-        let running = self.host.spawn(self.host.handlers.serve_typed(caller, request)?);
+        let running = server.spawn(server.handlers.serve_typed(caller, request)?);
         let ended = tokio::time::timeout(timeout, running).await.map_err(|_| RpcError::Timeout)?;
         ended.ok().flatten().ok_or(RpcError::Broken)
     }
@@ -296,17 +325,24 @@ impl Net {
         timeout: Duration,
     ) -> Result<(FormatVersion, Bytes), RpcError> {
         let began = Instant::now();
+        let disks = Ends { from: self.me().disk(), to: to.disk() };
         let encode = |version: FormatVersion| {
+            // That release would take the disk for its node.
+            if version < FormatVersion::V5 && disks != Ends::default() {
+                let why =
+                    format!("node {to} runs a release that knows no further disks; upgrade it");
+                return Err(RpcError::Malformed(why));
+            }
             let left = timeout.saturating_sub(began.elapsed()).as_millis();
             let sent_ms = self.host.started.elapsed().as_millis() as u64;
             let deadline = Deadline { sent_ms, left_ms: left.try_into().unwrap_or(u64::MAX) };
-            let frame = version.coding(|| Frame::request(request, Some(deadline)));
+            let frame = version.coding(|| Frame::request(request, Some(deadline), disks));
             frame.inspect(|frame| self.host.count_sent(R::LANE, frame))
         };
         self.host.peers.asked(to);
         let mut reply = std::pin::pin!(async {
             match &self.transport {
-                Transport::Tls(client) => client.exchange::<R>(to, encode).await,
+                Transport::Tls(client) => client.exchange::<R>(&self.host, to, encode).await,
                 #[cfg(feature = "memory")]
                 Transport::Memory(network) => {
                     let version = FormatVersion::NEWEST;
@@ -344,7 +380,7 @@ impl Net {
 
     /// By score, then this node, then the calmest, then this node's zone.
     pub fn rank(&self, node: NodeId) -> Rank {
-        self.host.peers.rank(node, self.score(node), node != self.me())
+        self.host.peers.rank(node, self.score(node), node.node() != self.me().node())
     }
 
     /// Takes control's grade of how often `node` stalls. Zero is calm.
@@ -392,21 +428,22 @@ impl Net {
 
     /// A count of the work that messages have made so far, in bytes.
     pub fn traffic(&self) -> u64 {
-        self.host.traffic.load(Ordering::Relaxed)
+        self.host.counts.traffic.load(Ordering::Relaxed)
     }
 
     pub(crate) fn has_link(&self, node: NodeId, lane: Lane) -> bool {
-        node == self.me() || self.transport.tls().is_none_or(|client| client.has_link(node, lane))
+        node.node() == self.me().node()
+            || self.transport.tls().is_none_or(|client| client.has_link(node, lane))
     }
 
     /// Calls that this node has made to others, by method.
     pub fn calls_sent(&self) -> BTreeMap<&'static str, u64> {
-        self.host.methods.lock().iter().map(|(name, method)| (*name, method.sent)).collect()
+        self.host.counts.methods.lock().iter().map(|(name, method)| (*name, method.sent)).collect()
     }
 
     /// Bytes of requests and replies that this node has sent to others on `lane`.
     pub fn bytes_sent(&self, lane: Lane) -> u64 {
-        self.host.bytes_sent[lane as usize].load(Ordering::Relaxed)
+        self.host.counts.bytes_sent[lane as usize].load(Ordering::Relaxed)
     }
 }
 
@@ -429,7 +466,7 @@ impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
         let took = self.started.elapsed();
         let usual = {
-            let mut methods = self.host.methods.lock();
+            let mut methods = self.host.counts.methods.lock();
             let Method { sent, usual_time } = methods.entry(self.method).or_default();
             if self.answered {
                 let weight = (*sent).clamp(1, 64) as u32;

@@ -39,22 +39,23 @@ impl Client {
     }
 
     pub fn has_link(&self, node: NodeId, lane: Lane) -> bool {
-        self.links.lock().get(&(node, lane)).is_some_and(|link| link.is_connected())
+        self.links.lock().get(&(node.node(), lane)).is_some_and(|link| link.is_connected())
     }
 
-    pub async fn open_link(&self, node: NodeId, lane: Lane) -> Result<(), RpcError> {
-        self.begin(node, lane)?.greeted().await.map(drop)
+    pub async fn open_link(&self, caller: &Host, node: NodeId, lane: Lane) -> Result<(), RpcError> {
+        self.begin(caller, node, lane)?.greeted().await.map(drop)
     }
 
     pub async fn exchange<R: Request>(
         &self,
+        caller: &Host,
         to: NodeId,
         encode: impl FnOnce(FormatVersion) -> Result<Frame, RpcError>,
     ) -> Result<(FormatVersion, Bytes), RpcError> {
-        match self.begin(to, R::LANE) {
+        match self.begin(caller, to, R::LANE) {
             Ok(mut call) => {
                 let (version, shown) = call.greeted().await?;
-                if !R::OPEN_TO_ANY_HOST && !self.host.handlers.pins.admit(to, shown) {
+                if !R::OPEN_TO_ANY_HOST && !caller.handlers.pins.admit(to, shown) {
                     return Err(call.disown_server());
                 }
                 Ok((version, call.finish(encode(version)?).await?))
@@ -68,16 +69,17 @@ impl Client {
     }
 
     /// Calls queue on a link while it connects, so a peer sees one handshake however many wait.
-    fn begin(&self, node: NodeId, lane: Lane) -> Result<Call, RpcError> {
-        let address = self.host.addresses.read().get(&node).cloned();
+    fn begin(&self, caller: &Host, node: NodeId, lane: Lane) -> Result<Call, RpcError> {
+        let address = caller.addresses.read().get(&node).cloned();
         let address = address
             .ok_or_else(|| RpcError::Unreachable(format!("node {node} has no known address")))?;
-        let mut links = self.links.lock();
+        let (mut links, node) = (self.links.lock(), node.node());
         let current = links.get(&(node, lane)).filter(|link| link.route.address == address);
         if let Some(begun) = current.and_then(Link::begin) {
             return begun;
         }
         let identity = self.identity.borrow().clone();
+        let _there = caller.attachment.as_ref().map(|it| it.node_runtime.enter());
         let (link, call) =
             Link::open(&self.host, self.resolver.clone(), Route { node, lane, address }, identity);
         links.insert((node, lane), link);

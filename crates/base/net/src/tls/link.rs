@@ -19,6 +19,7 @@ use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
+use crate::disks::Ends;
 use crate::frame::Frame;
 use crate::net::{Host, Ping};
 use crate::pki::{self, Identity, Shown};
@@ -32,7 +33,7 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that leaves a ping unanswered for this many intervals is a black hole.
 const SILENT_INTERVALS: u32 = 4;
 /// No call has this id, so nobody waits for its reply.
-const PING_ID: u64 = 0;
+pub(super) const PING_ID: u64 = 0;
 
 type Reply = Result<Bytes, RpcError>;
 
@@ -251,7 +252,8 @@ impl Link {
     }
 
     async fn expect_pulse_after(&self, before: u64) -> io::Result<()> {
-        let ping = self.greeted.wait().await.0.coding(|| Frame::request(Ping, None));
+        let ping =
+            self.greeted.wait().await.0.coding(|| Frame::request(Ping, None, Ends::default()));
         let ping = ping.map_err(io::Error::other)?.with_id(PING_ID);
         let _ = timeout(WATCH_INTERVAL, self.send_queue.send(ping)).await;
         // Counted in intervals, not by a deadline, so that a pause of this process is not blamed.

@@ -1,21 +1,24 @@
 //! Incoming connections.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_types::FormatVersion;
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::greeting::Greeting;
+use super::link::PING_ID;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, read_frame};
 use super::{
@@ -27,7 +30,7 @@ use crate::pki::{self, Identity, Shown};
 use crate::shed::Transit;
 use crate::{Lane, Peer, Role, RpcError};
 
-/// The requests of one connection that may be in their handlers at once.
+/// The requests of one connection that may be in one disk's handlers at once.
 const IN_FLIGHT_BYTES: usize = 8 * MAX_FRAME_BYTES;
 const LEAST_CALL_BYTES: usize = IN_FLIGHT_BYTES / MAX_CALLS_PER_CONNECTION;
 const MAX_HANDSHAKES: usize = 1024;
@@ -80,7 +83,8 @@ struct Connection {
     lane: Lane,
     version: FormatVersion,
     pulse: Pulse,
-    in_flight: Arc<Semaphore>,
+    /// For each disk, so that one which hangs leaves the others their share.
+    in_flight: Mutex<BTreeMap<u8, Arc<Semaphore>>>,
 }
 
 impl Connection {
@@ -103,7 +107,7 @@ impl Connection {
         let (lane, shown) = greeting.receive(&mut stream).await?;
         let (lane, version) = (Lane::ALL.get(usize::from(lane)), greeting.version);
         let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
-        let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
+        let in_flight = Mutex::default();
         Ok((Self { host, certificate, peer, shown, lane, version, pulse, in_flight }, stream))
     }
 
@@ -154,41 +158,65 @@ impl Connection {
             // A caller that does not read its replies is not read from.
             send_queue.has_capacity().await;
             let (id, payload) = read_frame(incoming).await?;
-            // Refusing, not waiting: a waiting call could be the one that running handlers need.
-            let cost = payload.len().max(LEAST_CALL_BYTES) as u32;
-            let Ok(permit) = self.in_flight.clone().try_acquire_many_owned(cost) else {
-                send_queue.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
-                continue;
-            };
             let (version, head) = (self.version, || frame::split_request(&payload).ok());
-            let deadline = version.coding(head).and_then(|(head, _)| head.deadline);
+            let head = version.coding(head).map(|(head, _)| (head.deadline, head.disks));
+            let (deadline, disks) = head.unwrap_or_default();
+            // The link's own ping asks only whether the connection works.
+            let host = if id == PING_ID { Ok(self.host.clone()) } else { self.host.disk(disks.to) };
+            let admitted = host.and_then(|host| Ok((host, self.permit(disks.to, payload.len())?)));
+            let (host, permit) = match admitted {
+                Ok(admitted) => admitted,
+                Err(refusal) => {
+                    frame::discard(payload);
+                    send_queue.send(Frame::refusal(refusal).with_id(id)).await;
+                    continue;
+                }
+            };
             let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
-            let (host, send_queue) = (self.host.clone(), send_queue.clone());
-            let (peer, shown) = (self.peer, self.shown);
-            self.host.spawn(async move {
+            let (server, send_queue, shown) = (host.clone(), send_queue.clone(), self.shown);
+            let peer = Peer { node: self.peer.node.with_disk(disks.from), ..self.peer };
+            let serve = move || {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
                 let reply =
                     reply.map(|()| host.handlers.serve_encoded(peer, shown, version, &payload));
                 frame::discard(payload);
-                let reply = match reply {
-                    Ok(reply) => reply.await,
-                    Err(refusal) => Frame::refusal(refusal),
-                };
+                reply
+                    .unwrap_or_else(|refusal| Box::pin(std::future::ready(Frame::refusal(refusal))))
+            };
+            let answer = async move |reply: Frame| {
                 send_queue.send(reply.with_id(id)).await;
                 drop(permit);
+            };
+            if server.attachment.is_none() {
+                self.host.spawn(async move { answer(serve().await).await });
+                continue;
+            }
+            // The connection outlives a disk that stops, so the caller must be told.
+            let serving = server.spawn(async move { serve().await });
+            self.host.spawn(async move {
+                let reply = serving.await.ok().flatten();
+                answer(reply.unwrap_or_else(|| Frame::refusal(RpcError::Broken))).await;
             });
         }
+    }
+
+    /// Refusing, not waiting: a waiting call could be the one that running handlers need.
+    fn permit(&self, disk: u8, bytes: usize) -> Result<OwnedSemaphorePermit, RpcError> {
+        let new = || Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
+        let in_flight = self.in_flight.lock().entry(disk).or_insert_with(new).clone();
+        let permit = in_flight.try_acquire_many_owned(bytes.max(LEAST_CALL_BYTES) as u32);
+        permit.map_err(|_| RpcError::Overloaded)
     }
 
     async fn until_deserted(&self) {
         loop {
             let before = self.pulse.count();
             sleep(2 * IDLE_TIMEOUT).await;
-            if self.pulse.count() == before && self.in_flight.available_permits() == IN_FLIGHT_BYTES
-            {
+            let is_unused = |it: &Arc<Semaphore>| it.available_permits() == IN_FLIGHT_BYTES;
+            if self.pulse.count() == before && self.in_flight.lock().values().all(is_unused) {
                 return;
             }
         }

@@ -42,7 +42,9 @@ struct Relay {
 
 async fn relay(net: &Net, target: String) -> Arc<Relay> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    net.set_address(B, listener.local_addr().unwrap().to_string());
+    for id in [B, B.with_disk(1)] {
+        net.set_address(id, listener.local_addr().unwrap().to_string());
+    }
     let relay = Arc::new(Relay::default());
     let shared = relay.clone();
     tokio::spawn(async move {
@@ -242,4 +244,47 @@ async fn leases_and_key_nodes_are_served_while_the_load_fills_its_threads() {
     voter.shutdown();
     eventually(async || storage.call(B, Renew, PATIENT).await.is_err()).await;
     load.shutdown_background();
+}
+
+fn start_disk(node: &Net, number: u8) -> Net {
+    let disk = node.for_disk(number, tokio::runtime::Handle::current());
+    disk.handle(move |peer, Echo(_)| async move { format!("{} {number}", peer.node).into() });
+    disk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_share_one_connection_and_stop_one_by_one() {
+    let Pair { a, b, b_address, .. } = pair().await;
+    let (caller, served) = (start_disk(&a, 3), [0, 1].map(|number| start_disk(&b, number)));
+    let relay = relay(&caller, b_address).await;
+    let call = |to| caller.call(to, hello(), PATIENT);
+    assert_eq!(call(B).await.unwrap(), "3000001 0");
+    assert_eq!(call(B.with_disk(1)).await.unwrap(), "3000001 1");
+    assert_eq!(call(start_disk(&a, 2).me()).await.unwrap(), "3000001 2");
+
+    let stopping = served[0].clone();
+    served[0].handle(move |_, Echo(_)| {
+        stopping.shutdown();
+        std::future::pending()
+    });
+    assert_eq!(call(B).await, Err(RpcError::Broken));
+    assert!(matches!(call(B).await, Err(RpcError::Unreachable(_))) && caller.is_silent(B));
+    assert!(call(B.with_disk(1)).await.is_ok() && !caller.is_silent(B.with_disk(1)));
+    start_disk(&b, 0);
+    assert!(call(B).await.is_ok());
+    assert_eq!(relay.accepted.load(SeqCst), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_hangs_leaves_the_connection_to_the_others() {
+    let Pair { a, b, b_address, .. } = pair().await;
+    relay(&a, b_address).await;
+    start_disk(&b, 0).handle(|_, Echo(_)| std::future::pending());
+    start_disk(&b, 1);
+    let large = Bytes::from(vec![0; MAX_FRAME_BYTES / 2]);
+    let call = |to, limit| a.call(to, Echo(large.clone()), limit);
+    let is_refused =
+        async || call(B, Duration::from_millis(100)).await == Err(RpcError::Overloaded);
+    eventually(is_refused).await;
+    assert!(call(B.with_disk(1), PATIENT).await.is_ok());
 }
