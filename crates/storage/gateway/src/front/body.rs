@@ -164,8 +164,6 @@ pub(super) struct RequestBody {
     payload: Option<Payload>,
     undecoded: Bytes,
     pace: Option<Pace>,
-    /// They have come, and wait for the pace.
-    received: Option<Bytes>,
     pub trailers: Trailers,
 }
 
@@ -178,16 +176,7 @@ impl RequestBody {
     ) -> Self {
         let (allowance, (undecoded, trailers)) = (Allowance::new(timeout), Default::default());
         let pace = exchange.lock().throttle.clone().map(Pace::new);
-        Self {
-            incoming,
-            exchange,
-            allowance,
-            pace,
-            received: None,
-            payload: Some(payload),
-            undecoded,
-            trailers,
-        }
+        Self { incoming, exchange, allowance, pace, payload: Some(payload), undecoded, trailers }
     }
 
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
@@ -213,16 +202,13 @@ impl RequestBody {
     }
 
     fn poll_at_pace(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
-        if self.received.is_none() {
-            self.received = ready!(self.poll_client(cx))?;
-        }
-        if let Some((pace, bytes)) = self.pace.as_mut().zip(self.received.as_ref()) {
-            let (passed, mut state) = (pace.poll_pass(cx, bytes.len()), self.exchange.lock());
-            state.pass.iter_mut().for_each(|pass| pass.set_working(passed.is_ready()));
-            state.waited_for_client += std::mem::take(&mut pace.paused);
-            ready!(passed);
-        }
-        Poll::Ready(Ok(self.received.take()))
+        let Some(mut pace) = self.pace.take() else { return self.poll_client(cx) };
+        let polled = pace.poll_next(cx, |cx| self.poll_client(cx));
+        let mut state = self.exchange.lock();
+        state.pass.iter_mut().for_each(|pass| pass.set_working(polled.is_ready()));
+        state.waited_for_client += std::mem::take(&mut pace.paused);
+        self.pace = Some(pace);
+        polled
     }
 
     fn poll_client(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {

@@ -14,17 +14,38 @@ use super::{CLAIM_EVERY, Throttle};
 pub(crate) struct Pace {
     throttle: Throttle,
     pause: Option<Pin<Box<Sleep>>>,
+    /// They have come, and wait for their turn.
+    held: Option<Bytes>,
     /// In all, so far.
     pub paused: Duration,
 }
 
 impl Pace {
     pub fn new(throttle: Throttle) -> Self {
-        Self { throttle, pause: None, paused: Duration::ZERO }
+        Self { throttle, pause: None, held: None, paused: Duration::ZERO }
+    }
+
+    /// Yields the bytes of `source` as they may pass, and does not poll it meanwhile.
+    pub fn poll_next<E>(
+        &mut self,
+        cx: &mut Context<'_>,
+        source: impl FnOnce(&mut Context<'_>) -> Poll<Result<Option<Bytes>, E>>,
+    ) -> Poll<Result<Option<Bytes>, E>> {
+        if self.held.is_none() {
+            self.held = ready!(source(cx))?;
+        }
+        if let Some(bytes) = self.held.as_ref().map(Bytes::len) {
+            ready!(self.poll_pass(cx, bytes));
+        }
+        Poll::Ready(Ok(self.held.take()))
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.held.is_some()
     }
 
     /// Ready once these bytes may pass, and are charged.
-    pub fn poll_pass(&mut self, cx: &mut Context<'_>, bytes: usize) -> Poll<()> {
+    fn poll_pass(&mut self, cx: &mut Context<'_>, bytes: usize) -> Poll<()> {
         loop {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(cx));
@@ -47,12 +68,11 @@ impl Pace {
 pub(crate) struct PacedBody {
     body: s3s::Body,
     pace: Pace,
-    next: Option<Frame<Bytes>>,
 }
 
 impl PacedBody {
     pub fn wrap(body: s3s::Body, throttle: Throttle) -> s3s::Body {
-        s3s::Body::http_body(Self { body, pace: Pace::new(throttle), next: None })
+        s3s::Body::http_body(Self { body, pace: Pace::new(throttle) })
     }
 }
 
@@ -64,17 +84,15 @@ impl Body for PacedBody {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
-        let Self { body, pace, next } = &mut *self;
-        if next.is_none() {
-            *next = ready!(Pin::new(body).poll_frame(cx)).transpose()?;
-        }
-        if let Some(bytes) = next.as_ref().and_then(Frame::data_ref) {
-            ready!(pace.poll_pass(cx, bytes.len()));
-        }
-        Poll::Ready(next.take().map(Ok))
+        let Self { body, pace } = &mut *self;
+        let bytes = pace.poll_next(cx, |cx| {
+            let frame = Pin::new(body).poll_frame(cx);
+            frame.map_ok(|frame| frame.into_data().unwrap_or_default()).map(Option::transpose)
+        });
+        bytes.map(Result::transpose).map_ok(Frame::data)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.next.is_none() && self.body.is_end_stream()
+        !self.pace.is_holding() && self.body.is_end_stream()
     }
 }
