@@ -90,6 +90,42 @@ def test_each_right_allows_its_own_operations_and_no_other(
     assert allowed(tenant.with_new_key("--allow", action).client(), calls) == expected
 
 
+def test_a_read_only_key_and_an_expired_one_against_every_operation(
+    tenant: Tenant, owned: Belongings
+) -> None:
+    calls, expired = every_call(owned), tenant.with_new_key("--expires", "5s").client()
+    reads = {name for name in calls if name.startswith(("Get", "Head", "List"))}
+    assert allowed(tenant.with_new_key("--read-only").client(), calls) == reads
+    time.sleep(5)
+    assert allowed(expired, calls) == set()
+
+
+@pytest.mark.parametrize("lacking", ACTIONS)
+def test_an_operation_needs_every_right_that_its_parameters_use(
+    tenant: Tenant, owned: Belongings, lacking: str
+) -> None:
+    calls, where = every_call(owned), {"Bucket": "data", "Key": "new"}
+    hold = {"ObjectLockLegalHoldStatus": "ON"}
+    retention = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": TOMORROW}
+    cases: list[tuple[str, dict[str, Any], str]] = [
+        ("DeleteObject", where, "delete"),
+        ("DeleteObjects", {"Bucket": "data", "Delete": {"Objects": [{"Key": "new"}]}}, "delete"),
+        ("UploadPartCopy", calls["UploadPartCopy"], "read write"),
+        ("CopyObject", calls["CopyObject"], "read write"),
+        (name := "PutBucketLifecycleConfiguration", calls[name], "configure delete delete-version"),
+    ]
+    for lock in (hold, retention):
+        cases += [
+            ("PutObject", {**where, **lock}, "write lock"),
+            ("CreateMultipartUpload", {**where, **lock}, "write lock"),
+            ("CopyObject", {**where, **lock, "CopySource": "data/secret"}, "read write lock"),
+        ]
+    others = ",".join(action for action in ACTIONS if action != lacking)
+    s3 = tenant.with_new_key("--allow", others).client()
+    for name, asked, needed in cases:
+        assert bool(allowed(s3, {name: asked})) == (lacking not in needed.split()), (name, asked)
+
+
 def test_each_operation_stays_inside_the_scope(tenant: Tenant, owned: Belongings) -> None:
     calls, before = every_call(owned), owned.state()
     on_part = {*FOR_ANY_KEY.split(), "ListBuckets"}

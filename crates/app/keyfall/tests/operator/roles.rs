@@ -1,5 +1,7 @@
 //! Tokens with a role, a tenant or an end.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::api::{Http, operations};
@@ -67,6 +69,36 @@ fn every_route_is_refused_to_every_token_that_is_not_listed_for_it() {
             assert_eq!(status == 403, !is_listed || is_foreign, "{said}");
             assert!(status != 401 && !answer.contains("secret"), "{said}");
             assert!(tenant.is_empty() || !answer.contains("globex"), "{said}");
+        }
+    }
+}
+
+/// The other tests take their routes from the description.
+#[test]
+fn every_route_is_described_and_refuses_a_token_that_is_absent_removed_or_expired() {
+    let cluster = Cluster::up(3);
+    let description = Http::to(&cluster, "key-1", true).description();
+    let router = include_str!("../../../../keynode/admin/src/api/mod.rs");
+    let mut routes = BTreeSet::new();
+    for route in router.split(".route(").skip(1) {
+        let path = format!("/v1{}", route.split('"').nth(1).unwrap());
+        let has = |method: &&str| route.contains(&format!("{}(", method.to_lowercase()));
+        let methods = ["GET", "POST", "PUT", "PATCH", "DELETE"].into_iter().filter(has);
+        routes.extend(methods.map(|method| (method.to_owned(), path.clone())));
+    }
+    let described = operations(&description).filter(|(_, path)| path.starts_with("/v1"));
+    assert_eq!(routes, described.map(|(method, path)| (method, path.clone())).collect());
+
+    let expired = add_token(&cluster, "expired", "--expires 5s");
+    let removed = add_token(&cluster, "removed", "");
+    cluster.run("admin-token remove removed --dir .");
+    for http in [Http::to(&cluster, "key-2", false), removed, expired] {
+        eventually("the token's end", || {
+            (http.send("GET", "/v1/status", "").0 == 401).then_some(())
+        });
+        for (method, path) in &routes {
+            let (status, answer) = http.send(method, &path.replace(['{', '}'], ""), "");
+            assert_eq!(status, 401, "{method} {path}: {answer}");
         }
     }
 }
