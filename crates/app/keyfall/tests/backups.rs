@@ -34,15 +34,6 @@ fn contents(dir: PathBuf) -> Vec<Vec<u8>> {
     files_under(&dir).into_iter().map(|file| fs::read(file).unwrap()).collect()
 }
 
-fn problems(cluster: &Cluster, kind: &str) -> Vec<String> {
-    let said = cluster.command("status --json").output().unwrap().stdout;
-    let status: Value = serde_json::from_slice(&said).unwrap();
-    let all = ["problems", "warnings"].into_iter().flat_map(|it| status[it].as_array().unwrap());
-    all.filter(|problem| problem["kind"] == kind)
-        .map(|problem| problem["advice"].to_string())
-        .collect()
-}
-
 fn restore_every_key_node(cluster: &Cluster, dir: &str, nodes: &[Node]) {
     cluster.dev("down");
     for node in nodes {
@@ -67,7 +58,7 @@ async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_th
     restore_every_key_node(&cluster, "old", &nodes);
     assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
     let names_it = |advice: &String| advice.contains(&real);
-    eventually("the advice", || problems(&cluster, "key-lost").into_iter().find(names_it));
+    eventually("the advice", || cluster.problems("key-lost").into_iter().find(names_it));
     eventually("the revocation", || {
         (cluster.try_run("key revoke acme --yes").0 == 0).then_some(())
     });
@@ -85,7 +76,7 @@ async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_th
     read(&s3[1], "first").await;
     cluster.run("access-key add later");
     read(&cluster.tenant("later")[1], "theirs").await;
-    assert_eq!(problems(&cluster, "key-lost"), [""; 0]);
+    assert_eq!(cluster.problems("key-lost"), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,7 +95,7 @@ async fn a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advises
         }
         let step = format!("node skip-recovery {founder}");
         let advises = |advice: &String| advice.contains("include key-1.") && advice.contains(&step);
-        eventually("the advice", || problems(&cluster, "no-leader").into_iter().find(advises));
+        eventually("the advice", || cluster.problems("no-leader").into_iter().find(advises));
         // The runbook has this given to each waiting node.
         for name in [founder, "key-3"] {
             cluster.run(&format!("node skip-recovery {name} --yes"));
@@ -150,17 +141,17 @@ async fn a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
     for dir in ["disk", "tape"] {
         create(&cluster, dir, &nodes[0]);
     }
-    assert_eq!(problems(&cluster, "backup-stale"), [""; 0]);
+    assert_eq!(cluster.problems("backup-stale"), [""; 0]);
     cluster.run("key rotate acme");
-    assert!(problems(&cluster, "backup-stale")[0].contains("lacks a live key"));
+    assert!(cluster.problems("backup-stale")[0].contains("lacks a live key"));
     let not_scanned = cluster.json("reprotect acme --yes").to_string();
     assert!(not_scanned.contains("/disk: it holds") && not_scanned.contains("/tape: it holds"));
     create(&cluster, "disk", &nodes[0]);
-    let stale = problems(&cluster, "backup-stale");
+    let stale = cluster.problems("backup-stale");
     assert!(stale.len() == 1 && stale[0].contains("tape' holds a destroyed key"), "{stale:?}");
     let tape = cluster.json("backup list")[1]["place"].as_str().unwrap().to_owned();
     cluster.run(&format!("backup forget {tape}"));
-    assert_eq!(problems(&cluster, "backup-stale"), [""; 0]);
+    assert_eq!(cluster.problems("backup-stale"), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -391,11 +382,11 @@ async fn status_warns_while_a_live_key_is_in_no_backup() {
     let (cluster, _, nodes) = with_an_object().await;
     assert!(cluster.try_run("status").1.contains("The keys have no backup"));
     create(&cluster, "disk", &nodes[0]);
-    assert_eq!(problems(&cluster, "no-backup"), [""; 0]);
+    assert_eq!(cluster.problems("no-backup"), [""; 0]);
     cluster.run("reprotect acme --yes");
-    assert!(problems(&cluster, "no-backup")[0].contains("No backup has the newest keys"));
+    assert!(cluster.problems("no-backup")[0].contains("No backup has the newest keys"));
     create(&cluster, "tape", &nodes[0]);
-    assert_eq!(problems(&cluster, "no-backup"), [""; 0]);
+    assert_eq!(cluster.problems("no-backup"), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -407,15 +398,15 @@ async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_t
         let (code, said) = cluster.try_run(&format!("access-key revoke acme {key} --yes"));
         assert_eq!(code, 0, "{said}");
         let is_warned = said.contains("no storage node has stored");
-        assert_eq!(problems(&cluster, "order-unstored").len(), usize::from(is_warned));
+        assert_eq!(cluster.problems("order-unstored").len(), usize::from(is_warned));
         is_warned
     };
     assert!(!is_warned_of_revocation());
     (1..=3).for_each(|number| _ = cluster.dev(&format!("stop storage-{number}")));
     assert!(is_warned_of_revocation());
     create(&cluster, "disk", &nodes[0]);
-    assert_eq!(problems(&cluster, "order-unstored"), [""; 0]);
+    assert_eq!(cluster.problems("order-unstored"), [""; 0]);
     assert!(is_warned_of_revocation());
     cluster.dev("start storage-1 --no-wait");
-    eventually("the store", || problems(&cluster, "order-unstored").is_empty().then_some(()));
+    eventually("the store", || cluster.problems("order-unstored").is_empty().then_some(()));
 }

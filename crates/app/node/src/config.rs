@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keyfall_admin::AdminConfig;
+use keyfall_keys::{Kms, PublicKey};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::NodeId;
@@ -33,8 +34,22 @@ pub struct NodeConfig {
     pub admin: AdminConfig,
     /// Storage nodes only.
     pub s3: Option<S3Config>,
+    /// Key nodes only: what wraps the root key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kms: Option<Kms>,
+    /// Voters only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup: Option<BackupConfig>,
     /// Voting key nodes to ask first. They name the rest of the cluster.
     pub key_nodes: Vec<KeyNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupConfig {
+    /// The voter keeps its backup in here, in a folder with its own name.
+    pub dir: PathBuf,
+    pub public_key: PublicKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +117,8 @@ impl NodeConfig {
         let certificate = self.s3.as_mut().and_then(|s3| s3.certificate.as_mut());
         let optional = [&mut self.root_key, &mut self.genesis, &mut self.admin.tokens];
         let optional = optional.into_iter().flatten().chain(certificate);
+        let optional = optional.chain(self.kms.as_mut().map(|kms| &mut kms.dir));
+        let optional = optional.chain(self.backup.as_mut().map(|backup| &mut backup.dir));
         [&mut self.data_dir, &mut self.identity_dir].into_iter().chain(optional)
     }
 
@@ -109,11 +126,16 @@ impl NodeConfig {
         if self.kind == NodeKind::Storage {
             ensure!(self.s3.is_some(), "a storage node needs an [s3] table with `listen`");
             ensure!(self.root_key.is_none(), "a storage node must have no `root_key`; remove it");
+            ensure!(self.kms.is_none(), "a storage node has no root key; remove the [kms] table");
         } else {
             ensure!(self.s3.is_none(), "a key node serves no S3; remove the [s3] table");
             ensure!(self.root_key.is_some(), "a key node needs `root_key`, the path of that file");
             ensure!(self.admin.tokens.is_some(), "a key node needs `tokens` in its [admin] table");
         }
+        ensure!(
+            self.backup.is_none() || self.kind == NodeKind::KeyVoter,
+            "only a voting key node can keep a backup; remove the [backup] table"
+        );
         ensure!(!self.key_nodes.is_empty(), "`key_nodes` is empty; list the voting key nodes");
         for address in self.key_nodes.iter().map(|node| &node.address).chain([&self.advertise]) {
             let port = address.rsplit_once(':').map(|(_, port)| port.parse::<u16>());

@@ -1,5 +1,6 @@
 //! A running node: its config, and the wiring of its parts.
 
+pub mod backup;
 mod config;
 mod data_dir;
 mod identities;

@@ -5,6 +5,7 @@
 
 mod applicant;
 mod boot;
+mod control_state;
 #[cfg(feature = "fake")]
 mod fake;
 mod fences;

@@ -4,15 +4,18 @@
 //! A backup may be older or newer than control, so a key that is not live need not be dead. It is erased
 //! only if control says that it has destroyed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use keyfall_crypto::PublicKey;
 use keyfall_disk::RealDisk;
 use keyfall_proto::keys::KeyMaterial;
 
-use crate::files::{Contents, FOLDER, KeyFiles, Reading, RootId};
+use crate::files::{Contents, FOLDER, KeyFiles, Reading, RootId, SealedFile};
+use crate::kms::Kms;
+use crate::ring::KeyRing;
 use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::KeyName;
 
@@ -23,6 +26,59 @@ type Keys = BTreeMap<KeyName, KeyMaterial>;
 pub struct KeyPlace<'a> {
     pub dir: &'a Path,
     pub sealing_key: &'a Path,
+    pub kms: Option<&'a Kms>,
+}
+
+/// Where a backup finds a node's keys.
+#[derive(Clone, Copy)]
+pub enum KeySource<'a> {
+    Files(KeyPlace<'a>),
+    /// Needs no KMS. A key is taken only to be sealed, so a folder that hangs keeps none in memory.
+    Ring(&'a KeyRing),
+}
+
+/// What seals a backup's keys. Either way, only the key in the file opens them.
+#[derive(Clone, Copy)]
+pub enum BackupKey<'a> {
+    File(&'a Path),
+    Public(PublicKey),
+}
+
+type Seal = Box<dyn Fn(KeyName, &KeyMaterial) -> SealedFile + Send + Sync>;
+
+impl BackupKey<'_> {
+    /// Returns the keys that the backup has, and the means to add more.
+    async fn open(self, files: &KeyFiles, dir: &Path) -> io::Result<(BTreeSet<KeyName>, Seal)> {
+        let listed = files.list().await?;
+        match self {
+            Self::File(sealing_key) => {
+                let backup = KeyPlace { dir, sealing_key, kms: None };
+                let file = backup.key_file()?;
+                if listed.is_empty() {
+                    file.create()?;
+                }
+                let roots = match file.load() {
+                    Err(e) if e.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
+                    loaded => Arc::new(loaded?),
+                };
+                let keys =
+                    backup.check_opened(read(files, roots.clone(), Reading::Synced).await?)?;
+                let seal = move |name, key: &_| SealedFile::under(roots.current(), name, key);
+                Ok((keys.into_keys().collect(), Box::new(seal)))
+            }
+            Self::Public(public) => {
+                let root = public.fingerprint.into();
+                if !listed.is_empty() && listed.iter().all(|file| file.root != root) {
+                    return Err(io::Error::other(format!(
+                        "{} is under another backup key; give that one's public key, or another folder",
+                        dir.display()
+                    )));
+                }
+                let seal = move |name, key: &_| SealedFile::under_public(&public, name, key);
+                Ok((files.sound_keys(root).await?, Box::new(seal)))
+            }
+        }
+    }
 }
 
 /// The keys of a place, and whether a file's name says that none of `roots` sealed it.
@@ -38,10 +94,14 @@ async fn read(files: &KeyFiles, roots: Arc<RootKeys>, how: Reading) -> io::Resul
 }
 
 impl KeyPlace<'_> {
+    fn key_file(self) -> io::Result<RootKeyFile> {
+        Ok(RootKeyFile::at(self.sealing_key)?.with_kms(self.kms.cloned()))
+    }
+
     /// Changes nothing, so its node may be running.
     async fn read(self) -> io::Result<Keys> {
         let files = KeyFiles::open(Arc::new(RealDisk::read_only(self.dir)?)).await?;
-        let read = read(&files, Arc::new(RootKeys::load(self.sealing_key)?), Reading::Cached).await;
+        let read = read(&files, Arc::new(self.key_file()?.open().await?), Reading::Cached).await;
         let dir = self.dir.join(FOLDER);
         let explain = |e: io::Error| io::Error::new(e.kind(), format!("{}: {e}", dir.display()));
         self.check_opened(read.map_err(explain)?)
@@ -65,43 +125,47 @@ impl KeyPlace<'_> {
 /// Makes the backup key only for a folder that has no keys yet. One is refused if the node lacks a key
 /// of it that control `may_have_forgotten`, since it may be all that is left of that key.
 pub async fn back_up_keys(
-    node: KeyPlace<'_>,
-    backup: KeyPlace<'_>,
+    node: KeySource<'_>,
+    dir: &Path,
+    backup_key: BackupKey<'_>,
     live: &[KeyName],
     may_have_forgotten: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Vec<KeyName>> {
-    let mut theirs = node.read().await?;
-    let sealing_key = RootKeyFile::at(backup.sealing_key)?;
-    if sealing_key.path() == RootKeyFile::at(node.sealing_key)?.path() {
+    let read = match node {
+        KeySource::Files(place) => place.read().await?,
+        KeySource::Ring(_) => Keys::new(),
+    };
+    if let (KeySource::Files(place), BackupKey::File(path)) = (node, backup_key)
+        && RootKeyFile::at(path)?.path() == place.key_file()?.path()
+    {
         let why =
             "that is the node's root key, which a rotation replaces; keep the backup key apart";
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
-    let files = KeyFiles::open(Arc::new(RealDisk::new(backup.dir)?)).await?;
-    if files.list().await?.is_empty() {
-        sealing_key.create()?;
-    }
-    let roots = match sealing_key.load() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
-        loaded => Arc::new(loaded?),
+    let files = KeyFiles::open(Arc::new(RealDisk::new(dir)?)).await?;
+    let (ours, seal) = backup_key.open(&files, dir).await?;
+    let sealed = async |name| match node {
+        KeySource::Files(_) => Some(seal(name, read.get(&name)?)),
+        KeySource::Ring(ring) => Some(seal(name, &ring.load(name).await?.material)),
     };
-    let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
-    let is_only_here = |name: &&KeyName| !theirs.contains_key(name) && may_have_forgotten(name);
-    if let Some(KeyName { fingerprint, .. }) = ours.keys().find(is_only_here) {
-        return Err(io::Error::other(format!(
-            "{} has the key {fingerprint}, which this node lacks, so control is older than that backup. It \
-             is unchanged; restore from it, or give another folder",
-            backup.dir.display()
-        )));
+    for name in ours.iter().filter(|name| may_have_forgotten(name)) {
+        if sealed(*name).await.is_none() {
+            return Err(io::Error::other(format!(
+                "{} has the key {}, which this node lacks, so control is older than that backup. It \
+                 is unchanged; restore from it, or give another folder",
+                dir.display(),
+                name.fingerprint
+            )));
+        }
     }
     let (mut new, mut lacking) = (Vec::new(), Vec::new());
-    for name in live.iter().filter(|name| !ours.contains_key(name)) {
-        match theirs.remove_entry(name) {
-            Some(key) => new.push(key),
+    for name in live.iter().filter(|name| !ours.contains(name)) {
+        match sealed(*name).await {
+            Some(file) => new.push(file),
             None => lacking.push(*name),
         }
     }
-    files.write(&new, roots.current()).await?.check()?;
+    files.write_sealed(new).await?.check()?;
     Ok(lacking)
 }
 
@@ -137,9 +201,9 @@ pub async fn restore_keys(
     is_destroyed: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Restored> {
     let theirs = backup.read().await?;
-    let root_key = RootKeyFile::at(node.sealing_key)?;
+    let root_key = node.key_file()?;
     root_key.create()?;
-    let roots = Arc::new(root_key.load()?);
+    let roots = Arc::new(root_key.open().await?.match_kms().await?);
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
     let (roster, (ours, _)) =
         (files.load_roster().await?, read(&files, roots.clone(), Reading::Synced).await?);

@@ -1,16 +1,17 @@
 //! One small file for each key, `TENANT-VERSION-FINGERPRINT-ROOT.key`, sealed by a root key.
 //!
-//! A name always has the same contents, so a file is written in place and no draft is left behind.
+//! A name always holds the same key, so a file is written in place and no draft is left behind.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use keyfall_crypto::{RootKey, SealedKey};
+use keyfall_crypto::{Envelope, PublicKey, RootKey, SealedKey, fingerprint};
 use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, Queue};
 use keyfall_member::{KeysVolume, Volumes};
 use keyfall_proto::keys::KeyMaterial;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{Fingerprint, KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::root::RootKeys;
@@ -34,11 +35,48 @@ impl Format for KeyFile {
     const VERSION: u16 = 1;
 }
 
+/// In a backup that a voter keeps, which has only the backup key's public key.
+#[derive(Serialize, Deserialize)]
+struct EnvelopeFile {
+    name: KeyName,
+    envelope: Envelope,
+}
+
+impl Format for EnvelopeFile {
+    const MAGIC: [u8; 4] = *b"KFKE";
+    const VERSION: u16 = 5;
+}
+
+fn envelope_name(KeyName { tenant, version, .. }: KeyName) -> Vec<u8> {
+    [&tenant.0.to_le_bytes()[..], &version.0.to_le_bytes()].concat()
+}
+
+/// A key file that is yet to be written.
+pub(crate) struct SealedFile(FileName, Vec<u8>);
+
+impl SealedFile {
+    pub fn under(root: &RootKey, name: KeyName, material: &KeyMaterial) -> Self {
+        let sealed = root.seal(name.tenant, name.version, material);
+        Self(FileName { key: name, root: RootId::of(root) }, KeyFile { name, sealed }.encode())
+    }
+
+    pub fn under_public(key: &PublicKey, name: KeyName, material: &KeyMaterial) -> Self {
+        let file = EnvelopeFile { name, envelope: key.seal(&envelope_name(name), material) };
+        Self(FileName { key: name, root: key.fingerprint.into() }, file.encode())
+    }
+}
+
 /// The key in a file's bytes. `Damaged` also if none of `roots` sealed it.
 pub fn read_key_file(
     bytes: &[u8],
     roots: &RootKeys,
 ) -> Result<(KeyName, KeyMaterial), FormatError> {
+    if bytes.starts_with(&EnvelopeFile::MAGIC) {
+        let EnvelopeFile { name, envelope } = EnvelopeFile::decode(bytes)?;
+        let opened = roots.materials().find_map(|root| envelope.open(root, &envelope_name(name)));
+        let material = opened.filter(|material| fingerprint(material) == name.fingerprint);
+        return Ok((name, material.ok_or(FormatError::Damaged)?));
+    }
     let KeyFile { name, sealed } = KeyFile::decode(bytes)?;
     let unseal = |root: &RootKey| root.unseal(name.tenant, name.version, name.fingerprint, &sealed);
     Ok((name, roots.all().iter().find_map(unseal).ok_or(FormatError::Damaged)?))
@@ -46,7 +84,8 @@ pub fn read_key_file(
 
 /// Which key a key file holds. That needs no root key.
 pub fn name_in_key_file(bytes: &[u8]) -> Option<KeyName> {
-    Some(KeyFile::decode(bytes).ok()?.name)
+    let name = KeyFile::decode(bytes).map(|file| file.name);
+    name.or_else(|_| EnvelopeFile::decode(bytes).map(|file| file.name)).ok()
 }
 
 /// How a file's name shows which root key sealed it.
@@ -55,7 +94,13 @@ pub(crate) struct RootId([u8; 8]);
 
 impl RootId {
     pub fn of(root: &RootKey) -> Self {
-        Self(*root.fingerprint().0.first_chunk().expect("a fingerprint has 16 bytes"))
+        root.fingerprint().into()
+    }
+}
+
+impl From<Fingerprint> for RootId {
+    fn from(fingerprint: Fingerprint) -> Self {
+        Self(*fingerprint.0.first_chunk().expect("a fingerprint has 16 bytes"))
     }
 }
 
@@ -94,8 +139,8 @@ pub(crate) enum Reading {
     Synced,
 }
 
-pub(crate) enum Contents {
-    Key(KeyMaterial),
+pub(crate) enum Contents<T = KeyMaterial> {
+    Key(T),
     /// Or sealed by another root key.
     Damaged,
     /// It may well be sound.
@@ -110,14 +155,21 @@ fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-fn read(disk: &dyn Disk, name: FileName, roots: &RootKeys, how: Reading) -> io::Result<Contents> {
+type Decoded<T> = Result<(KeyName, T), FormatError>;
+
+fn read<T>(
+    disk: &dyn Disk,
+    name: FileName,
+    decode: impl Fn(&[u8]) -> Decoded<T>,
+    how: Reading,
+) -> io::Result<Contents<T>> {
     let file = disk.open(&name.to_string(), Access::Cached)?;
     if how != Reading::Cached {
         file.drop_cache()?;
     }
     let mut bytes = [0; BLOCK_BYTES];
     let length = file.read_at(&mut bytes, 0)?;
-    match read_key_file(&bytes[..length], roots) {
+    match decode(&bytes[..length]) {
         Ok((key, material)) if key == name.key => {
             if how == Reading::Synced {
                 file.sync()?;
@@ -204,7 +256,10 @@ impl KeyFiles {
     }
 
     pub async fn read(&self, name: FileName, roots: Arc<RootKeys>) -> io::Result<Contents> {
-        self.run(move |disk| read(disk, name, &roots, Reading::Cached)).await
+        self.run(move |disk| {
+            read(disk, name, |bytes| read_key_file(bytes, &roots), Reading::Cached)
+        })
+        .await
     }
 
     pub async fn read_all(
@@ -212,8 +267,24 @@ impl KeyFiles {
         roots: Arc<RootKeys>,
         how: Reading,
     ) -> io::Result<Vec<(FileName, Contents)>> {
+        self.decode_all(move |bytes| read_key_file(bytes, &roots), how).await
+    }
+
+    /// The keys that have a synced file under `root` with a good checksum. That needs no root key.
+    pub async fn sound_keys(&self, root: RootId) -> io::Result<BTreeSet<KeyName>> {
+        let decode = |bytes: &[u8]| Ok((name_in_key_file(bytes).ok_or(FormatError::Damaged)?, ()));
+        let mut found = self.decode_all(decode, Reading::Synced).await?;
+        found.retain(|(file, contents)| file.root == root && matches!(contents, Contents::Key(())));
+        Ok(found.into_iter().map(|(file, _)| file.key).collect())
+    }
+
+    async fn decode_all<T: Send + 'static>(
+        &self,
+        decode: impl Fn(&[u8]) -> Decoded<T> + Clone + Send + 'static,
+        how: Reading,
+    ) -> io::Result<Vec<(FileName, Contents<T>)>> {
         let read = move |disk: &dyn Disk, name| {
-            (name, read(disk, name, &roots, how).unwrap_or_else(Contents::Unknown))
+            (name, read(disk, name, &decode, how).unwrap_or_else(Contents::Unknown))
         };
         let found = self.each(self.list().await?, read).await;
         for (name, contents) in &found {
@@ -240,17 +311,15 @@ impl KeyFiles {
                 tracing::warn!(%error, "cannot note that the folder `{FOLDER}` was swapped");
             }
         }
-        let seal = |(key, material): &(KeyName, KeyMaterial)| {
-            let sealed = root.seal(key.tenant, key.version, material);
-            (
-                FileName { key: *key, root: RootId::of(root) },
-                KeyFile { name: *key, sealed }.encode(),
-            )
-        };
-        let write = |disk: &dyn Disk, (name, bytes): (_, Vec<u8>)| {
+        let seal = |(name, material): &(_, _)| SealedFile::under(root, *name, material);
+        self.write_sealed(keys.iter().map(seal).collect()).await
+    }
+
+    pub async fn write_sealed(&self, files: Vec<SealedFile>) -> io::Result<Failures> {
+        let write = |disk: &dyn Disk, SealedFile(name, bytes)| {
             write(disk, name, &bytes).err().map(|error| (name, error))
         };
-        self.change(keys.iter().map(seal).collect(), write).await
+        self.change(files, write).await
     }
 
     pub async fn erase(&self, names: Vec<FileName>) -> io::Result<Failures> {

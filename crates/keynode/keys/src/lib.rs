@@ -7,6 +7,7 @@ mod backup;
 mod exchange;
 mod files;
 mod handover;
+mod kms;
 mod leaving;
 mod ring;
 mod root;
@@ -16,8 +17,12 @@ mod tending;
 mod unlabelled;
 mod upkeep;
 
-pub use backup::{KeyPlace, Restored, back_up_keys, erase_from_backup, restore_keys};
+pub use backup::{
+    BackupKey, KeyPlace, KeySource, Restored, back_up_keys, erase_from_backup, restore_keys,
+};
 pub use files::{name_in_key_file, read_key_file};
+pub use keyfall_crypto::PublicKey;
+pub use kms::Kms;
 pub use leaving::{
     Erased, SUSPECT_AFTER, erase_unopened_if_it_has_left, wait_until_unopened_has_left,
 };

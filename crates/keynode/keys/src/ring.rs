@@ -121,9 +121,9 @@ impl KeyRing {
     /// The ring keeps its files in the data directory's folder `keys`.
     pub async fn open(net: Net, volumes: Volumes, root_key: RootKeyFile) -> io::Result<Self> {
         let files = KeyFiles::of_node(volumes.clone()).await?;
-        let roots = Arc::new(root_key.clone().run(move || root_key.load()).await?);
+        let roots = root_key.open().await?;
         let (roster, root_at_upgrade) = adopt_volume(&volumes, &files, &roots).await?;
-        let roster = Arc::new(roster);
+        let (roots, roster) = (Arc::new(roots.match_kms().await?), Arc::new(roster));
         let mut state = State { roster: roster.clone(), ..State::default() };
         if let Ok(found) =
             timeout(READ_AT_START, files.read_all(roots.clone(), Reading::Cached)).await

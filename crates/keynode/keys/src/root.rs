@@ -1,16 +1,54 @@
-//! The root key file: a line `keyfall-root-key-1 HEX` for each key, the current one first.
-//! It has more than one only while a rotation is unfinished. Everything here blocks.
+//! The root key file: a line for each key, the current one first. It has more than one only while a
+//! rotation is unfinished. Whatever is not `async` here blocks.
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use keyfall_crypto::{RootKey, random_material};
+use keyfall_crypto::{PublicKey, RootKey, fingerprint, random_material};
 use keyfall_disk::{Access, Disk, Queue, RealDisk};
 use keyfall_proto::keys::KeyMaterial;
+use keyfall_types::Fingerprint;
 use zeroize::Zeroizing;
 
-const LINE_PREFIX: &str = "keyfall-root-key-1 ";
+use crate::kms::Kms;
+
+const PLAIN_PREFIX: &str = "keyfall-root-key-1 ";
+const WRAPPED_PREFIX: &str = "keyfall-wrapped-root-key-1 ";
+
+#[derive(Clone)]
+enum Line {
+    Plain(KeyMaterial),
+    Wrapped(Fingerprint, Vec<u8>),
+}
+
+impl Line {
+    fn parse(text: &str) -> Option<Self> {
+        if let Some(rest) = text.strip_prefix(WRAPPED_PREFIX) {
+            let (fingerprint, wrapped) = rest.split_once(' ')?;
+            return Some(Self::Wrapped(fingerprint.parse().ok()?, hex::decode(wrapped).ok()?));
+        }
+        let mut material = KeyMaterial::default();
+        hex::decode_to_slice(text.strip_prefix(PLAIN_PREFIX)?, &mut *material.0).ok()?;
+        Some(Self::Plain(material))
+    }
+
+    fn text(&self) -> Zeroizing<String> {
+        Zeroizing::new(match self {
+            Self::Plain(key) => {
+                [PLAIN_PREFIX, &Zeroizing::new(hex::encode(&key.0[..])), "\n"].concat()
+            }
+            Self::Wrapped(key, bytes) => format!("{WRAPPED_PREFIX}{key} {}\n", hex::encode(bytes)),
+        })
+    }
+}
+
+/// A root key, and how its file has it.
+#[derive(Clone)]
+pub(crate) struct Entry {
+    material: KeyMaterial,
+    line: Line,
+}
 
 /// Makes a key node's root key, unless the file exists. Keep it outside the data directory.
 pub fn create_root_key(path: &Path) -> io::Result<()> {
@@ -26,11 +64,12 @@ pub struct RootKeyFile {
     name: String,
     /// As it was given, since its links may come to point elsewhere.
     given: Option<PathBuf>,
+    kms: Option<Kms>,
 }
 
 impl RootKeyFile {
     pub fn on(disk: Arc<dyn Disk>, name: &str) -> Self {
-        Self { reader: disk.clone(), writer: disk, name: name.into(), given: None }
+        Self { reader: disk.clone(), writer: disk, name: name.into(), given: None, kms: None }
     }
 
     /// Follows links, so that a new key replaces the old one on its own volume.
@@ -44,6 +83,7 @@ impl RootKeyFile {
                 writer: Arc::new(RealDisk::new(&dir)?),
                 name: name.to_string_lossy().into(),
                 given: Some(std::path::absolute(path)?),
+                kms: None,
             })
         };
         open().map_err(|error| explain(path, "find", error))
@@ -61,31 +101,78 @@ impl RootKeyFile {
         Ok(file)
     }
 
+    #[must_use]
+    pub fn with_kms(self, kms: Option<Kms>) -> Self {
+        Self { kms, ..self }
+    }
+
     /// The file that a start would find now.
     fn present(&self) -> io::Result<Self> {
-        self.given.as_deref().map_or_else(|| Ok(self.clone()), Self::at)
+        let file = self.given.as_deref().map_or_else(|| Ok(self.clone()), Self::at)?;
+        Ok(file.with_kms(self.kms.clone()))
     }
 
-    /// Makes a key, unless the file exists.
+    /// Makes a plain key, unless the file exists. A node with a KMS replaces it before any use.
     pub fn create(&self) -> io::Result<()> {
-        if self.read_text()?.is_some() { Ok(()) } else { self.save(&[random_material()]) }
+        match self.read_text()? {
+            Some(_) => Ok(()),
+            None => self.save([&Line::Plain(random_material())]),
+        }
     }
 
-    /// What it returns outlasts a power cut, so files may be sealed under it.
+    /// For plain keys. What it returns outlasts a power cut, so files may be sealed under it.
     pub fn load(&self) -> io::Result<RootKeys> {
+        let entries = self.read_lines()?.into_iter().map(|line| self.plain_entry(line));
+        Ok(RootKeys::new(self.clone(), entries.collect::<io::Result<_>>()?))
+    }
+
+    /// As [`Self::load`], but asks the KMS for wrapped keys.
+    pub(crate) async fn open(&self) -> io::Result<RootKeys> {
+        let (file, mut entries) = (self.clone(), Vec::new());
+        for line in self.run(move || file.read_lines()).await? {
+            entries.push(match (&line, &self.kms) {
+                (Line::Wrapped(key, wrapped), Some(kms)) => match kms.unwrap(wrapped, *key).await {
+                    Ok(material) => Entry { material, line },
+                    Err(error) => return Err(self.explain("unwrap", error)),
+                },
+                _ => self.plain_entry(line)?,
+            });
+        }
+        Ok(RootKeys::new(self.clone(), entries))
+    }
+
+    fn plain_entry(&self, line: Line) -> io::Result<Entry> {
+        let Line::Plain(material) = &line else {
+            let why = "a KMS has wrapped it, so the node's config needs its [kms] table";
+            return Err(self.explain("use", io::Error::other(why)));
+        };
+        Ok(Entry { material: material.clone(), line })
+    }
+
+    fn kms_for_new_keys(&self) -> Option<&Kms> {
+        self.kms.as_ref().filter(|kms| !kms.leave)
+    }
+
+    /// Saves nothing.
+    pub(crate) async fn draw_key(&self) -> io::Result<Entry> {
+        let material = random_material();
+        let line = match self.kms_for_new_keys() {
+            Some(kms) => match kms.wrap(&material).await {
+                Ok(wrapped) => Line::Wrapped(fingerprint(&material), wrapped),
+                Err(error) => return Err(self.explain("make a new key for", error)),
+            },
+            None => Line::Plain(material.clone()),
+        };
+        Ok(Entry { material, line })
+    }
+
+    fn read_lines(&self) -> io::Result<Vec<Line>> {
         let missing = || self.explain("read", io::ErrorKind::NotFound.into());
         let bytes = self.read_text()?.ok_or_else(missing)?;
-        let parse = |line: &str| {
-            let mut material = KeyMaterial::default();
-            hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut *material.0).ok()?;
-            Some(material)
-        };
         let text = keyfall_disk::decode_text(&bytes).map_err(|cause| self.explain("use", cause))?;
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        match lines.map(parse).collect::<Option<Vec<_>>>() {
-            Some(materials) if !materials.is_empty() => {
-                self.sync().map(|()| RootKeys::new(self.clone(), materials))
-            }
+        match lines.map(Line::parse).collect::<Option<Vec<_>>>() {
+            Some(lines) if !lines.is_empty() => self.sync().map(|()| lines),
             _ => Err(self.explain("use", not_a_key())),
         }
     }
@@ -143,12 +230,10 @@ impl RootKeyFile {
         Ok(bytes.map_err(|error| self.explain("read", error))?.map(Zeroizing::new))
     }
 
-    fn save(&self, materials: &[KeyMaterial]) -> io::Result<()> {
+    fn save<'a>(&self, lines: impl IntoIterator<Item = &'a Line>) -> io::Result<()> {
+        let lines = Vec::from_iter(lines.into_iter().map(Line::text));
         // Sized once, so that growing leaves no copy behind.
-        let mut text = Zeroizing::new(String::with_capacity(materials.len() * 128));
-        for material in materials {
-            text.extend([LINE_PREFIX, &Zeroizing::new(hex::encode(&material.0[..])), "\n"]);
-        }
+        let text = Zeroizing::new(Vec::from_iter(lines.iter().map(|it| it.as_str())).concat());
         let saved = self.writer.replace_file(&self.name, text.as_bytes());
         saved.map_err(|error| self.explain("write", error))
     }
@@ -160,7 +245,7 @@ impl RootKeyFile {
 
 pub struct RootKeys {
     file: RootKeyFile,
-    materials: Vec<KeyMaterial>,
+    entries: Vec<Entry>,
     keys: Vec<RootKey>,
 }
 
@@ -169,8 +254,28 @@ impl RootKeys {
         RootKeyFile::at(path)?.load()
     }
 
-    fn new(file: RootKeyFile, materials: Vec<KeyMaterial>) -> Self {
-        Self { file, keys: materials.iter().map(RootKey::new).collect(), materials }
+    fn new(file: RootKeyFile, entries: Vec<Entry>) -> Self {
+        Self { file, keys: entries.iter().map(|it| RootKey::new(&it.material)).collect(), entries }
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey::of(&self.entries[0].material)
+    }
+
+    pub(crate) fn materials(&self) -> impl Iterator<Item = &KeyMaterial> {
+        self.entries.iter().map(|entry| &entry.material)
+    }
+
+    /// Begins a rotation if the node has adopted a KMS or left it. To wrap the present key would not
+    /// do, since that has been on a disk.
+    pub(crate) async fn match_kms(self) -> io::Result<Self> {
+        let wraps = self.file.kms_for_new_keys().is_some();
+        if wraps == matches!(self.entries[0].line, Line::Wrapped(..)) {
+            return Ok(self);
+        }
+        let key = self.file.draw_key().await?;
+        tracing::info!(wrapped = wraps, "rotating the root key, since [kms] has changed");
+        self.file.clone().run(move || self.with_new_key(key)).await
     }
 
     pub(crate) fn file(&self) -> &RootKeyFile {
@@ -191,26 +296,26 @@ impl RootKeys {
         let file = self.file.present()?;
         let uncached = file.reader.open(&file.name, Access::Cached).and_then(|it| it.drop_cache());
         uncached.map_err(|error| file.explain("read", error))?;
-        let current = self.current().fingerprint();
-        if file.load()?.all().iter().any(|key| key.fingerprint() == current) {
+        let current = self.entries[0].line.text();
+        if file.read_lines()?.iter().any(|line| line.text() == current) {
             return Ok(());
         }
         Err(file.explain("use", io::Error::other("it lacks the key that seals the key files")))
     }
 
     /// Saves a new current key, and keeps the others for the files that are still under them.
-    pub(crate) fn with_new_key(&self) -> io::Result<Self> {
-        self.replaced_by([&[random_material()], &self.materials[..]].concat())
+    pub(crate) fn with_new_key(&self, key: Entry) -> io::Result<Self> {
+        self.replaced_by([&[key], &self.entries[..]].concat())
     }
 
     pub(crate) fn without_old_keys(&self) -> io::Result<Self> {
-        self.replaced_by(self.materials[..1].to_vec())
+        self.replaced_by(self.entries[..1].to_vec())
     }
 
-    fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
+    fn replaced_by(&self, entries: Vec<Entry>) -> io::Result<Self> {
         let file = self.file.present()?;
-        file.save(&materials)?;
-        Ok(Self::new(file, materials))
+        file.save(entries.iter().map(|entry| &entry.line))?;
+        Ok(Self::new(file, entries))
     }
 }
 
@@ -253,8 +358,8 @@ mod tests {
         assert_eq!(Vec::from_iter(volume.synced_image().files().into_keys()), [""; 0]);
     }
 
-    #[test]
-    fn a_link_is_followed_anew_at_each_check_and_rotation() {
+    #[tokio::test]
+    async fn a_link_is_followed_anew_at_each_check_and_rotation() {
         let volume = tempfile::tempdir().unwrap();
         let path = |name| volume.path().join(name);
         fs::create_dir(path("first")).unwrap();
@@ -267,7 +372,7 @@ mod tests {
         assert!(keys.check_saved().is_err());
         symlink("second", path("data")).unwrap();
         keys.check_saved().unwrap();
-        keys.with_new_key().unwrap();
+        keys.with_new_key(keys.file.draw_key().await.unwrap()).unwrap();
         assert_eq!(RootKeys::load(&path("second/root.key")).unwrap().all().len(), 2);
     }
 }

@@ -26,7 +26,10 @@ impl KeyRing {
     /// At every step each key has a file under a key in the root key file, so a crash loses none.
     pub(crate) async fn rotate_root_key(&self) -> io::Result<RootKeyRotated> {
         let _alone = self.0.upkeep.lock().await;
-        let roots = Arc::new(self.on_root_file(RootKeys::with_new_key).await?);
+        let file = self.0.roots.read().await.file().clone();
+        // A slow KMS says nothing against the present root key, so it must not count as a stall.
+        let key = file.draw_key().await?;
+        let roots = Arc::new(self.on_root_file(|roots| roots.with_new_key(key)).await?);
         let fingerprint = roots.current().fingerprint().to_string();
         *self.0.roots.write().await = roots;
         self.mend_files().await?;
@@ -119,7 +122,7 @@ impl KeyRing {
     /// Its volume may hang, so this holds no lock that a new key or an erasure needs. Needs `upkeep`.
     async fn on_root_file<T: Send + 'static>(
         &self,
-        job: fn(&RootKeys) -> io::Result<T>,
+        job: impl FnOnce(&RootKeys) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let roots = self.0.roots.read().await.clone();
         let file = roots.file().clone();

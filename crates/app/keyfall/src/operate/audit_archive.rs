@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
 use keyfall_audit::{Archive, update_chains};
+use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
 use keyfall_proto::operator::Names;
 use serde_json::json;
 
 use super::Session;
-use super::backup::{check_apart_from_nodes, place, voter_config};
+use super::backup::{check_apart_from_nodes, voter_config};
 use crate::client::Api;
 use crate::output;
 

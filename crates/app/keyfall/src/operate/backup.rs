@@ -3,39 +3,37 @@
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
 use std::fs::{File, TryLockError};
-use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::Admins;
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
-use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
+use keyfall_audit::copy_chains;
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
-use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
+use keyfall_keys::{
+    BackupKey, KeyName, KeyPlace, KeySource, RootKeys, create_root_key, live_keys, restore_keys,
+};
 use keyfall_member::{check_volumes, claim_file, read_disk_mark};
+use keyfall_node::backup::{
+    AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
+    place, resolved,
+};
 use keyfall_node::{NodeConfig, claim_data_dir};
-use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::lease::ClusterId;
-use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
+use keyfall_proto::operator::BackupInfo;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
 use rustix::process::geteuid;
 use serde_json::json;
-use tokio::time::timeout;
 
 use super::Session;
 use crate::client::ClientConfig;
 use crate::setup::hosts::check_owner;
 use crate::{exit, output};
-
-const CONTROL_FILE: &str = "control.state";
-/// A voter that missed audit entries fetches them within 10 s.
-const AUDIT_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,6 +52,12 @@ pub enum Command {
         /// Control's state too. Only if every voter has lost its disk; run it for each of them
         #[arg(long)]
         control: bool,
+    },
+    /// Print the public key with which voters keep a backup current by themselves
+    PublicKey {
+        /// Is made if it is missing. Only a restore needs it, so keep it off the nodes' hosts
+        #[arg(long, value_name = "FILE")]
+        backup_key: PathBuf,
     },
     /// List the backups that were made, and say which lack a key or hold a destroyed one
     List,
@@ -87,28 +91,11 @@ pub fn voter_config(path: &Path) -> Result<NodeConfig> {
     Ok(config)
 }
 
-/// How the cluster names a folder on a node's host.
-pub fn place(node: &NodeConfig, dir: &Path) -> String {
-    format!("{}:{}", node.name, dir.components().as_path().display())
-}
-
-/// With links and `..` resolved, as far as the path exists.
-fn resolved(path: &Path) -> Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    let resolve =
-        |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
-    Ok(path.ancestors().find_map(resolve).unwrap_or(path.clone()))
-}
-
-/// A node erases archived chains and destroyed keys from its data directory, whoever put them there.
 pub fn check_apart_from_nodes(dir: &Path, node: &NodeConfig) -> Result<()> {
-    let dir = resolved(dir)?;
-    if dir.starts_with(resolved(&node.data_dir)?)
-        || dir.is_dir() && read_disk_mark(&RealDisk::read_only(&dir)?)?.is_some()
-    {
-        let dir = dir.display();
+    if belongs_to_a_node(dir, node)? {
         return Err(exit::usage(format!(
-            "{dir} is a node's; keep this apart from data directories"
+            "{} is a node's; keep this apart from data directories",
+            resolved(dir)?.display()
         )));
     }
     Ok(())
@@ -118,28 +105,23 @@ fn keys_of(node: &NodeConfig) -> KeyPlace<'_> {
     KeyPlace {
         dir: &node.data_dir,
         sealing_key: node.root_key.as_deref().expect("a voter has one"),
+        kms: node.kms.as_ref(),
     }
 }
 
 impl Places {
     fn backup(&self) -> KeyPlace<'_> {
-        KeyPlace { dir: &self.dir, sealing_key: &self.backup_key }
+        KeyPlace { dir: &self.dir, sealing_key: &self.backup_key, kms: None }
     }
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
         Command::Create { places, offline } => {
-            let had_key = places.backup_key.exists();
-            let created = create(&places, offline, session).await;
-            if !had_key && places.backup_key.exists() {
-                eprintln!(
-                    "Made a new backup key, {}. Only it opens this backup, so check that it is on \
-                     the medium that you meant.",
-                    places.backup_key.display()
-                );
-            }
-            created
+            noting_new_key(&places.backup_key, create(&places, offline, session)).await
+        }
+        Command::PublicKey { backup_key } => {
+            noting_new_key(&backup_key, async { print_public_key(&backup_key, session) }).await
         }
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
@@ -149,6 +131,25 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             session.out.report(&done, || "Certificates and `keyfall status` no longer name it.")
         }
     }
+}
+
+async fn noting_new_key(key: &Path, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let had_key = key.exists();
+    let outcome = command.await;
+    if !had_key && key.exists() {
+        eprintln!(
+            "Made a new backup key, {}. Only it opens this backup, so check that it is on the \
+             medium that you meant.",
+            key.display()
+        );
+    }
+    outcome
+}
+
+fn print_public_key(backup_key: &Path, session: &Session) -> Result<()> {
+    create_root_key(backup_key)?;
+    let key = RootKeys::load(backup_key)?.public_key();
+    session.out.report(&json!({ "public_key": key }), || key.to_string())
 }
 
 async fn list(session: &Session) -> Result<()> {
@@ -205,42 +206,6 @@ fn claim_for_restore(
     Ok((port, lock))
 }
 
-/// A run that overlapped another could write a key after that one had erased it.
-fn lock_folder(dir: &Path) -> Result<File> {
-    let folder = keyfall_disk::create_dir(dir).and_then(|()| File::open(dir));
-    let folder = folder.with_context(|| format!("cannot write in {}", dir.display()))?;
-    match folder.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!(
-            "another `keyfall backup create` is at work in {}; run this again once it has ended",
-            dir.display()
-        ),
-        Err(TryLockError::Error(error)) => {
-            eprintln!("Cannot lock {} ({error}), so let no two runs overlap.", dir.display());
-        }
-        Ok(()) => {}
-    }
-    Ok(folder)
-}
-
-fn check_may_replace(Backup(earlier): &Backup, Backup(later): &Backup, dir: &Path) -> Result<()> {
-    let shown = dir.display();
-    ensure!(
-        earlier.cluster == later.cluster,
-        "{shown} is another cluster's backup; give another folder"
-    );
-    ensure!(
-        earlier.progress().is_comparable_to(later.progress()),
-        "the backup in {shown} is too old to show whether this node knows more, and is unchanged; \
-             give another folder"
-    );
-    ensure!(
-        !earlier.is_later_than(later),
-        "the backup in {shown} is newer than what this node knows, and is unchanged; restore from \
-             it as it is, or give another folder"
-    );
-    Ok(())
-}
-
 async fn create(places: &Places, offline: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
@@ -254,84 +219,28 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     if offline {
         check_volumes(&RealDisk::read_only(&data_dir)?, &config.name, config.kind)?;
     }
-    let _only_run = lock_folder(&dir)?;
+    let mut folder = Folder::lock(&config, &dir)?;
+    folder.is_node_stopped = offline;
+    if let Some(error) = &folder.lock_error {
+        eprintln!("Cannot lock {} ({error}), so let no two runs overlap.", dir.display());
+    }
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
-    let (mut backup, is_registered) = if offline {
+    let (backup, is_registered) = if offline {
         (keyfall_control::salvage(Arc::new(RealDisk::read_only(&data_dir)?)).await?, false)
     } else {
         let begin = BeginBackup { place: place.clone() };
         let answer: ControlBackup = session.api()?.post("/backup", &begin).await?;
         (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)
     };
-    let (shown, file) = (dir.display(), dir.join(CONTROL_FILE));
-    let (earlier, is_damaged) = match load_control(&dir) {
-        Err(error) if is_damage(&error) => (None, true),
-        loaded => (loaded?, false),
-    };
-    if let Some(earlier) = &earlier {
-        check_may_replace(earlier, &backup, &dir)?;
-    }
-    let has_state = earlier.is_some();
-    check_is_there(&dir, &place, &backup)?;
-    // Control may have come from an older backup.
-    let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
-    backup.0.note_own_backup(&place, BackupStep::Begin)?;
-
-    // What a state refers to is there before it, and stays until it is replaced. So the folder can
-    // be restored wherever this stops.
-    let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
-    let may_have_forgotten = |key: &KeyName| {
-        let is_unknown = |newer| !was_made_in_vain(key, newer, &backup);
-        (is_damaged || newer.as_ref().is_some_and(is_unknown)) && !destroyed(key)
-    };
-    let lacking =
-        back_up_keys(keys_of(&config), places.backup(), &live, may_have_forgotten).await?;
-    // No later run would find a key that all have lost.
-    let may_come = |key: &&KeyName| !offline && !backup.0.has_lost_key(key.tenant, key.version);
-    if let Some(KeyName { version, fingerprint, .. }) = lacking.iter().find(may_come) {
-        bail!(
-            "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
-             just now; check that the node is up, see `keyfall status`, and run this again"
-        );
-    }
-    let audit = copy_certified_audit(&data_dir, &dir, &backup).await;
-    if audit.is_err() && !has_state {
-        backup.save(&file)?;
-    }
-    let audit = audit.with_context(|| {
-        format!(
-            "{shown} has the keys, but its update ended at the audit; run this again, or \
-             give another folder"
-        )
-    })?;
-    if let Some(newer) = newer {
-        newer.save(&dir.join(format!("{CONTROL_FILE}.{}", newer.0.view.revision)))?;
-    }
-    // A gap in the audit must not stand in the way of backing up the rest.
-    backup.save(&file)?;
-    let erased = erase_from_backup(&dir, &destroyed).await?;
-    let revision = backup.0.view.revision;
-    if lacking.is_empty() {
-        backup.0.note_own_backup(&place, BackupStep::Finish(revision))?;
-        backup.save(&file)?;
-    }
-    if is_registered && lacking.is_empty() {
-        let finish = EndBackup { place, finished_at_revision: Some(revision) };
+    let (keys, key) = (KeySource::Files(keys_of(&config)), BackupKey::File(&places.backup_key));
+    let updated = folder.update(backup, keys, key, AuditPass::Whole).await?;
+    if is_registered && updated.revision.is_some() {
+        let finish = EndBackup { place, finished_at_revision: updated.revision };
         session.api()?.post::<Done>("/backups", &finish).await?;
     }
-    let mut gaps = Vec::from_iter((!lacking.is_empty()).then(|| {
-        let lacking = output::list(lacking.iter().map(|key| key.fingerprint));
-        format!("It lacks the keys {lacking}; restore it, and then those from another.")
-    }));
-    gaps.extend(audit_gaps(&audit, &backup).map(|gaps| {
-        format!(
-            "It lacks audit entries: {gaps}. Check that this node is a voter and is up, run `keyfall \
-             audit verify`, and run this again."
-        )
-    }));
-    ensure!(gaps.is_empty(), "the backup has all that this node can give. {}", gaps.join(" "));
-    let (count, entries) = (live.len(), audit.entries.values().sum::<u64>());
+    updated.check_whole()?;
+    let Updated { keys: count, erased_keys: erased, audit_entries: entries, .. } = updated;
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
             "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\
@@ -341,62 +250,9 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     })
 }
 
-/// A new backup would take the place of the one in control's list, which may only be out of sight.
-fn check_is_there(dir: &Path, place: &str, Backup(state): &Backup) -> Result<()> {
-    let was_made_here = |known: &BackupInfo| known.place == place && known.finished_at.is_some();
-    ensure!(
-        dir.join("keys").exists() || !state.backup_infos().iter().any(was_made_here),
-        "{} lacks the backup that was made there. Mount it, or give another folder. If it is \
-         destroyed, run `keyfall backup forget {}` first",
-        dir.display(),
-        quoted(place)
-    );
-    Ok(())
-}
-
-fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
-    let state = state.clone();
-    move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
-}
-
 fn committed_keys(Backup(state): &Backup) -> Vec<KeyName> {
     let is_committed = |key: &KeyName| state.sure_key(key.tenant, key.version).is_some();
     live_keys(&state.view).into_iter().filter(is_committed).collect()
-}
-
-/// The folder's own state does not vouch for the key, and control has given its number to another.
-fn was_made_in_vain(key: &KeyName, Backup(folder): &Backup, Backup(control): &Backup) -> bool {
-    let KeyName { tenant, version, fingerprint } = *key;
-    folder.sure_key(tenant, version) != Some(fingerprint)
-        && control.sure_key(tenant, version).is_some_and(|real| real != fingerprint)
-}
-
-fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
-    state
-        .certified_heads
-        .values()
-        .filter(|head| !state.view.has_archived(&head.chain, head.entries))
-}
-
-/// An entry is committed on any two key nodes, so this one may get it later. Waits a while for all
-/// that the backup's certificates name.
-async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> io::Result<Copied> {
-    // A chain that cannot be read is named by the copying.
-    _ = timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, certified_heads(backup))).await;
-    update_chains(data_dir, dir, &[])
-}
-
-/// Names the entries that damage has cost, and those of the backup's certificates that are not there.
-fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
-    let is_kept = |it: &&AuditProblem| !backup.0.view.has_archived(&it.chain, it.entry);
-    let damaged = copied.problems.iter().filter(is_kept);
-    let damaged = damaged.map(|problem| format!("{problem}, which ends that chain"));
-    let absent = certified_heads(backup).filter_map(|ChainHead { chain, entries, .. }| {
-        let first = copied.entries.get(chain).unwrap_or(&0) + 1;
-        (first <= *entries)
-            .then(|| format!("a certificate names entries {first} to {entries} of chain {chain}"))
-    });
-    Some(damaged.chain(absent).collect::<Vec<_>>().join("; ")).filter(|gaps| !gaps.is_empty())
 }
 
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
@@ -523,13 +379,4 @@ fn lacking_keys(keys: &[KeyName]) -> Option<String> {
              another backup, without --control."
         )
     })
-}
-
-fn is_damage(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::InvalidData)
-}
-
-fn load_control(dir: &Path) -> Result<Option<Backup>> {
-    let path = dir.join(CONTROL_FILE);
-    Backup::load(&path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -191,6 +191,8 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
         data_dir: node.data_dir.clone().into(),
         identity_dir: IDENTITY_DIR.into(),
         root_key: on_key_node("root.key"),
+        kms: None,
+        backup: None,
         genesis: founds.then(|| GENESIS_FILE.into()),
         admin: AdminConfig {
             listen: node.listen(node.admin_port()),

@@ -175,6 +175,15 @@ impl Cluster {
     }
 
     /// The state of each of the tenant's key versions, from the first.
+    /// The advice of each problem or warning of this kind in `keyfall status`.
+    pub fn problems(&self, kind: &str) -> Vec<String> {
+        let said = self.command("status --json").output().unwrap().stdout;
+        let status: Value = serde_json::from_slice(&said).unwrap();
+        let all =
+            ["problems", "warnings"].into_iter().flat_map(|it| status[it].as_array().unwrap());
+        all.filter(|problem| problem["kind"] == kind).map(|it| it["advice"].to_string()).collect()
+    }
+
     pub fn key_states(&self, tenant: &str) -> Vec<String> {
         let keys = self.json(&format!("key list {tenant}"));
         keys.as_array().unwrap().iter().map(|key| key["state"].as_str().unwrap().into()).collect()

@@ -56,6 +56,31 @@ pub struct BackupInfo {
     pub holds_destroyed_keys: bool,
 }
 
+/// A backup that a voter keeps current by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptBackup {
+    pub place: String,
+    pub health: BackupHealth,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupHealth {
+    Working,
+    /// An update has run for long, so its folder may hang.
+    Slow,
+    Failing(String),
+}
+
+/// Differs between two states of control if a backup of the earlier one should soon be updated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    pub newest_key: Revision,
+    /// Each order and each destruction is one.
+    pub actions: u64,
+    /// How many destructions await their certificate.
+    pub uncertified: usize,
+}
+
 /// These chains are safe in `place`, as far as their heads, so key nodes may erase them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArchiveAudit {

@@ -72,22 +72,10 @@ pub async fn back_up_control(caller: Caller, body: axum::body::Bytes) -> Answer<
         let begin = RecordBackup { order: caller.order(), place, step: BackupStep::Begin };
         let Json(()) = caller.control(begin).await?;
     }
-    let state = read_state(&caller).await?;
+    let state = caller.member()?.read_control_state().await?;
     let registered = place.is_some();
     note(&caller, "backup", place.unwrap_or_default()).await?;
     Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state), registered }))
-}
-
-async fn read_state(caller: &Caller) -> Result<Vec<u8>, ApiError> {
-    let (id, mut state) = (Order::by("").id, Vec::new());
-    loop {
-        let Json(piece) =
-            caller.control(ReadControlState { id, offset: state.len() as u64 }).await?;
-        state.extend(piece.bytes);
-        if state.len() as u64 >= piece.total_bytes {
-            return Ok(state);
-        }
-    }
 }
 
 pub async fn backups(caller: Caller) -> Answer<Vec<BackupInfo>> {

@@ -11,8 +11,8 @@ use keyfall_proto::keys::{
     KeyHolder, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
 };
 use keyfall_proto::operator::{
-    ArchiveAudit, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
-    SignCertificate, StatePiece,
+    ArchiveAudit, Changes, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState,
+    RecordBackup, SignCertificate, StatePiece,
 };
 use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId};
 use tokio::time::{sleep, timeout};
@@ -27,11 +27,21 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(5);
 const MAX_PLACE_BYTES: usize = 4096;
 const PIECE_BYTES: usize = 4 << 20;
 const KEEP_COPY_FOR: Duration = Duration::from_mins(2);
+/// Only for a repeat of the last call. Voters may each take a copy every second.
+const KEEP_READ_COPY_FOR: Duration = Duration::from_secs(5);
 
 /// Keys that a majority of voters holds, and that nothing uses yet.
 pub(super) struct Prepared {
     pub fingerprints: Vec<Fingerprint>,
     holders: Vec<KeyHolder>,
+}
+
+impl super::Control {
+    /// Returns a look at this node's own replica, which asks no other node.
+    pub fn changes(&self) -> impl Fn() -> Changes + use<> {
+        let service = self.service.subscribe();
+        move || service.borrow().replica.state().changes()
+    }
 }
 
 impl Service {
@@ -182,11 +192,7 @@ impl Service {
             let backup = Backup(self.read().await?);
             let encoded = self.replica.compute(move || Bytes::from(backup.encode())).await;
             self.state_copies.lock().entry(id).or_insert(encoded);
-            let service = self.clone();
-            self.spawn(async move {
-                sleep(KEEP_COPY_FOR).await;
-                service.state_copies.lock().remove(&id);
-            });
+            self.drop_state_copy(id, KEEP_COPY_FOR);
         }
         let copy = self.state_copies.lock().get(&id).cloned();
         let Some(copy) = copy.filter(|copy| offset <= copy.len() as u64) else {
@@ -194,6 +200,17 @@ impl Service {
             return Err(ControlError::Unavailable("control's leader has changed".into()));
         };
         let bytes = copy.slice(offset as usize..copy.len().min(offset as usize + PIECE_BYTES));
+        if offset as usize + bytes.len() == copy.len() {
+            self.drop_state_copy(id, KEEP_READ_COPY_FOR);
+        }
         Ok(StatePiece { bytes, total_bytes: copy.len() as u64 })
+    }
+
+    fn drop_state_copy(self: &Arc<Self>, id: u64, after: Duration) {
+        let service = self.clone();
+        self.spawn(async move {
+            sleep(after).await;
+            service.state_copies.lock().remove(&id);
+        });
     }
 }

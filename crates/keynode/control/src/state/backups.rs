@@ -1,7 +1,7 @@
 //! Which backups exist, and whether each lacks a key or still holds a destroyed one.
 
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{BackupInfo, BackupStep, Order, RecordBackup};
+use keyfall_proto::operator::{BackupInfo, BackupStep, Changes, Order, RecordBackup};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{
     Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
@@ -22,6 +22,12 @@ pub struct BackupRecord {
     is_open: bool,
     /// The latest destruction of a key that it may hold.
     destruction: Revision,
+}
+
+impl BackupRecord {
+    fn holds_destroyed_keys(&self) -> bool {
+        self.revision < self.destruction
+    }
 }
 
 /// Orders states by age.
@@ -45,13 +51,18 @@ impl Progress {
 }
 
 impl State {
+    pub fn changes(&self) -> Changes {
+        let (newest_key, actions) = (self.newest_key_revision(), self.progress().actions);
+        Changes { newest_key, actions, uncertified: self.uncertified.len() }
+    }
+
     pub fn backup_infos(&self) -> Vec<BackupInfo> {
         let newest_key = self.newest_key_revision();
         let info = |(place, record): (&String, &BackupRecord)| BackupInfo {
             place: place.clone(),
             finished_at: record.finished_at,
             lacks_keys: record.revision < newest_key,
-            holds_destroyed_keys: record.revision < record.destruction,
+            holds_destroyed_keys: record.holds_destroyed_keys(),
         };
         self.backups.iter().map(info).collect()
     }
@@ -105,7 +116,7 @@ impl State {
 
     /// For the copy of the state that goes into that backup, which no command reaches.
     pub fn note_own_backup(&mut self, place: &str, step: BackupStep) -> ControlResult<()> {
-        self.record_backup(RecordBackup {
+        self.take_backup_step(RecordBackup {
             order: Order::by(CLUSTER_ACTOR),
             place: place.into(),
             step,
@@ -120,6 +131,21 @@ impl State {
     }
 
     pub(super) fn record_backup(&mut self, record: RecordBackup) -> ControlResult<()> {
+        let (actor, place) = (record.order.actor.clone(), record.place.clone());
+        let holds_destroyed =
+            |state: &Self| state.backups.get(&place).map(BackupRecord::holds_destroyed_keys);
+        let before = holds_destroyed(self);
+        self.take_backup_step(record)?;
+        // Certificates name this backup as holding their keys, and only this entry says that it ended.
+        if (before, holds_destroyed(self)) == (Some(true), Some(false))
+            && self.format() >= FormatVersion::V5
+        {
+            self.audit(&actor, "erase-from-backup", About::Cluster, place);
+        }
+        Ok(())
+    }
+
+    fn take_backup_step(&mut self, record: RecordBackup) -> ControlResult<()> {
         let RecordBackup { order, place, step } = record;
         match (step, self.backups.get_mut(&place)) {
             (BackupStep::Begin, Some(record)) => record.is_open = true,

@@ -61,12 +61,14 @@ pub(super) enum Subject {
     SeveralTenants,
     Node(NodeId),
     Cluster,
+    Backups,
 }
 
 impl Subject {
     pub fn of(command: &Command) -> Self {
         match (command, &command.tenants()[..]) {
             (Command::ChangeNode { node, .. }, _) => Self::Node(*node),
+            (Command::Keys(KeyCommand::Backup(_)), _) => Self::Backups,
             (_, []) => Self::Cluster,
             (_, [tenant]) => Self::Tenant(*tenant),
             _ => Self::SeveralTenants,

@@ -421,6 +421,8 @@ impl Node {
             data_dir: "data".into(),
             identity_dir: "identity".into(),
             root_key: None,
+            kms: None,
+            backup: None,
             genesis: None,
             admin: AdminConfig { listen, tokens: None },
             s3: Some(S3Config {

@@ -1,0 +1,268 @@
+//! Bringing a backup's folder up to date. Everything here may block.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
+use keyfall_control::state::Backup;
+use keyfall_disk::{Format, RealDisk};
+use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
+use keyfall_member::read_disk_mark;
+use keyfall_proto::audit::{AuditProblem, ChainHead};
+use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
+use keyfall_types::Revision;
+use tokio::time::timeout;
+
+use crate::NodeConfig;
+
+const CONTROL_FILE: &str = "control.state";
+/// A voter that missed audit entries fetches them within 10 s.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How the cluster names a folder on a node's host.
+pub fn place(node: &NodeConfig, dir: &Path) -> String {
+    format!("{}:{}", node.name, dir.components().as_path().display())
+}
+
+/// With links and `..` resolved, as far as the path exists.
+pub fn resolved(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let resolve =
+        |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
+    Ok(path.ancestors().find_map(resolve).unwrap_or(path.clone()))
+}
+
+/// A node erases archived chains and destroyed keys from its data directory, whoever put them there.
+pub fn belongs_to_a_node(dir: &Path, node: &NodeConfig) -> Result<bool> {
+    let dir = resolved(dir)?;
+    Ok(dir.starts_with(resolved(&node.data_dir)?)
+        || dir.is_dir() && read_disk_mark(&RealDisk::read_only(&dir)?)?.is_some())
+}
+
+/// How much of the folder's audit an update reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AuditPass {
+    NewEntries,
+    /// Also finds and mends damage.
+    Whole,
+}
+
+pub struct Updated {
+    /// That of the state, if the folder has every key of it.
+    pub revision: Option<Revision>,
+    pub keys: usize,
+    pub erased_keys: usize,
+    pub audit_entries: u64,
+    gaps: Vec<String>,
+}
+
+impl Updated {
+    pub fn check_whole(&self) -> Result<()> {
+        let gaps = self.gaps.join(" ");
+        ensure!(gaps.is_empty(), "the backup has all that this node can give. {gaps}");
+        Ok(())
+    }
+}
+
+/// A backup's folder, which no other run can change meanwhile.
+pub struct Folder {
+    dir: PathBuf,
+    place: String,
+    data_dir: PathBuf,
+    /// A node that runs fetches the keys that it lacks.
+    pub is_node_stopped: bool,
+    /// Some file systems have no locks.
+    pub lock_error: Option<io::Error>,
+    _lock: File,
+}
+
+impl Folder {
+    /// A run that overlapped another could write a key after that one had erased it.
+    pub fn lock(node: &NodeConfig, dir: &Path) -> Result<Self> {
+        let lock = keyfall_disk::create_dir(dir).and_then(|()| File::open(dir));
+        let lock = lock.with_context(|| format!("cannot write in {}", dir.display()))?;
+        let lock_error = match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!(
+                "a voter or another `keyfall backup create` is at work in {}; run this again once \
+                 it has ended",
+                dir.display()
+            ),
+            Err(TryLockError::Error(error)) => Some(error),
+            Ok(()) => None,
+        };
+        let (place, data_dir) = (place(node, dir), node.data_dir.clone());
+        Ok(Self {
+            dir: dir.into(),
+            place,
+            data_dir,
+            is_node_stopped: false,
+            lock_error,
+            _lock: lock,
+        })
+    }
+
+    /// What a state refers to is there before it, and stays until it is replaced. So the folder can
+    /// be restored wherever this stops.
+    pub async fn update(
+        &self,
+        mut backup: Backup,
+        keys: KeySource<'_>,
+        backup_key: BackupKey<'_>,
+        pass: AuditPass,
+    ) -> Result<Updated> {
+        let Self { dir, place, .. } = self;
+        let (shown, file) = (dir.display(), dir.join(CONTROL_FILE));
+        let (earlier, is_damaged) = match load_control(dir) {
+            Err(error) if is_damage(&error) => (None, true),
+            loaded => (loaded?, false),
+        };
+        if let Some(earlier) = &earlier {
+            check_may_replace(earlier, &backup, dir)?;
+        }
+        let has_state = earlier.is_some();
+        check_is_there(dir, place, &backup)?;
+        // Control may have come from an older backup.
+        let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
+        backup.0.note_own_backup(place, BackupStep::Begin)?;
+
+        let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
+        let may_have_forgotten = |key: &KeyName| {
+            let is_unknown = |newer| !was_made_in_vain(key, newer, &backup);
+            (is_damaged || newer.as_ref().is_some_and(is_unknown)) && !destroyed(key)
+        };
+        let lacking = back_up_keys(keys, dir, backup_key, &live, may_have_forgotten).await?;
+        // No later run would find a key that all have lost.
+        let may_come = |key: &&KeyName| {
+            !self.is_node_stopped && !backup.0.has_lost_key(key.tenant, key.version)
+        };
+        if let Some(KeyName { version, fingerprint, .. }) = lacking.iter().find(may_come) {
+            bail!(
+                "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
+                 just now; check that the node is up, see `keyfall status`, and run this again"
+            );
+        }
+        let audit = self.copy_certified_audit(&backup, pass).await;
+        if audit.is_err() && !has_state {
+            backup.save(&file)?;
+        }
+        let audit = audit.with_context(|| {
+            format!(
+                "{shown} has the keys, but its update ended at the audit; run this again, or \
+                 give another folder"
+            )
+        })?;
+        if let Some(newer) = newer {
+            newer.save(&dir.join(format!("{CONTROL_FILE}.{}", newer.0.view.revision)))?;
+        }
+        // A gap in the audit must not stand in the way of backing up the rest.
+        backup.save(&file)?;
+        let erased_keys = erase_from_backup(dir, &destroyed).await?;
+        let revision = lacking.is_empty().then_some(backup.0.view.revision);
+        if let Some(revision) = revision {
+            backup.0.note_own_backup(place, BackupStep::Finish(revision))?;
+            backup.save(&file)?;
+        }
+        let mut gaps = Vec::from_iter((!lacking.is_empty()).then(|| {
+            let lacking = Vec::from_iter(lacking.iter().map(|key| key.fingerprint.to_string()));
+            format!(
+                "It lacks the keys {}; restore it, and then those from another.",
+                lacking.join(", ")
+            )
+        }));
+        gaps.extend(audit_gaps(&audit, &backup).map(|gaps| {
+            format!(
+                "It lacks audit entries: {gaps}. Check that this node is a voter and is up, run `keyfall \
+                 audit verify`, and run this again."
+            )
+        }));
+        let audit_entries = audit.entries.values().sum();
+        Ok(Updated { revision, keys: live.len(), erased_keys, audit_entries, gaps })
+    }
+
+    /// An entry is committed on any two key nodes, so this one may get it later. Waits a while for all
+    /// that the backup's certificates name.
+    async fn copy_certified_audit(&self, backup: &Backup, pass: AuditPass) -> io::Result<Copied> {
+        // A chain that cannot be read is named by the copying.
+        _ = timeout(AUDIT_PATIENCE, wait_for_heads(&self.data_dir, certified_heads(backup))).await;
+        match pass {
+            AuditPass::NewEntries => copy_chains(&self.data_dir, &self.dir),
+            AuditPass::Whole => update_chains(&self.data_dir, &self.dir, &[]),
+        }
+    }
+}
+
+fn check_may_replace(Backup(earlier): &Backup, Backup(later): &Backup, dir: &Path) -> Result<()> {
+    let shown = dir.display();
+    ensure!(
+        earlier.cluster == later.cluster,
+        "{shown} is another cluster's backup; give another folder"
+    );
+    ensure!(
+        earlier.progress().is_comparable_to(later.progress()),
+        "the backup in {shown} is too old to show whether this node knows more, and is unchanged; \
+             give another folder"
+    );
+    ensure!(
+        !earlier.is_later_than(later),
+        "the backup in {shown} is newer than what this node knows, and is unchanged; restore from \
+             it as it is, or give another folder"
+    );
+    Ok(())
+}
+
+/// A new backup would take the place of the one in control's list, which may only be out of sight.
+fn check_is_there(dir: &Path, place: &str, Backup(state): &Backup) -> Result<()> {
+    let was_made_here = |known: &BackupInfo| known.place == place && known.finished_at.is_some();
+    ensure!(
+        dir.join("keys").exists() || !state.backup_infos().iter().any(was_made_here),
+        "{} lacks the backup that was made there. Mount it, or give another folder. If it is \
+         destroyed, run `keyfall backup forget {}` first",
+        dir.display(),
+        quoted(place)
+    );
+    Ok(())
+}
+
+pub fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
+    let state = state.clone();
+    move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
+}
+
+/// The folder's own state does not vouch for the key, and control has given its number to another.
+fn was_made_in_vain(key: &KeyName, Backup(folder): &Backup, Backup(control): &Backup) -> bool {
+    let KeyName { tenant, version, fingerprint } = *key;
+    folder.sure_key(tenant, version) != Some(fingerprint)
+        && control.sure_key(tenant, version).is_some_and(|real| real != fingerprint)
+}
+
+fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
+    state
+        .certified_heads
+        .values()
+        .filter(|head| !state.view.has_archived(&head.chain, head.entries))
+}
+
+/// Names the entries that damage has cost, and those of the backup's certificates that are not there.
+pub fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
+    let is_kept = |it: &&AuditProblem| !backup.0.view.has_archived(&it.chain, it.entry);
+    let damaged = copied.problems.iter().filter(is_kept);
+    let damaged = damaged.map(|problem| format!("{problem}, which ends that chain"));
+    let absent = certified_heads(backup).filter_map(|ChainHead { chain, entries, .. }| {
+        let first = copied.entries.get(chain).unwrap_or(&0) + 1;
+        (first <= *entries)
+            .then(|| format!("a certificate names entries {first} to {entries} of chain {chain}"))
+    });
+    Some(damaged.chain(absent).collect::<Vec<_>>().join("; ")).filter(|gaps| !gaps.is_empty())
+}
+
+pub fn is_damage(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::InvalidData)
+}
+
+pub fn load_control(dir: &Path) -> Result<Option<Backup>> {
+    let path = dir.join(CONTROL_FILE);
+    Backup::load(&path).with_context(|| format!("cannot read {}", path.display()))
+}
