@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: The loss of one zone would stop some requests, or leave one copy
           advice: Bring the missing zone back, or add nodes in a third. `keyfall status` says how much is at risk.
+      - alert: KeyfallAuditWaits
+        expr: max(keyfall_cluster_problems{kind="audit-waits"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A key voter may lack audit entries, so listings, certificates and evictions can wait
+          advice: "`keyfall status` names the voters that it must fetch them from."
       - alert: KeyfallNoBackup
         expr: max(keyfall_cluster_problems{kind="no-backup"}) > 0
         for: 15m

@@ -96,11 +96,14 @@ class Lab(Cluster):
 
     # Starting and stopping
 
-    def plan(self, *settings: str, zones: str = "abc", host: str = "127.0.0.1") -> None:
-        """Writes the configs of three voters, and of a storage node for each letter."""
+    def plan(
+        self, *settings: str, zones: str = "abc", host: str = "127.0.0.1", voters: int = 3
+    ) -> None:
+        """Writes the configs of the voters, and of a storage node for each letter."""
         run(
             *(os.environ["KEYFALL"], "init", "--dir", self.directory, "--data-dir", "data"),
-            *("--no-s3-tls", "--key", *[host] * 3, "--storage", *[f"{host}@{z}" for z in zones]),
+            *("--no-s3-tls", "--key", *[host] * voters),
+            *("--storage", *[f"{host}@{z}" for z in zones]),
             *(f"--set={setting}" for setting in settings),
         )
 
@@ -108,8 +111,8 @@ class Lab(Cluster):
         run(os.environ["KEYFALL"], "dev", "up", "--dir", self.directory, env=env)
         self.settle()
 
-    def found(self, *settings: str, zones: str = "abc") -> None:
-        self.plan(*settings, zones=zones)
+    def found(self, *settings: str, zones: str = "abc", voters: int = 3) -> None:
+        self.plan(*settings, zones=zones, voters=voters)
         self.up()
 
     def settle(self) -> None:

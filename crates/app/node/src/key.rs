@@ -90,7 +90,7 @@ impl KeyParts {
         };
         let joined = tokio::select! {
             biased;
-            joined = join(&net, config, host.genesis, host.memory, host.on_control, &ring) => joined,
+            joined = join(&net, config, host.genesis, host.memory.clone(), host.on_control, &ring) => joined,
             () = ring.wait_until_it_has_left(&voters) => Err(Evicted.into()),
         };
         let (control, member) = match joined {
@@ -100,7 +100,7 @@ impl KeyParts {
             joined => joined?,
         };
         let reserve = reserve.keep_for(member.clone());
-        let audit = Audit::start(net.clone(), member.clone(), data).await?;
+        let audit = Audit::start(net.clone(), member.clone(), data, host.memory).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
         member.start_renewing();
         Ok(Self { control, member, keys, _reserve: reserve })

@@ -172,11 +172,16 @@ pub struct CheckRemaining {
     pub leaving: NodeId,
 }
 
+/// An operator has skipped this voter's recovery, so it waits for no silent voter's entries. Control
+/// asks its own node. The reply says whether it was waiting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipAuditWait;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditReport {
     pub chains: u64,
     pub entries: u64,
-    /// Names of the voters whose copies were read.
+    /// Names of the voters whose copies were read, and have all that they acknowledged.
     pub checked: Vec<String>,
     pub unreachable: Vec<String>,
     pub problems: Vec<AuditProblem>,
@@ -223,5 +228,6 @@ requests! {
     ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];
     NewestAudit => Result<Vec<AuditLine>, KeyError>, "audit.newest", Background, [Key];
     VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
+    SkipAuditWait => bool, "audit.skip-wait", Foreground, [Key];
     CheckRemaining => Result<AuditReport, KeyError>, "audit.check-remaining", Background, [Key];
 }

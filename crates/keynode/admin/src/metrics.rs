@@ -25,13 +25,14 @@ use crate::Node;
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 /// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 9] = [
+const ALERTED_PROBLEMS: [&str; 10] = [
     "node-limping",
     "no-quorum",
     "names-withheld",
     "repair-waits",
     "eviction-waits",
     "job-waits",
+    "audit-waits",
     "zones-shared",
     "no-backup",
     "order-unstored",

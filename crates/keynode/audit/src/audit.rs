@@ -10,7 +10,7 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
     AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining, CloseChain,
-    ListAudit, NewestAudit, OperatorAction, RecordActions, VerifyAudit,
+    ListAudit, NewestAudit, OperatorAction, RecordActions, SkipAuditWait, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Names;
@@ -22,10 +22,11 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::author::Author;
-use crate::entry::{Counted, Filed, Release, Share, file_action, own_action};
-use crate::library::{FOLDER, Library};
+use crate::entry::{Counted, Filed, Release, Share, file_action, node_name, own_action};
+use crate::library::Library;
 use crate::listed::Listings;
 use crate::peers::{AllTips, Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
+use crate::recovery::have_all_committed;
 use crate::{heads, list};
 
 /// Refusals are recorded at once, but a flood of them at most this often.
@@ -34,6 +35,7 @@ const ROUTINE_COUNTS_EVERY: Duration = Duration::from_mins(15);
 const MAX_COUNTERS: usize = 100_000;
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
 const STOP_LIMIT: Duration = Duration::from_millis(500);
+const CLOSE_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Audit(Arc<Inner>);
@@ -49,11 +51,16 @@ struct Inner {
 
 impl Audit {
     /// `data` is the node's data directory. The audit keeps its files in the folder `audit` there.
-    pub async fn start(net: Net, member: Member, data: Arc<dyn Disk>) -> io::Result<Self> {
-        let disk = data.clone().run(Queue::Writes, move || data.folder(FOLDER)).await?;
+    /// `memory` outlives the process, and holds the restart proof.
+    pub async fn start(
+        net: Net,
+        member: Member,
+        data: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
+    ) -> io::Result<Self> {
         let audit = Self(Arc::new(Inner {
             author: Arc::new(Author::new(net.clone(), member.clone())),
-            library: Library::open(net, member, disk).await?,
+            library: Library::open(net, member, data, memory).await?,
             counts: Mutex::default(),
             listings: Arc::default(),
             refused: Notify::new(),
@@ -127,12 +134,18 @@ impl Audit {
         self.0.library.level_with.subscribe()
     }
 
+    /// The nodes that this voter must fetch from before its copies count.
+    pub fn awaited(&self) -> watch::Receiver<BTreeSet<NodeId>> {
+        self.0.library.awaited.subscribe()
+    }
+
     pub async fn stop(&self) {
         self.write_counts(|_| true);
         let last = vec![self.own_action("stop", String::new())];
         // If the other key nodes stopped first, they fetch these entries from here later.
         let _ = timeout(STOP_LIMIT, self.0.author.commit(last)).await;
         self.0.stopped.cancel();
+        _ = timeout(CLOSE_LIMIT, self.0.library.close()).await;
     }
 
     fn write_counts(&self, due: impl Fn(&Counted) -> bool) {
@@ -188,16 +201,19 @@ impl Audit {
         Err(KeyError::Unavailable(causes.join("; ")))
     }
 
-    /// Every committed entry is on one of any half of the voters.
     async fn fetch_all_committed(&self) -> Answer<&Library> {
         let library = &self.0.library;
         let level = library.fetch_missing().await;
-        if (level + 1) * 2 < library.member.view().key_voters().count() {
-            return Err("it may lack audit entries, as its disk takes none or too few voters \
-                        answer; see `keyfall status`"
-                .into());
+        let view = library.member.view();
+        if have_all_committed(&view, &level) {
+            return Ok(library);
         }
-        Ok(library)
+        let awaited = Vec::from_iter(library.awaited.borrow().iter().map(|id| node_name(&view, *id)));
+        let why = match awaited.is_empty() {
+            true => ", as its disk takes none or too few voters with all of theirs answer".into(),
+            false => format!(" until it has fetched from {}", awaited.join(", ")),
+        };
+        Err(format!("it may lack audit entries{why}; see `keyfall status`"))
     }
 
     async fn list_copies(&self, asked: ListAudit) -> Answer<AuditPage> {
@@ -219,8 +235,9 @@ impl Audit {
 
     async fn verify(&self, asked: VerifyAudit) -> Result<AuditReport, KeyError> {
         let report = self.0.library.verify(asked).await;
-        if report.checked.is_empty() {
-            return Err(KeyError::unavailable("no voter could check its copy of the audit"));
+        if report.checked.is_empty() && report.problems.is_empty() && report.repaired.is_empty() {
+            let why = "no voter could check a complete copy of the audit; see `keyfall status`";
+            return Err(KeyError::unavailable(why));
         }
         let repairs = report
             .repaired
@@ -247,11 +264,9 @@ impl Audit {
             Ok(audit.0.library.check_remaining(leaving).await)
         });
         self.on(async |audit, asked: Append| audit.0.library.take(asked).await);
-        self.on(async |audit, AllTips| {
-            let library = &audit.0.library;
-            (!library.copies().iter().any(|copy| copy.is_unread())).then(|| library.tips())
-        });
-        self.on(async |audit, Tips| Ok(audit.0.library.tips()));
+        self.on(async |audit, asked: AllTips| audit.0.library.tell_all_tips(asked).await);
+        self.on(async |audit, asked: Tips| audit.0.library.tell_tips(&asked));
+        self.on(async |audit, SkipAuditWait| audit.0.library.skip_wait());
         self.on(async |audit, FromCopies(asked): FromCopies<ListAudit>| {
             audit.list_copies(asked).await
         });

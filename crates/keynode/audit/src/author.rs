@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::copy::CANNOT_GROW;
 use crate::entry::{Entry, Event, Filed, Share, own_action};
 use crate::frame::{PIECE_BYTES, Tip};
-use crate::peers::{Append, ask};
+use crate::peers::{Append, Starts, Synced, ask, starts_in};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,6 +81,8 @@ struct Tail {
     bytes: Vec<u8>,
     /// How much each holder has synced.
     synced: BTreeMap<NodeId, u64>,
+    /// The latest that any holder has named.
+    starts: Starts,
     committed_bytes: u64,
     /// Each with the chain's length after it.
     uncommitted: VecDeque<(u64, Filed)>,
@@ -102,6 +104,7 @@ impl Tail {
             chain,
             bytes,
             synced,
+            starts: Starts::new(),
             committed_bytes,
             uncommitted,
             queued,
@@ -180,8 +183,18 @@ impl Tail {
     }
 
     /// Returns how many entries are committed.
-    fn handle_synced(&mut self, holders: &Holders, holder: NodeId, length: u64) -> u64 {
-        self.synced.insert(holder, length);
+    fn handle_synced(&mut self, holders: &Holders, holder: NodeId, synced: Synced) -> u64 {
+        // A node that restarts may lose an entry, and then catch up from others that have yet to sync
+        // it. Those know of the restart, so their word never joins that of its earlier start.
+        for (&node, &start) in &synced.starts {
+            if self.starts.get(&node) < Some(&start) {
+                self.starts.insert(node, start);
+                self.synced.remove(&node);
+            }
+        }
+        if synced.starts.get(&holder).is_none_or(|start| *start == self.starts[&holder]) {
+            self.synced.insert(holder, synced.bytes);
+        }
         let lengths = holders.nodes.iter().filter_map(|node| self.synced.get(node).copied());
         let reached = holders.reached(lengths.collect(), |length| *length).unwrap_or(0);
         self.committed_bytes = self.committed_bytes.max(reached);
@@ -266,7 +279,8 @@ impl Author {
             }
             senders.shutdown().await;
             // What a disk acknowledged counts no more once it is replaced.
-            self.tail.lock().synced.clear();
+            let mut tail = self.tail.lock();
+            (tail.synced, tail.starts) = Default::default();
         }
     }
 
@@ -290,9 +304,10 @@ impl Author {
             let (chain, offset) = (append.chain.clone(), append.offset);
             let end = offset + append.piece.len() as u64;
             match ask(&self.net, holder, append, APPEND_TIMEOUT).await {
-                Ok(length) => {
-                    self.handle_synced(&holders, holder, &chain, length.min(end));
-                    if length > offset {
+                Ok(synced) => {
+                    let synced = Synced { bytes: synced.bytes.min(end), ..synced };
+                    self.handle_synced(&holders, holder, &chain, synced);
+                    if self.tail.lock().synced_on(holder) > offset {
                         (backoff, has_warned) = (BACKOFF, false);
                         continue;
                     }
@@ -310,10 +325,14 @@ impl Author {
         }
     }
 
-    fn handle_synced(&self, holders: &Holders, holder: NodeId, chain: &str, length: u64) {
+    fn handle_synced(&self, holders: &Holders, holder: NodeId, chain: &str, synced: Synced) {
         let mut tail = self.tail.lock();
         if tail.chain == chain {
-            let committed = tail.handle_synced(holders, holder, length);
+            if synced.starts.iter().any(|(node, start)| tail.starts.get(node) < Some(start)) {
+                // That node is asked again.
+                self.written.send_replace(());
+            }
+            let committed = tail.handle_synced(holders, holder, synced);
             for (count, now) in
                 [(&self.committed, committed), (&self.kept, tail.kept_by(self.net.me()))]
             {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::author::Holders;
 use crate::frame::Tip;
 use crate::peers::{Append, ask, gather_tips};
+use crate::recovery::have_all_committed;
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -33,8 +34,16 @@ pub(crate) async fn gather(net: &Net, view: &ClusterView) -> Result<Vec<ChainHea
         if answers.len() < holders.needed {
             return Err(KeyError::unavailable("too few voting key nodes answer"));
         }
+        let conditions = answers.iter().map(|(node, held)| (*node, held.condition)).collect();
+        if !have_all_committed(view, &conditions) {
+            if Instant::now() >= given_up_at {
+                return Err(KeyError::unavailable("too few voters are sure to have all entries"));
+            }
+            sleep(LOOK_EVERY).await;
+            continue;
+        }
         let mut by_chain: BTreeMap<&String, Vec<Tip>> = BTreeMap::new();
-        for (chain, tip) in answers.values().flatten() {
+        for (chain, tip) in answers.values().flat_map(|held| &held.tips) {
             by_chain.entry(chain).or_default().push(*tip);
         }
         let wanted: &BTreeMap<String, u64> = wanted.get_or_insert_with(|| {

@@ -2,6 +2,7 @@
 //!
 //! Each start of a key node begins a chain (`author`). Every voter keeps a copy of every chain
 //! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
+//! A voter that may have lost entries (`proof`) counts for nothing until it has them again (`recovery`).
 
 mod archive;
 pub mod attestation;
@@ -17,7 +18,9 @@ mod library;
 mod list;
 mod listed;
 mod peers;
+mod proof;
 pub mod receipt;
+mod recovery;
 mod reserve;
 mod unlabelled;
 mod verify;

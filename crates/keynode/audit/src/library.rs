@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,14 +12,16 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::{Backoff, FormatVersion, NodeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
-use crate::peers::{AllTips, Answer, Append, ReadPiece, ask, gather_tips};
+use crate::peers::{AllTips, Answer, Append, Holdings, ReadPiece, Starts, Synced, Tips, ask, gather_tips, starts_in};
+use crate::proof::{self, Proof};
+use crate::recovery::{self, Condition};
 use crate::reserve::check_space;
 
 pub(crate) const FOLDER: &str = "audit";
@@ -40,10 +43,29 @@ pub(crate) struct Library {
     gap_found: Notify,
     /// The voters whose copies this start had in full when each last answered.
     pub level_with: watch::Sender<BTreeSet<NodeId>>,
+    /// The nodes that this voter must fetch from before its copies count.
+    pub awaited: watch::Sender<BTreeSet<NodeId>>,
+    proof: Arc<Mutex<Proof>>,
+    /// Locked while the proof is stored there.
+    data_dir: Arc<Mutex<Arc<dyn Disk>>>,
+    is_wait_skipped: AtomicBool,
+    /// Kept for each revision, since a large view takes long to search.
+    starts: Mutex<Option<(Revision, Starts)>>,
 }
 
 impl Library {
-    pub async fn open(net: Net, member: Member, disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub async fn open(
+        net: Net,
+        member: Member,
+        data: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
+    ) -> io::Result<Self> {
+        let (data_dir, start) = (data.clone(), member.start());
+        let open = move || {
+            let proof = Proof::open(memory, data.load(proof::FILE).ok().flatten(), start);
+            data.folder(FOLDER).map(|disk| (disk, proof))
+        };
+        let (disk, proof) = data_dir.run(Queue::Writes, open).await?;
         let files = disk.clone();
         let open_all = move || {
             let names = files.list()?;
@@ -59,7 +81,7 @@ impl Library {
             files.sync_dir().map(|()| copies)
         };
         let copies = Mutex::new(disk.run(Queue::Reads, open_all).await?);
-        Ok(Self {
+        let library = Self {
             net,
             member,
             disk,
@@ -68,14 +90,74 @@ impl Library {
             fetching: Default::default(),
             gap_found: Notify::new(),
             level_with: watch::Sender::default(),
-        })
+            awaited: watch::Sender::default(),
+            proof: Arc::new(Mutex::new(proof)),
+            data_dir: Arc::new(Mutex::new(data_dir)),
+            is_wait_skipped: false.into(),
+            starts: Mutex::default(),
+        };
+        library.store_proof().await;
+        Ok(library)
+    }
+
+    /// Acknowledges nothing more, so that the stored proof holds after a reboot.
+    pub async fn close(&self) {
+        self.proof.lock().close();
+        self.store_proof().await;
+    }
+
+    async fn store_proof(&self) {
+        let (proof, data_dir) = (self.proof.clone(), self.data_dir.clone());
+        let store = move || {
+            let data_dir = data_dir.lock();
+            let record = proof.lock().to_store();
+            record.map_or(Ok(()), |record| data_dir.save(proof::FILE, &record))
+        };
+        if self.member.view().format >= FormatVersion::V5
+            && let Err(error) = self.disk.run(Queue::Writes, store).await
+        {
+            tracing::warn!(%error, "cannot store how the audit's chains end");
+        }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let proof = self.proof.lock();
+        let tips = self.tips();
+        Holdings { condition: proof.condition(&tips, &self.member.view()), tips }
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.is_voter(&self.member.view()) && self.holdings().condition != Condition::Complete
+    }
+
+    /// By an operator's order. Says whether this voter was waiting.
+    pub fn skip_wait(&self) -> bool {
+        let waits = self.is_recovering();
+        self.is_wait_skipped.store(waits, Ordering::Relaxed);
+        self.gap_found.notify_one();
+        waits
+    }
+
+    pub fn tell_tips(&self, asked: &Tips) -> Answer<Holdings> {
+        Some(self.holdings())
+            .filter(|held| asked.heeds_condition || held.condition == Condition::Complete)
+            .ok_or_else(|| "it may have lost audit entries".into())
+    }
+
+    pub async fn tell_all_tips(&self, AllTips { asked, recovering }: AllTips) -> Option<Holdings> {
+        if let Some((node, start)) = recovering {
+            let shows = |view: &Arc<ClusterView>| starts_in(view).get(&node) >= Some(&start);
+            timeout(TIPS_TIMEOUT / 2, self.member.watch().wait_for(shows)).await.ok()?.ok()?;
+        }
+        let is_read = !self.copies().iter().any(|copy| copy.is_unread());
+        self.tell_tips(&asked).ok().filter(|_| is_read)
     }
 
     pub fn copies(&self) -> Vec<Arc<ChainCopy>> {
         self.copies.lock().values().cloned().collect()
     }
 
-    pub fn tips(&self) -> BTreeMap<String, Tip> {
+    fn tips(&self) -> BTreeMap<String, Tip> {
         let view = self.member.view();
         let tips = self.copies().into_iter().map(|copy| (copy.name.clone(), copy.tip()));
         tips.filter(|(chain, tip)| tip.entries > 0 && !view.has_archived(chain, tip.entries))
@@ -107,28 +189,37 @@ impl Library {
     }
 
     /// From a chain's author.
-    pub async fn take(&self, append: Append) -> Answer<u64> {
+    pub async fn take(&self, append: Append) -> Answer<Synced> {
         if self.member.view().archived_chains.contains_key(&append.chain) {
             return Err(format!("{CANNOT_GROW} is archived"));
         }
-        self.append(append).await
+        Ok(Synced { bytes: self.append(append).await?, starts: self.starts() })
+    }
+
+    fn starts(&self) -> Starts {
+        let (view, mut kept) = (self.member.view(), self.starts.lock());
+        kept.take_if(|(revision, _)| *revision != view.revision);
+        let mut starts = kept.get_or_insert_with(|| (view.revision, starts_in(&view))).1.clone();
+        starts.insert(self.net.me(), self.member.start());
+        starts
     }
 
     async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
         let disk = self.disk.clone();
         let append = move |copy: &ChainCopy| {
             check_space(&*disk)?;
-            copy.append(offset, &piece)
+            copy.append(offset, &piece).map(|_| copy.tip())
         };
-        let length = self.with_copy(&chain, Queue::Writes, append).await;
+        let tip = self.with_copy(&chain, Queue::Writes, append).await;
         // A damaged copy does not keep the node from its work: the chain's author begins another.
-        let trouble = length.clone().err().filter(|cause| !cause.contains(CANNOT_GROW));
-        self.note_append(chain, trouble);
-        let length = length?;
-        if length < offset {
+        let trouble = tip.clone().err().filter(|cause| !cause.contains(CANNOT_GROW));
+        self.note_append(chain.clone(), trouble);
+        let tip = tip?;
+        self.proof.lock().raise(&chain, tip.entries)?;
+        if tip.bytes < offset {
             self.gap_found.notify_one();
         }
-        Ok(length)
+        Ok(tip.bytes)
     }
 
     /// That one chain grows does not show that another can.
@@ -154,12 +245,12 @@ impl Library {
             self.fetch_missing().await;
             let is_level =
                 |voter| voter == self.net.me() || self.level_with.borrow().contains(&voter);
-            let is_done = !self.is_voter(&view) || view.key_voters().all(is_level);
+            let is_done = !self.is_voter(&view) || view.key_voters().all(is_level) && !self.is_recovering();
             if is_done {
                 retry = RETRY;
             }
             let voters = |view: &ClusterView| -> Vec<_> {
-                view.key_voters().map(|voter| (voter, view.is_up(voter))).collect()
+                view.key_voters().map(|voter| (voter, view.is_up(voter), view.is_abandoned(voter))).collect()
             };
             tokio::select! {
                 biased;
@@ -192,8 +283,8 @@ impl Library {
     }
 
     /// Brings a voter level with every key node that answers. Another node tends only its own chains.
-    /// Returns how many other voters have just shown that they have nothing more.
-    pub async fn fetch_missing(&self) -> usize {
+    /// Returns the nodes that have just shown that they have nothing more, this one included.
+    pub async fn fetch_missing(&self) -> BTreeMap<NodeId, Condition> {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
         for copy in self.copies().into_iter().filter(|copy| copy.is_unread()) {
@@ -206,22 +297,24 @@ impl Library {
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
             others.filter(|id| *id != self.net.me() && !self.net.is_silent(*id)).collect();
+        let recovering = self.is_recovering().then(|| (self.net.me(), self.member.start()));
+        let asked = &AllTips { asked: Tips { heeds_condition: true }, recovering };
         let ask_all =
-            |&peer| async move { (peer, self.net.call(peer, AllTips, TIPS_TIMEOUT).await) };
+            |&peer| async move { (peer, self.net.call(peer, asked.clone(), TIPS_TIMEOUT).await) };
         let all_tips = join_all(peers.iter().map(ask_all).collect::<Vec<_>>()).await;
         let mut answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
-        for tips in answers.values_mut() {
+        for Holdings { tips, .. } in answers.values_mut() {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
         }
         for copy in self.copies().into_iter().filter(|copy| copy.is_stuck()) {
             let longest =
-                answers.values().filter_map(|tips| Some(tips.get(&copy.name)?.bytes)).max();
+                answers.values().filter_map(|held| Some(held.tips.get(&copy.name)?.bytes)).max();
             let has_more = |longest: &u64| *longest > copy.tip().bytes || copy.is_cut();
             if let Some(longest) = longest.filter(has_more) {
                 self.make_way(&copy.name, longest).await;
             }
         }
-        for (&peer, tips) in &answers {
+        for (&peer, Holdings { tips, .. }) in &answers {
             for (chain, tip) in tips {
                 let wanted = is_voter || self.copies.lock().contains_key(chain);
                 if wanted && let Err(cause) = self.fetch(peer, chain, tip.bytes).await {
@@ -232,22 +325,43 @@ impl Library {
                 }
             }
         }
-        let (own, mut level) = (self.tips(), 0);
-        for (voter, reply) in all_tips {
+        let (own, mut level_with) = (self.tips(), self.level_with.borrow().clone());
+        let mut level = BTreeMap::new();
+        for (peer, reply) in all_tips.into_iter().filter(|_| is_voter) {
             let has = |(chain, tip): (&String, &Tip)| {
                 view.has_archived(chain, tip.entries)
                     || own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
             };
-            let both_vote = is_voter && view.key_voters().any(|id| id == voter);
-            let Some(tips) = reply.ok().flatten().filter(|_| both_vote) else { continue };
-            if tips.iter().all(has) && !self.has_cut_copy() {
-                level += 1;
-                self.level_with.send_if_modified(|voters| voters.insert(voter));
+            let Ok(Some(held)) = reply else { continue };
+            if held.tips.iter().all(has) && !self.has_cut_copy() {
+                level.insert(peer, held.condition);
+                level_with.extend(view.key_voters().find(|voter| *voter == peer));
             } else {
-                self.level_with.send_if_modified(|voters| voters.remove(&voter));
+                level_with.remove(&peer);
             }
         }
+        // First, so that no report shows this voter as level and not as waiting.
+        self.note_fetched(&mut level, recovering.is_some()).await;
+        publish(&self.level_with, level_with);
         level
+    }
+
+    /// Ends this voter's recovery if those that it is `level` with are enough, and adds it to them.
+    async fn note_fetched(&self, level: &mut BTreeMap<NodeId, Condition>, was_recovering: bool) {
+        let (view, mut own) = (self.member.view(), self.holdings().condition);
+        level.insert(self.net.me(), own);
+        let mut awaited = Vec::new();
+        if own != Condition::Complete && self.is_voter(&view) {
+            awaited = recovery::awaited(&view, level, self.is_wait_skipped.load(Ordering::Relaxed));
+            if awaited.is_empty() && was_recovering {
+                self.proof.lock().begin_again(self.tips());
+                self.store_proof().await;
+                own = Condition::Complete;
+            }
+        }
+        self.is_wait_skipped.fetch_and(own != Condition::Complete, Ordering::Relaxed);
+        level.insert(self.net.me(), own);
+        publish(&self.awaited, awaited.into_iter().collect());
     }
 
     /// Sets a damaged copy aside, if a peer's of `offered` bytes has all that it can have held.
@@ -290,4 +404,8 @@ impl Library {
         }
         Ok(())
     }
+}
+
+fn publish(nodes: &watch::Sender<BTreeSet<NodeId>>, new: BTreeSet<NodeId>) {
+    nodes.send_if_modified(|nodes| std::mem::replace(nodes, new) != *nodes);
 }

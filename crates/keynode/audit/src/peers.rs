@@ -7,15 +7,17 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keyfall_net::{Net, Request, requests};
 use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
-use keyfall_types::NodeId;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Tip;
+use crate::recovery::Condition;
 use crate::verify::{Claim, Finding};
 
 pub(crate) type Answer<T> = Result<T, String>;
 
-/// From a chain's author. The reply is how many of the chain's bytes the node has synced.
+/// From a chain's author.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Append {
     pub chain: String,
@@ -23,14 +25,46 @@ pub(crate) struct Append {
     pub piece: Bytes,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Synced {
+    /// How much of the chain the node has synced.
+    pub bytes: u64,
+    /// As the node knew them after that sync.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub starts: Starts,
+}
+
+/// The latest start of each key node.
+pub(crate) type Starts = BTreeMap<NodeId, Start>;
+
+pub(crate) fn starts_in(view: &ClusterView) -> Starts {
+    view.key_nodes().map(|(id, node)| (id, node.start)).collect()
+}
+
 /// How far does each of your copies go?
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Tips;
+pub(crate) struct Tips {
+    /// The release of format 4 would count any answer, so it gets none from incomplete copies.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub heeds_condition: bool,
+}
 
 /// The same, but `None` if a copy is unread, and so left out. One call, since a restart between two
 /// would let one process vouch for another's tips.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AllTips {
+    pub asked: Tips,
+    /// The asker's start, if it may have lost entries. The answer waits until the view shows that start.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub recovering: Option<(NodeId, Start)>,
+}
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AllTips;
+pub(crate) struct Holdings {
+    pub tips: BTreeMap<String, Tip>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub condition: Condition,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPiece {
@@ -51,9 +85,9 @@ pub(crate) struct CheckCopies {
 }
 
 requests! {
-    Append => Answer<u64>, "audit.append", Foreground, [Key];
-    Tips => Answer<BTreeMap<String, Tip>>, "audit.tips", Foreground, [Key];
-    AllTips => Option<BTreeMap<String, Tip>>, "audit.all-tips", Foreground, [Key];
+    Append => Answer<Synced>, "audit.append", Foreground, [Key];
+    Tips => Answer<Holdings>, "audit.tips", Foreground, [Key];
+    AllTips => Option<Holdings>, "audit.all-tips", Foreground, [Key];
     ReadPiece => Answer<Bytes>, "audit.read", Background, [Key];
     FromCopies<ListAudit> => Answer<AuditPage>, "audit.list-copies", Background, [Key];
     FromCopies<NewestAudit> => Answer<Vec<AuditLine>>, "audit.newest-copies", Background, [Key];
@@ -73,9 +107,10 @@ pub(crate) async fn gather_tips(
     net: &Net,
     nodes: impl IntoIterator<Item = NodeId>,
     timeout: Duration,
-) -> BTreeMap<NodeId, BTreeMap<String, Tip>> {
+) -> BTreeMap<NodeId, Holdings> {
+    let tips = |node| ask(net, node, Tips { heeds_condition: true }, timeout);
     let asked: Vec<_> = (nodes.into_iter())
-        .map(|node| async move { Some((node, ask(net, node, Tips, timeout).await.ok()?)) })
+        .map(|node| async move { Some((node, tips(node).await.ok()?)) })
         .collect();
     join_all(asked).await.into_iter().flatten().collect()
 }

@@ -17,7 +17,8 @@ use crate::copy::{ChainCopy, Index, SizedFile};
 use crate::entry::node_name;
 use crate::frame::Walk;
 use crate::library::Library;
-use crate::peers::{Answer, CheckCopies, ask, gather_tips};
+use crate::peers::{Answer, CheckCopies, ask, Holdings, gather_tips};
+use crate::recovery::Condition;
 use crate::reserve::check_space;
 
 const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -157,6 +158,8 @@ fn is_within(faulty: &Finding, sound: &[&Finding]) -> bool {
 #[derive(Default)]
 struct Round {
     report: AuditReport,
+    /// The names of all that read their copies. The report counts only those whose copies are complete.
+    readers: Vec<String>,
     /// For each voter, the chains of which another has a sound copy and it does not.
     replaceable: BTreeMap<NodeId, Vec<String>>,
     /// The chains that most of these voters do not have, soundly and as far as any copy goes.
@@ -232,9 +235,9 @@ impl Library {
         if !asked.repair || first.replaceable.is_empty() {
             return first.report;
         }
-        let mut report = round(first.replaceable).await.report;
+        let Round { mut report, readers, .. } = round(first.replaceable).await;
         let is_gone = |old: &AuditProblem| {
-            report.checked.contains(&old.node)
+            readers.contains(&old.node)
                 && !report
                     .problems
                     .iter()
@@ -269,7 +272,7 @@ impl Library {
         for head in heads.iter().filter(|head| !view.has_archived(&head.chain, head.entries)) {
             claim(&head.chain, head.entries, head.hash.clone(), None);
         }
-        for (node, tips) in &tips {
+        for (node, Holdings { tips, .. }) in &tips {
             let kept = |chain| !replace.get(node).is_some_and(|chains| chains.contains(chain));
             for (chain, tip) in tips.iter().filter(|(chain, _)| kept(*chain)) {
                 claim(chain, tip.entries, tip.hash.to_string(), Some(*node));
@@ -303,17 +306,22 @@ impl Library {
         }
 
         let name = |node: &NodeId| node_name(&view, *node);
-        let mut round = Round::default();
+        // Only now, since a check begins with fetching.
+        let mut counted = gather_tips(&self.net, checked.clone(), TIPS_TIMEOUT).await;
+        counted.retain(|_, held| held.condition == Condition::Complete);
+        let mut round = Round { readers: checked.iter().map(name).collect(), ..Round::default() };
         let report = &mut round.report;
-        report.checked = checked.iter().map(name).collect();
+        report.checked = counted.keys().map(name).collect();
         report.unreachable =
-            voters.iter().filter(|node| !checked.contains(node)).map(name).collect();
+            voters.iter().filter(|node| !counted.contains_key(node)).map(name).collect();
         for (chain, findings) in by_chain {
             report.chains += 1;
             let entries = findings.values().map(|finding| finding.entries).max().unwrap_or(0);
             report.entries += entries;
             let faulty = judge(&findings, voters.len());
             let sound = findings.iter().filter(|(node, _)| !faulty.contains_key(node));
+            let complete = sound.clone().filter(|(node, _)| counted.contains_key(node));
+            let complete: Vec<_> = complete.map(|(_, finding)| finding).collect();
             let sound: Vec<_> = sound.map(|(_, finding)| finding).collect();
             let is_safe = checked.len() - faulty.len() > voters.len() / 2
                 && faulty.keys().all(|node| is_within(&findings[node], &sound));
@@ -329,7 +337,11 @@ impl Library {
                 });
                 let finding = &findings[node];
                 round.has_damage |= !finding.is_only_short();
-                if !finding.is_only_short() && is_covered(finding, &sound, voters.len()) {
+                // If every voter has been read, no other has more to give.
+                let believed = if checked.len() == voters.len() { &sound } else { &complete };
+                let may_replace =
+                    is_within(finding, &sound) || is_covered(finding, believed, voters.len());
+                if !finding.is_only_short() && may_replace {
                     round.replaceable.entry(*node).or_default().push(chain.clone());
                 }
             }

@@ -32,6 +32,14 @@ pub fn abandonment(after: &State, meant: &BTreeSet<NodeId>, ranges: Vec<LostRang
     let (groups_with_no_copy, groups_with_one_copy) = (groups_with(0), groups_with(1));
     let mut may_be_lost = Vec::new();
     may_be_lost.extend(has(NodeKind::KeyVoter).then(|| CONTROL_RISK.into()));
+    let refilling = after.voters_refilling_audit().filter(|_| has(NodeKind::KeyVoter));
+    may_be_lost.extend(refilling.map(|id| {
+        format!(
+            "The audit: {} may have lost entries, such as reads under a revoked key. Any that only \
+             these nodes still have will be missing from every listing, so keep their `audit` folders.",
+            view.nodes[&id].name
+        )
+    }));
     if has(NodeKind::Storage) {
         may_be_lost.extend([CATALOG_RISK, COPIES_RISK].map(String::from));
     }

@@ -103,7 +103,7 @@ async fn serve_keys(net: Net, member: Member, data: Arc<dyn Disk>) {
     root.create().unwrap();
     let volumes = Volumes::open(data.clone(), "key", NodeKind::KeyVoter).unwrap();
     let ring = KeyRing::open(net.clone(), volumes, root).await.unwrap();
-    let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
+    let audit = Audit::start(net.clone(), member.clone(), data, None).await.unwrap();
     net.handle(|_, Empty| async {});
     KeyService::start(net, member, ring, audit);
 }

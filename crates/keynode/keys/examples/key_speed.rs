@@ -58,7 +58,7 @@ impl Rig {
                 root.create().unwrap();
                 let volumes = Volumes::open(data.clone(), "key", NodeKind::KeyVoter).unwrap();
                 let ring = KeyRing::open(net.clone(), volumes, root).await.unwrap();
-                let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
+                let audit = Audit::start(net.clone(), member.clone(), data, None).await.unwrap();
                 audits.push(audit.clone());
                 KeyService::start(net.clone(), member, ring, audit);
             } else {

@@ -438,9 +438,12 @@ async fn forward_reports(
     member: Member,
 ) {
     let (mut level, mut views) = (audit.level_with(), member.watch());
-    let mut trouble = ring.0.trouble.subscribe();
+    let (mut trouble, mut awaited) = (ring.0.trouble.subscribe(), audit.awaited());
     loop {
-        let (format, audit_level_with) = (member.view().format, level.borrow_and_update().clone());
+        let (format, mut audit_level_with) = (member.view().format, level.borrow_and_update().clone());
+        if !awaited.borrow_and_update().is_empty() {
+            audit_level_with.clear();
+        }
         let checked = files.borrow_and_update().clone();
         member.report_keys(KeyReport { audit_level_with, ..checked.report });
         member.report_trouble(Work::Keys, ring.trouble().or(checked.trouble));
@@ -449,6 +452,7 @@ async fn forward_reports(
             _ = trouble.changed() => {}
             _ = files.changed() => {}
             _ = level.changed() => {}
+            _ = awaited.changed() => {}
             // Control kept only those fields that the older format has.
             _ = views.wait_for(|view| view.format != format) => {}
         }

@@ -118,7 +118,11 @@ fn line(entry: &AuditLine) -> String {
 
 fn summary(report: &AuditReport, if_faulty: &str) -> String {
     let AuditReport { chains, entries, checked, unreachable, problems, repaired } = report;
-    let verdict = if problems.is_empty() { "intact" } else { if_faulty };
+    let verdict = match (problems.is_empty(), unreachable.is_empty()) {
+        (true, true) => "intact",
+        (true, false) => "no damage there",
+        (false, _) => if_faulty,
+    };
     let mut lines = vec![format!(
         "{entries} entries in {chains} chains, checked on {}: {verdict}",
         checked.join(", ")
@@ -126,7 +130,7 @@ fn summary(report: &AuditReport, if_faulty: &str) -> String {
     lines.extend(
         unreachable
             .iter()
-            .map(|node| format!("Not checked: {node} does not answer, or has no room to catch up")),
+            .map(|node| format!("Not checked: {node} does not answer, or has yet to catch up")),
     );
     lines.extend(problems.iter().map(|problem| format!("Problem: {problem}")));
     lines.extend(repaired.iter().map(|problem| format!("Repaired: {problem}")));

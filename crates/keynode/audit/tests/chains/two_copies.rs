@@ -43,7 +43,7 @@ async fn lose_two_of_five(pause: Duration) {
     network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
     let start = async |id| {
         let (member, _) = Member::fake(id, FakeKeyService::view(&ids, TENANT, 2));
-        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk())).await.unwrap()
+        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None).await.unwrap()
     };
     let audits = futures::future::join_all(ids.map(&start)).await;
     sleep(A_WHILE * 5).await;
@@ -102,7 +102,7 @@ async fn two_of_five_voters_do_not_commit() {
     let (ids, network) = ([1, 2, 3, 4, 5].map(NodeId), Network::new(1));
     let start = async |id| {
         let (member, _) = Member::fake(id, FakeKeyService::view(&ids, TENANT, 2));
-        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk())).await.unwrap()
+        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None).await.unwrap()
     };
     let (audit, _second) = (start(ids[0]).await, start(ids[1]).await);
     assert!(audit.record_actions(Vec::new()).await.is_err());
@@ -292,7 +292,7 @@ async fn a_chain_that_grows_does_not_clear_the_trouble_of_one_that_cannot() {
     rig.disks[2] = rig.disks[2].crash();
     let (member, _control) = Member::fake(IDS[2], FakeKeyService::view(&IDS, TENANT, 2));
     let (net, disk) = (rig.network.join(IDS[2], Role::Key), Arc::new(rig.disks[2].clone()));
-    let audit = Audit::start(net.clone(), member.clone(), disk).await.unwrap();
+    let audit = Audit::start(net.clone(), member.clone(), disk, None).await.unwrap();
     rig.nodes.insert(2, (net, audit));
     sleep(A_WHILE * 30).await;
 

@@ -409,8 +409,9 @@ impl Service {
         let report =
             report.map_err(|why| ControlError::Unavailable(format!("the audit: {why}")))?;
         let unread = report.unreachable.iter().map(|node| {
-            let advice = "It has not read its audit. Start it if it is down. If its disk is full, or \
-                          the audit takes over 90 s to read, run `keyfall audit archive`.";
+            let advice = "It has not read a complete audit. Start it if it is down, and see `keyfall status`. \
+                          If its disk is full, or the audit takes over 90 s to read, run \
+                          `keyfall audit archive`.";
             Blocker::new("audit-unread", advice).on(node)
         });
         let damaged = |problem: &AuditProblem| {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::{join_all, ready};
 use keyfall_member::{GetVoterRoll, VoterRoll};
 use keyfall_net::{Net, Peer, Request, RpcError, requests};
+use keyfall_proto::audit::SkipAuditWait;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
     Abandon, AbandonWithoutLeader, AbandonedNodes, AbandonedWithoutLeader, Abandonment, Administer,
@@ -141,7 +142,7 @@ impl Service {
         self.handle(|service, _, Hold(order)| async move { service.hold(order) });
         // The leader has committed this one.
         self.handle(|service, _, _: SkipRecovery| async move {
-            service.host.skip_recovery().len() as u32
+            service.skip_recovery().await
         });
         self.handle(|service, peer, RecordOverride(order)| async move {
             let state = service.read().await?;
@@ -310,7 +311,7 @@ impl Service {
             // So that a voter which gets the same order next finds control running.
             _ = self.founding_wait.subscribe().wait_for(Option::is_none).await;
             self.hold(record);
-            return Ok(1 + self.host.skip_recovery().len() as u32);
+            return Ok(1 + self.skip_recovery().await);
         }
         let poll = self.poll_voters(&VoterRoll::default()).await;
         if poll.judge().is_err() && self.host.is_complete() {
@@ -321,7 +322,22 @@ impl Service {
         }
         // The others remember the order even if this node's disk goes back.
         self.have_all_hold(&poll, record).await;
-        Ok(self.host.skip_recovery().len() as u32)
+        Ok(self.skip_recovery().await)
+    }
+
+    /// Ends the wait of control's replica and of the audit. Returns 1 if either was waiting.
+    async fn skip_recovery(self: &Arc<Self>) -> u32 {
+        let (net, had_no_vote) = (self.net.clone(), !self.host.skip_recovery().is_empty());
+        if !had_no_vote {
+            return (net.call(net.me(), SkipAuditWait, RECORD_TIMEOUT).await == Ok(true)).into();
+        }
+        // The audit opens only once control has a leader.
+        self.spawn(async move {
+            while net.call(net.me(), SkipAuditWait, RECORD_TIMEOUT).await.is_err() {
+                sleep(CHECK_EVERY).await;
+            }
+        });
+        1
     }
 
     fn hold(self: &Arc<Self>, order: Administer) {

@@ -12,6 +12,8 @@ use super::Reporter;
 
 /// A failed request is shown for this long.
 const RECENT: Duration = Duration::from_mins(1);
+/// A voter that has lost nothing has compared its audit this long after its start.
+const AUDIT_COMPARED_IN: Duration = Duration::from_secs(5);
 
 impl Reporter {
     pub(super) fn service_problems(&self) -> Vec<Blocker> {
@@ -32,6 +34,7 @@ impl Reporter {
         self.ranges_without_quorum()
             .into_iter()
             .chain(self.too_few_key_voters())
+            .chain(self.waiting_audits())
             .chain(self.needed_returners())
             .chain(self.waiting_voters())
             .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
@@ -104,6 +107,33 @@ impl Reporter {
              voters with `keyfall node add --role key`."
         );
         (down.len() >= up.len()).then(|| Blocker::new("no-quorum", advice))
+    }
+
+    fn waiting_audits(&self) -> Vec<Blocker> {
+        let (state, view) = (&self.state, &self.state.view);
+        let down = view.key_voters().filter(|id| !state.is_up(*id) && !view.is_abandoned(*id));
+        let down = Vec::from_iter(down.map(|id| self.name(id)));
+        let blocker = |id| {
+            let order = match state.format() >= FormatVersion::V5 {
+                true => abandon_command(down.clone()),
+                false => format!("keyfall node skip-recovery {}", quoted(self.name(id))),
+            };
+            let step = match down.is_empty() {
+                true => "If that lasts, check its disk and network, and run `keyfall audit verify`.".into(),
+                false => format!(
+                    "Start {}. If that cannot be done, `{order}` gives up the entries that no \
+                     running voter has.",
+                    down.join(", ")
+                ),
+            };
+            let advice = format!(
+                "It may lack audit entries, so it counts for no listing, certificate or eviction \
+                 until it has fetched them from the other voters. {step}"
+            );
+            self.on_node(id, "audit-waits", advice)
+        };
+        let is_late = |id: &NodeId| state.now.since(state.nodes[id].interrupted_at) > AUDIT_COMPARED_IN;
+        state.voters_refilling_audit().filter(is_late).map(blocker).collect()
     }
 
     /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.

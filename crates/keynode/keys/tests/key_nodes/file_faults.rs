@@ -218,7 +218,7 @@ async fn a_file_that_cannot_be_erased_holds_up_no_other_tenant() {
     let ring = KeyRing::open(net.clone(), volumes_on(data.clone()), root).await.unwrap();
     let mut view = FakeKeyService::view(&IDS[..1], TENANT, 0);
     let (member, handle) = Member::fake(IDS[0], view.clone());
-    let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
+    let audit = Audit::start(net.clone(), member.clone(), data, None).await.unwrap();
     KeyService::start(net.clone(), member, ring, audit);
     // A link that leads to itself cannot be opened, even by root.
     let stuck = format!("{:016x}-1-{}-{}.key", other.0, Fingerprint([1; 16]), "00".repeat(8));
