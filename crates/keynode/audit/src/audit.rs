@@ -208,7 +208,8 @@ impl Audit {
         if have_all_committed(&view, &level) {
             return Ok(library);
         }
-        let awaited = Vec::from_iter(library.awaited.borrow().iter().map(|id| node_name(&view, *id)));
+        let awaited =
+            Vec::from_iter(library.awaited.borrow().iter().map(|id| node_name(&view, *id)));
         let why = match awaited.is_empty() {
             true => ", as its disk takes none or too few voters with all of theirs answer".into(),
             false => format!(" until it has fetched from {}", awaited.join(", ")),

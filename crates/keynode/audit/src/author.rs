@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::copy::CANNOT_GROW;
 use crate::entry::{Entry, Event, Filed, Share, own_action};
 use crate::frame::{PIECE_BYTES, Tip};
-use crate::peers::{Append, Starts, Synced, ask, starts_in};
+use crate::peers::{Append, Starts, Synced, ask};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);

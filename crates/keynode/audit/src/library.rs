@@ -19,7 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
-use crate::peers::{AllTips, Answer, Append, Holdings, ReadPiece, Starts, Synced, Tips, ask, gather_tips, starts_in};
+use crate::peers::{
+    AllTips, Answer, Append, Holdings, ReadPiece, Starts, Synced, Tips, ask, gather_tips, starts_in,
+};
 use crate::proof::{self, Proof};
 use crate::recovery::{self, Condition};
 use crate::reserve::check_space;
@@ -96,6 +98,7 @@ impl Library {
             is_wait_skipped: false.into(),
             starts: Mutex::default(),
         };
+        library.proof.lock().check_found(&library.tips(), &library.member.view());
         library.store_proof().await;
         Ok(library)
     }
@@ -245,12 +248,15 @@ impl Library {
             self.fetch_missing().await;
             let is_level =
                 |voter| voter == self.net.me() || self.level_with.borrow().contains(&voter);
-            let is_done = !self.is_voter(&view) || view.key_voters().all(is_level) && !self.is_recovering();
+            let is_done =
+                !self.is_voter(&view) || view.key_voters().all(is_level) && !self.is_recovering();
             if is_done {
                 retry = RETRY;
             }
             let voters = |view: &ClusterView| -> Vec<_> {
-                view.key_voters().map(|voter| (voter, view.is_up(voter), view.is_abandoned(voter))).collect()
+                view.key_voters()
+                    .map(|voter| (voter, view.is_up(voter), view.is_abandoned(voter)))
+                    .collect()
             };
             tokio::select! {
                 biased;

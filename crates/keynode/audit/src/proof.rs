@@ -82,6 +82,15 @@ impl Proof {
         }
     }
 
+    /// Call it before anything is fetched. Copies that went back are not mended by reaching a record
+    /// that is not exact, and every start leaves an entry.
+    pub fn check_found(&mut self, tips: &BTreeMap<String, Tip>, view: &ClusterView) {
+        let went_back = tips.is_empty() || self.condition(tips, view) == Condition::Suspect;
+        if self.record.take_if(|record| went_back && !record.is_exact).is_some() {
+            self.erase_memory();
+        }
+    }
+
     /// Call it after each sync, before anybody is told of that.
     pub fn raise(&mut self, chain: &str, entries: u64) -> Result<(), String> {
         if let Some(record) = self.record.as_mut().filter(|_| !self.is_closed)
@@ -123,8 +132,12 @@ impl Proof {
 
     fn give_up_memory(&mut self, error: &io::Error) {
         tracing::warn!(%error, "cannot keep the audit's restart proof; a crash will count as a power cut");
+        self.erase_memory();
+    }
+
+    fn erase_memory(&mut self) {
         self.slots = None;
-        self.is_closed |= self.memory.take().is_some_and(|memory| memory.remove(FILE).is_err());
+        self.is_closed |= self.memory.as_ref().is_some_and(|memory| memory.remove(FILE).is_err());
     }
 }
 

@@ -74,8 +74,9 @@ mod tests {
                 let answer = |id: u32| Some((NodeId(id), answers[case >> (2 * id - 2) & 3]?));
                 let fetched: BTreeMap<_, _> =
                     (1..voters).filter_map(answer).chain([(NodeId(0), Suspect)]).collect();
-                let has_complete =
-                    |set: u32| fetched.iter().any(|(id, it)| set >> id.0 & 1 == 1 && *it == Complete);
+                let has_complete = |set: u32| {
+                    fetched.iter().any(|(id, it)| set >> id.0 & 1 == 1 && *it == Complete)
+                };
                 let overlaps = majorities.clone().all(has_complete);
                 assert_eq!(have_all_committed(&view, &fetched), overlaps, "{fetched:?}");
                 let goes_on = overlaps || fetched.len() == voters as usize;

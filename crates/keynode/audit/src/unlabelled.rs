@@ -40,7 +40,7 @@ pub async fn refuse_other_clusters_audit(
     let given_up_at = Instant::now() + PATIENCE;
     let what = loop {
         let tips = gather_tips(net, peers.clone(), ASK_TIMEOUT).await;
-        let theirs = Vec::from_iter(tips.into_values().flatten().map(|(chain, _)| chain));
+        let theirs = Vec::from_iter(tips.into_values().flat_map(|held| held.tips.into_keys()));
         if theirs.iter().any(|chain| chains.contains(chain)) {
             return Ok(());
         } else if !theirs.is_empty() || names_tenants && !view.tenants.is_empty() {

@@ -17,7 +17,7 @@ use crate::copy::{ChainCopy, Index, SizedFile};
 use crate::entry::node_name;
 use crate::frame::Walk;
 use crate::library::Library;
-use crate::peers::{Answer, CheckCopies, ask, Holdings, gather_tips};
+use crate::peers::{Answer, CheckCopies, Holdings, ask, gather_tips};
 use crate::recovery::Condition;
 use crate::reserve::check_space;
 

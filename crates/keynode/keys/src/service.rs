@@ -440,7 +440,8 @@ async fn forward_reports(
     let (mut level, mut views) = (audit.level_with(), member.watch());
     let (mut trouble, mut awaited) = (ring.0.trouble.subscribe(), audit.awaited());
     loop {
-        let (format, mut audit_level_with) = (member.view().format, level.borrow_and_update().clone());
+        let (format, mut audit_level_with) =
+            (member.view().format, level.borrow_and_update().clone());
         if !awaited.borrow_and_update().is_empty() {
             audit_level_with.clear();
         }

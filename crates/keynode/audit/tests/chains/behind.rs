@@ -74,7 +74,8 @@ async fn a_voter_may_not_leave_with_the_last_sound_copy() {
         rig.network.heal();
         sleep(A_WHILE * 30).await;
         let report = rig.ask(2, CheckRemaining { leaving: IDS[0] }).await;
-        assert_eq!((report.problems.is_empty(), report.unreachable.len()), (!is_flipped, 0));
+        assert_eq!(report.problems.is_empty(), !is_flipped);
+        assert_eq!(report.unreachable, Vec::from_iter(restarts.then_some("k2")));
         // The damaged one may go itself, but not while the first is down.
         assert_eq!(rig.ask(2, CheckRemaining { leaving: IDS[1] }).await.unreachable, ["k1"]);
     }

@@ -136,7 +136,8 @@ async fn a_voter_that_lost_entries_counts_for_nothing_until_it_has_them_again() 
         |voters| voters.all[1].disk = voters.old_disk.clone(),
         |voters| voters.all[1].disk = empty_disk(),
     ];
-    for (count, format) in [(3, FormatVersion::V5), (3, FormatVersion::V4), (5, FormatVersion::V5)] {
+    for (count, format) in [(3, FormatVersion::V5), (3, FormatVersion::V4), (5, FormatVersion::V5)]
+    {
         for (lose, reboots) in losses.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let mut voters = Voters::after_releases(count, format).await;
             lose(&mut voters);

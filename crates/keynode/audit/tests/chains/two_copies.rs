@@ -43,7 +43,9 @@ async fn lose_two_of_five(pause: Duration) {
     network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
     let start = async |id| {
         let (member, _) = Member::fake(id, FakeKeyService::view(&ids, TENANT, 2));
-        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None).await.unwrap()
+        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None)
+            .await
+            .unwrap()
     };
     let audits = futures::future::join_all(ids.map(&start)).await;
     sleep(A_WHILE * 5).await;
@@ -102,7 +104,9 @@ async fn two_of_five_voters_do_not_commit() {
     let (ids, network) = ([1, 2, 3, 4, 5].map(NodeId), Network::new(1));
     let start = async |id| {
         let (member, _) = Member::fake(id, FakeKeyService::view(&ids, TENANT, 2));
-        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None).await.unwrap()
+        Audit::start(network.join(id, Role::Key), member, Arc::new(empty_disk()), None)
+            .await
+            .unwrap()
     };
     let (audit, _second) = (start(ids[0]).await, start(ids[1]).await);
     assert!(audit.record_actions(Vec::new()).await.is_err());

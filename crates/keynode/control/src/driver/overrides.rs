@@ -141,9 +141,7 @@ impl Service {
         });
         self.handle(|service, _, Hold(order)| async move { service.hold(order) });
         // The leader has committed this one.
-        self.handle(|service, _, _: SkipRecovery| async move {
-            service.skip_recovery().await
-        });
+        self.handle(|service, _, _: SkipRecovery| async move { service.skip_recovery().await });
         self.handle(|service, peer, RecordOverride(order)| async move {
             let state = service.read().await?;
             let name = state.view.nodes.get(&peer.node).map(|node| node.name.clone());

@@ -119,7 +119,10 @@ impl Reporter {
                 false => format!("keyfall node skip-recovery {}", quoted(self.name(id))),
             };
             let step = match down.is_empty() {
-                true => "If that lasts, check its disk and network, and run `keyfall audit verify`.".into(),
+                true => {
+                    "If that lasts, check its disk and network, and run `keyfall audit verify`."
+                        .into()
+                }
                 false => format!(
                     "Start {}. If that cannot be done, `{order}` gives up the entries that no \
                      running voter has.",
@@ -132,7 +135,8 @@ impl Reporter {
             );
             self.on_node(id, "audit-waits", advice)
         };
-        let is_late = |id: &NodeId| state.now.since(state.nodes[id].interrupted_at) > AUDIT_COMPARED_IN;
+        let is_late =
+            |id: &NodeId| state.now.since(state.nodes[id].interrupted_at) > AUDIT_COMPARED_IN;
         state.voters_refilling_audit().filter(is_late).map(blocker).collect()
     }
 

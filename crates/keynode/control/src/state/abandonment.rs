@@ -45,7 +45,8 @@ impl State {
     /// reports that until it has fetched from enough others.
     pub fn voters_refilling_audit(&self) -> impl Iterator<Item = NodeId> + '_ {
         let has_peers = self.view.key_voters().nth(1).is_some();
-        let running = self.view.key_voters().filter(|id| self.is_up(*id) && !self.view.is_abandoned(*id));
+        let running =
+            self.view.key_voters().filter(|id| self.is_up(*id) && !self.view.is_abandoned(*id));
         running.filter(move |id| has_peers && self.nodes[id].keys.audit_level_with.is_empty())
     }
 
