@@ -4,6 +4,7 @@
 //! after a survey, and a key voter once the others hold its keys and its audit.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{AbandonedNodes, Blocker};
@@ -48,6 +49,10 @@ impl State {
         let running =
             self.view.key_voters().filter(|id| self.is_up(*id) && !self.view.is_abandoned(*id));
         running.filter(move |id| has_peers && self.nodes[id].keys.audit_level_with.is_empty())
+    }
+
+    pub fn time_since_interruption(&self, id: NodeId) -> Duration {
+        self.now.since(self.nodes[&id].interrupted_at)
     }
 
     fn abandonment_blockers(&self, order: &AbandonedNodes) -> Vec<Blocker> {
