@@ -48,7 +48,8 @@ impl Service {
         let rebuild = Order { id: rand::random(), key: None, ..order };
         let ranges =
             self.rebuild(rebuild, |state, range| is_lost_with(state, range, &meant)).await?;
-        Ok(losses::abandonment(&self.replica.state(), &meant, ranges))
+        // The present state may no longer show the waits that the order has ended.
+        Ok(losses::abandonment(&after, &meant, ranges))
     }
 
     /// A node that runs has no lease while it starts, or just after control has had no leader.

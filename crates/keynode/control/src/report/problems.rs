@@ -135,8 +135,7 @@ impl Reporter {
             );
             self.on_node(id, "audit-waits", advice)
         };
-        let is_late =
-            |id: &NodeId| state.time_since_interruption(*id) > AUDIT_COMPARED_IN;
+        let is_late = |id: &NodeId| state.time_since_interruption(*id) > AUDIT_COMPARED_IN;
         state.voters_refilling_audit().filter(is_late).map(blocker).collect()
     }
 
