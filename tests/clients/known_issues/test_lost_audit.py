@@ -14,7 +14,7 @@ READ = "custodian-unwrap"
 
 
 def read_on_a_bare_majority(lab: Lab, voters: int = 3) -> list[str]:
-    """Leaves every voter down, and an earlier copy of key-2. Returns those that missed the reads."""
+    """Leaves every voter down, and an old copy of key-2. Returns those that missed the reads."""
     lab.found(voters=voters)
     names = [f"key-{n + 1}" for n in range(voters)]
     holders, others = names[: voters // 2 + 1], names[voters // 2 + 1 :]
