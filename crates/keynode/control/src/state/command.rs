@@ -225,6 +225,8 @@ pub enum Step {
     /// All the nodes that stall more often than most, each with its grade.
     #[serde(with = "keyfall_types::only_v5")]
     SetRestless(std::collections::BTreeMap<NodeId, u8>),
+    #[serde(with = "keyfall_types::only_v5")]
+    SplitGroups(Vec<GroupId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Placement groups: their moves (rule 10) and their refills (rule 11).
 
 mod returns;
+mod splits;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
@@ -47,6 +48,7 @@ impl State {
                     self.abort_move(id);
                 }
             }
+            Step::SplitGroups(ids) => self.split_groups(&ids),
             Step::EvictSilent(node) => self.evict_silent(node),
             Step::SetBehind(nodes) => self.mark(&nodes, |condition| &mut condition.behind),
             Step::SetLimping(limps) => self.set_limping(&limps),

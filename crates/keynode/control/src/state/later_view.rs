@@ -156,7 +156,7 @@ impl State {
                 self.add_later_node(id, node);
             }
         }
-        if later.groups.len() > self.view.groups.len() {
+        if later.groups.range(self.next_group()..).next().is_some() {
             self.cohorts.push(self.next_group());
         }
         self.view.groups = later.groups.clone();

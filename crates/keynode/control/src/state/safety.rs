@@ -151,7 +151,8 @@ impl State {
         });
         let doubted = self.doubt.into_iter().flat_map(|survey| {
             let groups = self.view.surveys[&survey].groups.iter().flatten();
-            let nodes = groups.flat_map(|id| self.view.groups[id].nodes());
+            let groups = groups.flat_map(|id| self.view.groups_overlapping(*id));
+            let nodes = groups.flat_map(|(_, group)| group.nodes());
             nodes.map(move |node| Gap::InDoubt(node, survey))
         });
         unfinished.map(Gap::GroupsToMove).chain(short.map(Gap::CopiesMissing)).chain(doubted)

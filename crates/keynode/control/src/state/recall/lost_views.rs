@@ -8,6 +8,7 @@
 //! | A credential was withdrawn, or a node sent away | Does the same |
 //! | A node was added, or changed its disk | Notes that, so that proofs and certificates cover it |
 //! | A group moved | Keeps its own members, and holds the group in doubt. The others hand their copies over |
+//! | A group split | Keeps it whole, and treats each half that has moved as above |
 //! | A setting, a quota or a job's pace was changed, or a key voter evicted | Names it. An order since may have been meant to replace it |
 
 use std::collections::BTreeSet;
@@ -183,11 +184,12 @@ impl State {
     /// A chunk that was written to other members may be on one of control's, or on none.
     fn doubt_lost_moves(&mut self, lost: &ClusterView) {
         let moved = lost.groups.iter().filter(|(id, theirs)| {
-            self.view.groups.get(*id).is_none_or(|mine| mine.members != theirs.members)
+            let mut mine = self.view.groups_overlapping(**id).peekable();
+            mine.peek().is_none() || mine.any(|(_, mine)| mine.members != theirs.members)
         });
         let moved = BTreeSet::from_iter(moved.map(|(id, _)| *id));
         let first_unknown = self.next_group();
-        if lost.groups.contains_key(&first_unknown) {
+        if lost.groups.range(first_unknown..).next().is_some() {
             self.cohorts.push(first_unknown);
         }
         for (id, theirs) in lost.groups.range(first_unknown..) {
