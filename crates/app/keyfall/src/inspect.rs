@@ -9,7 +9,10 @@ use crate::output::{self, Output};
 
 pub fn holdings(data_dir: &Path) -> Result<Vec<Holding>> {
     keyfall_store::inspect(data_dir).with_context(|| {
-        format!("cannot inspect {}, which should be a storage node's data_dir", data_dir.display())
+        format!(
+            "cannot inspect {}, which should be a storage node's data_dir or disk",
+            data_dir.display()
+        )
     })
 }
 

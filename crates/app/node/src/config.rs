@@ -1,5 +1,6 @@
 //! A node's config file. Relative paths in it start from the file's own folder.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use keyfall_admin::AdminConfig;
 use keyfall_keys::{Kms, PublicKey};
 use keyfall_proto::settings::Genesis;
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{MOST_DISKS, NodeKind, disk_name};
 use keyfall_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,12 @@ pub struct NodeConfig {
     /// `host:port` at which other nodes reach it.
     pub advertise: String,
     pub data_dir: PathBuf,
+    /// A storage node's further disks, by their numbers. `data_dir` is disk 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub disks: BTreeMap<u8, PathBuf>,
+    /// Keeps copies off `data_dir`, so that the catalog has that disk to itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub catalog_only: bool,
     /// Holds `ca.pem`, `node.pem` and, on a storage node, `custodian.pem`.
     pub identity_dir: PathBuf,
     /// Key nodes only.
@@ -119,7 +126,8 @@ impl NodeConfig {
         let optional = optional.into_iter().flatten().chain(certificate);
         let optional = optional.chain(self.kms.as_mut().map(|kms| &mut kms.dir));
         let optional = optional.chain(self.backup.as_mut().map(|backup| &mut backup.dir));
-        [&mut self.data_dir, &mut self.identity_dir].into_iter().chain(optional)
+        let dirs = [&mut self.data_dir, &mut self.identity_dir].into_iter();
+        dirs.chain(self.disks.values_mut()).chain(optional)
     }
 
     fn check(&self) -> Result<()> {
@@ -141,6 +149,7 @@ impl NodeConfig {
             let port = address.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
             ensure!(matches!(port, Some(Ok(_))), "the address {address:?} should be host:port");
         }
+        self.check_disks()?;
         // A copy of the data directory must not carry the means to open it.
         for secret in self.root_key.iter().chain([&self.identity_dir]) {
             ensure!(
@@ -150,6 +159,42 @@ impl NodeConfig {
             );
         }
         Ok(())
+    }
+
+    fn check_disks(&self) -> Result<()> {
+        if self.disks.is_empty() {
+            ensure!(!self.catalog_only, "`catalog_only` needs other disks; list them in [disks]");
+            return Ok(());
+        }
+        ensure!(
+            self.kind == NodeKind::Storage,
+            "a key node has one disk; remove the [disks] table"
+        );
+        let mut taken = vec![&self.data_dir, &self.identity_dir];
+        for (number, dir) in &self.disks {
+            let highest = MOST_DISKS - 1;
+            ensure!(
+                (1..=highest).contains(number),
+                "number the [disks] from 1 to {highest}; `data_dir` is disk 0"
+            );
+            if let Some(other) = taken.iter().find(|it| it.starts_with(dir) || dir.starts_with(it))
+            {
+                let (dir, other) = (dir.display(), other.display());
+                anyhow::bail!(
+                    "disk {number}, {dir}, overlaps {other}; give it a folder of its own"
+                );
+            }
+            taken.push(dir);
+        }
+        Ok(())
+    }
+
+    /// What one disk goes by. Disk 0 keeps the node's name, which its superblocks may have had from before.
+    #[must_use]
+    pub fn of_disk(&self, number: u8) -> Self {
+        let Some(dir) = self.disks.get(&number) else { return self.clone() };
+        let (name, data_dir) = (disk_name(&self.name, number), dir.clone());
+        Self { name, data_dir, catalog_only: false, ..self.clone() }
     }
 
     pub fn load_genesis(&self) -> Result<Option<Genesis>> {

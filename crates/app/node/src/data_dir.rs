@@ -30,7 +30,8 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
         }
         Ok((lock, volumes))
     });
-    claimed.with_context(|| format!("cannot use {} as `data_dir`", dir.display()))
+    let what = if config.disks.values().any(|disk| disk == dir) { "a disk" } else { "`data_dir`" };
+    claimed.with_context(|| format!("cannot use {} as {what}", dir.display()))
 }
 
 fn lock(dir: &Path) -> Result<File> {

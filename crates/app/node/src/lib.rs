@@ -3,6 +3,7 @@
 pub mod backup;
 mod config;
 mod data_dir;
+mod disks;
 mod identities;
 mod key;
 mod node;
@@ -19,4 +20,4 @@ pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use node::{Host, Node};
 pub use restart_proof::erase_restart_proof;
 pub use run::{Exit, run};
-pub use {key::KeyParts, storage::StorageParts};
+pub use {key::KeyParts, storage::DiskParts, storage::StorageParts};

@@ -8,14 +8,14 @@ use anyhow::Result;
 use keyfall_control::Control;
 use keyfall_disk::{Disk, Queue};
 use keyfall_keys::RootKeyFile;
-use keyfall_member::{Member, MemberConfig, Volumes};
+use keyfall_member::{Disks, Member, MemberConfig, Volumes};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 
 use crate::NodeConfig;
 use crate::key::KeyParts;
-use crate::storage::StorageParts;
+use crate::storage::{DiskParts, StorageParts};
 
 /// It may hang or fail, and a node that has left must erase its keys all the same.
 pub type RootKeyLookup = Pin<Box<dyn Future<Output = io::Result<RootKeyFile>> + Send + Sync>>;
@@ -36,12 +36,15 @@ pub struct Host {
     pub segments: Option<Arc<dyn Disk>>,
     /// The second identity of a storage node.
     pub custodian: Option<Net>,
+    /// If the node has several. Each is started by itself, with its own folder as the data directory.
+    pub disks: Option<Arc<Disks>>,
     /// Is shown a voter's replica as it opens. That may lead control long before the start ends.
     pub on_control: Box<dyn FnOnce(&Control) + Send + Sync>,
 }
 
 pub enum Node {
     Storage(StorageParts),
+    FurtherDisk(DiskParts),
     Key(KeyParts),
 }
 
@@ -60,6 +63,9 @@ impl Node {
             key_nodes: config.key_nodes.iter().map(|at| (at.id, at.address.clone())).collect(),
         };
         Ok(match config.kind {
+            NodeKind::Storage if net.me().is_further_disk() => {
+                Self::FurtherDisk(DiskParts::start(member, host, net).await?)
+            }
             NodeKind::Storage => {
                 Self::Storage(StorageParts::start(config, member, host, net).await?)
             }
@@ -72,6 +78,7 @@ impl Node {
     pub fn member(&self) -> &Member {
         match self {
             Self::Storage(parts) => &parts.member,
+            Self::FurtherDisk(parts) => &parts.member,
             Self::Key(parts) => &parts.member,
         }
     }
@@ -104,6 +111,7 @@ impl Node {
     pub async fn stop(&self) {
         match self {
             Self::Storage(parts) => parts.stop().await,
+            Self::FurtherDisk(parts) => parts.stop().await,
             Self::Key(parts) => parts.stop().await,
         }
     }

@@ -8,6 +8,8 @@ use anyhow::Result;
 use keyfall_admin::Admin;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
+use keyfall_member::Disks;
+use keyfall_net::Net;
 use keyfall_proto::import::{AskS3Listener, S3Listener};
 use keyfall_proto::view::NodeKind;
 use keyfall_store::segments_dir;
@@ -29,25 +31,54 @@ pub enum Exit {
     Restart,
 }
 
+/// One start of a node, or of one of its several disks.
+pub(crate) struct Start<'a> {
+    pub config: &'a NodeConfig,
+    pub identities: &'a Identities,
+    pub net: &'a Net,
+    pub disks: Option<&'a Arc<Disks>>,
+}
+
 /// Runs the node until `shutdown`, which makes it stop cleanly.
 pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
-    let net = &identities.net;
-    let (_lock, _) = data_dir::claim(&config)?;
-    if let Err(error) = keyfall_disk::take_over_lost_and_found(&config.data_dir) {
-        tracing::warn!(%error, "cannot take over a volume's `lost+found`");
+    if !config.disks.is_empty() {
+        return crate::disks::run(config, identities, shutdown).await.map(|()| Exit::Stopped);
     }
+    let start =
+        Start { config: &config, identities: &identities, net: &identities.net, disks: None };
+    let (_lock, _) = data_dir::claim(&config)?;
+    let admin = start_admin(&start).await?;
+    serve(&start, Some(&admin), &shutdown).await
+}
+
+pub(crate) async fn start_admin(start: &Start<'_>) -> Result<Admin> {
+    let Start { config, identities, net, disks } = *start;
     let admin = Admin::start(&config.name, config.admin.clone(), net.clone()).await?;
     if let Some(certificate) = identities.s3.clone() {
         admin.watch_s3_certificate(move || certificate.borrow().expires);
     }
+    disks.into_iter().for_each(|disks| admin.watch_disks(disks.clone()));
+    Ok(admin)
+}
+
+/// The caller has claimed the data directory. A further disk has no `admin`.
+pub(crate) async fn serve(
+    start: &Start<'_>,
+    admin: Option<&Admin>,
+    shutdown: &CancellationToken,
+) -> Result<Exit> {
+    let Start { config, identities, net, disks } = *start;
+    if let Err(error) = keyfall_disk::take_over_lost_and_found(&config.data_dir) {
+        tracing::warn!(%error, "cannot take over a volume's `lost+found`");
+    }
     let mut pins = Pins::default();
-    let votes = config.kind != NodeKind::KeyLearner;
+    let votes = config.kind != NodeKind::KeyLearner && !net.me().is_further_disk();
     let proof = votes.then(|| ProofFolder::claim(&config.data_dir, &config.name)).flatten();
-    let host = host(&config, &identities, &mut pins, proof.as_ref())?;
-    let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(&identities));
+    let host = host(start, &mut pins, proof.as_ref())?;
+    let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
-    let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
+    let node = match shutdown.run_until_cancelled(Node::start(config, host, net.clone())).await {
         None => return Ok(Exit::Stopped),
         // A part found its files damaged, and has arranged for the next start to do without them.
         Some(Err(error)) if error.downcast_ref().is_some_and(is_interrupted) => {
@@ -66,7 +97,8 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
         net.handle(move |_, AskS3Listener| std::future::ready(answer));
     }
     let member = node.member();
-    admin.attach(member.clone());
+    admin.inspect(|admin| admin.attach(member.clone()));
+    disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
     tokio::select! {
         () = shutdown.cancelled() => {}
@@ -79,9 +111,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
             return Ok(Exit::Restart);
         }
     }
-    admin.report_stopping();
+    admin.inspect(|admin| admin.report_stopping());
     if let Some(listener) = listener {
-        if admin.is_readiness_checked() {
+        if admin.is_some_and(Admin::is_readiness_checked) {
             listener.announce_stop().await;
         }
         listener.stop().await;
@@ -91,15 +123,12 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     Ok(Exit::Stopped)
 }
 
-fn host(
-    config: &NodeConfig,
-    identities: &Identities,
-    pins: &mut Pins,
-    proof: Option<&ProofFolder>,
-) -> Result<Host> {
+fn host(start: &Start, pins: &mut Pins, proof: Option<&ProofFolder>) -> Result<Host> {
+    let Start { config, identities, net, disks } = *start;
     let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), &[]));
     let folders: &[_] = match config.kind {
+        NodeKind::Storage if net.me().is_further_disk() => &[],
         NodeKind::Storage => &["catalog"],
         NodeKind::KeyVoter => &["control", "keys", "audit"],
         NodeKind::KeyLearner => &["keys", "audit"],
@@ -112,7 +141,8 @@ fn host(
         genesis: config.load_genesis()?,
         root_key: root_key.transpose()?,
         segments: segments.transpose()?,
-        custodian: identities.custodian.clone(),
+        custodian: identities.custodian.as_ref().map(|other| net.with_identity_of(other)),
+        disks: disks.cloned(),
     })
 }
 

@@ -1,4 +1,4 @@
-//! The parts of a storage node, in the order in which they start.
+//! The parts of a storage node and of its further disks, in the order in which they start.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use keyfall_access_log::AccessLog;
 use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
-use keyfall_disk::{Ballast, Queue};
+use keyfall_disk::{Ballast, Disk, Queue};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::{Applicant, Member, MemberConfig, VolumeKind};
@@ -32,6 +32,73 @@ pub struct StorageParts {
     expiring: AbortOnDropHandle<()>,
 }
 
+/// A further disk holds only copies.
+pub struct DiskParts {
+    pub member: Member,
+    pub store: Store,
+    custodian: Custodian,
+    repairing: AbortOnDropHandle<()>,
+}
+
+/// A disk that has registered.
+struct Joined {
+    member: Member,
+    segments: Arc<dyn Disk>,
+    custodian_net: Net,
+    /// Whatever writes before the store is open may need its space.
+    ballast: Arc<Ballast>,
+}
+
+async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
+    let custodian_net = host.custodian.clone().context("no custodian identity")?;
+    let segments = host.segments.clone().context("no folder for segments")?;
+    let mut applicant = Applicant::new(net.clone(), member).await?.among(host.disks.clone());
+    // A data directory that has run vouches for its volumes, and its registration for it.
+    if applicant.mark().is_none() {
+        applicant.check_cluster().await?;
+    }
+    let folder = segments.clone();
+    let ballast = segments.run(Queue::Writes, move || Ballast::open(&folder)).await?;
+    if applicant.mark().is_none() {
+        Store::begin_folder(&segments).await?;
+    }
+    applicant.look_at_stamp(VolumeKind::Segments).await;
+    applicant.look_at_stamp(VolumeKind::CatalogLog).await;
+    let folder = segments.clone();
+    applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
+    let note_start =
+        |start| host.memory.iter().for_each(|it| keyfall_raft::note_start(&**it, start));
+    let member = applicant.join_and_tell(note_start).await?;
+    Ok(Joined { member, segments, custodian_net, ballast })
+}
+
+impl DiskParts {
+    pub(crate) async fn start(member: MemberConfig, host: Host, net: Net) -> Result<Self> {
+        let disks = host.disks.clone().context("the node has only one disk")?;
+        let Joined { member, segments, custodian_net, ballast: _ballast } =
+            join(member, &host, &net).await?;
+        let store = Store::open(segments.clone(), member.clone()).await?;
+        member.stamp_folder(VolumeKind::Segments, segments).await?;
+        let keys = KeyClient::new(net.clone(), member.clone());
+        member.start_renewing();
+
+        let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
+        let opener = Opener::new(store.clone(), keys, custodian_keys, member.clone());
+        store.serve(&net, move |from, header| disks.note_write(from, header));
+        opener.serve(&net);
+        let catalog = Catalog::new(net.clone(), member.clone());
+        let repair = Repair::new(net, member.clone(), store.clone(), opener.clone(), catalog);
+        let repairing = AbortOnDropHandle::new(tokio::spawn(repair.run(Vec::new)));
+        Ok(Self { member, store, custodian: Custodian::start(opener), repairing })
+    }
+
+    pub(crate) async fn stop(&self) {
+        self.custodian.stop();
+        self.repairing.abort();
+        self.member.stop_cleanly().await;
+    }
+}
+
 impl StorageParts {
     pub(crate) async fn start(
         config: &NodeConfig,
@@ -39,8 +106,6 @@ impl StorageParts {
         host: Host,
         net: Net,
     ) -> Result<Self> {
-        let custodian_net = host.custodian.context("no custodian identity")?;
-        let segments = host.segments.context("no folder for segments")?;
         let s3 = config.s3.clone().context("a storage node needs an [s3] table")?;
         let gateway_config = GatewayConfig {
             domain: s3.domain,
@@ -51,24 +116,9 @@ impl StorageParts {
             chunk_bytes: host.chunk_bytes,
         };
 
-        let mut applicant = Applicant::new(net.clone(), member).await?;
-        // A data directory that has run vouches for its volumes, and its registration for it.
-        if applicant.mark().is_none() {
-            applicant.check_cluster().await?;
-        }
-        // Whatever writes before the store is open may need its space.
-        let folder = segments.clone();
-        let _ballast = segments.run(Queue::Writes, move || Ballast::open(&folder)).await?;
-        if applicant.mark().is_none() {
-            Store::begin_folder(&segments).await?;
-        }
-        applicant.look_at_stamp(VolumeKind::Segments).await;
-        applicant.look_at_stamp(VolumeKind::CatalogLog).await;
-        let folder = segments.clone();
-        applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
-        let note_start =
-            |start| host.memory.iter().for_each(|it| keyfall_raft::note_start(&**it, start));
-        let member = applicant.join_and_tell(note_start).await?;
+        let Joined { member, segments, custodian_net, ballast: _ballast } =
+            join(member, &host, &net).await?;
+        member.report_catalog_only(config.catalog_only);
         let (data, incarnation, key) =
             (host.data.clone(), member.incarnation(), member.sealing_key().clone());
         let seal = move || keyfall_migrate::seal_rows(&data, incarnation, &key);
@@ -91,6 +141,7 @@ impl StorageParts {
         let replicas =
             Replicas::new(net.clone(), member.clone(), keys.clone(), store.data_key_bytes());
         store.serve(&net, replicas.write_observer());
+        host.disks.inspect(|disks| disks.observe_writes(Box::new(replicas.write_observer())));
         opener.serve(&net);
         let catalog = Catalog::new(net.clone(), member.clone());
         let repair = Repair::new(

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::Disks;
 use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
@@ -46,6 +47,7 @@ pub enum JoinError {
 pub struct Applicant {
     config: MemberConfig,
     suspects_folder: bool,
+    disks: Option<Arc<Disks>>,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
     /// Tells this process from any other with the same identity.
@@ -92,6 +94,7 @@ impl Applicant {
         Ok(Self {
             config,
             suspects_folder: false,
+            disks: None,
             boot_time,
             nonce,
             known,
@@ -101,6 +104,11 @@ impl Applicant {
             superseded,
             stop_on_drop,
         })
+    }
+
+    #[must_use]
+    pub fn among(self, disks: Option<Arc<Disks>>) -> Self {
+        Self { disks, ..self }
     }
 
     /// Lets a restored control read what a storage node's disk remembers. Call it before [`Self::join`].
@@ -166,7 +174,9 @@ impl Applicant {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
         self.store_mark(registered.disk).await?;
-        self.volumes().run(Volumes::label_volumes).await;
+        if !self.finder.net().me().is_further_disk() {
+            self.volumes().run(Volumes::label_volumes).await;
+        }
         let shared = Arc::new(Shared {
             boot_time: Mutex::new(self.boot_time),
             stopped: self.stopped.clone(),
@@ -174,11 +184,13 @@ impl Applicant {
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
+            disks: self.disks.clone(),
             era: registered.disk.era,
             volumes: Some(self.volumes().clone()),
             ..Shared::new(self.finder.net().me(), incarnation, registered.start)
         });
         let member = Member { shared, _stop_on_drop: self.stop_on_drop.clone() };
+        self.disks.iter().for_each(|disks| disks.note_joined(&member));
         let (addresses, revision) = (self.addresses.clone(), registered.revision);
         member.spawn(|shared| async move { shared.follow_view(revision, &addresses).await });
         member.shared.want(registered.revision);

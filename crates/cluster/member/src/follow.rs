@@ -43,9 +43,16 @@ impl Shared {
         let own_place = self.finder().voters().iter().position(|voter| *voter == self.me);
         let mut turn = own_place.unwrap_or(self.me.0 as usize);
         loop {
-            if let Some(view) = self.next_view(registered, &mut turn).await {
-                self.publish(view, addresses);
-            }
+            let poll = self.next_view(registered, &mut turn).map(|view| view.map(Arc::new));
+            let next = match &self.disks {
+                None => poll.await,
+                Some(disks) => {
+                    let have = self.view.load().revision;
+                    let overdue = self.overdue(have, FIRST_PATIENCE);
+                    disks.next_view((self.era, registered.max(have.next())), overdue, poll).await
+                }
+            };
+            next.into_iter().for_each(|view| self.publish(view, addresses));
         }
     }
 
@@ -113,7 +120,7 @@ impl Shared {
         });
     }
 
-    fn publish(&self, view: ClusterView, addresses: &Addresses) {
+    fn publish(&self, view: Arc<ClusterView>, addresses: &Addresses) {
         let old = self.view.load_full();
         if !old.nodes.ptr_eq(&view.nodes) {
             for (id, node) in changes(&old.nodes, &view.nodes) {
@@ -135,13 +142,15 @@ impl Shared {
             crate::take_pins(self.finder().net(), &view);
         }
         for (id, _) in changes(&old.conditions, &view.conditions) {
-            self.finder().net().mark(*id, best_score(view.condition(*id), *id == self.me));
+            self.finder()
+                .net()
+                .mark(*id, best_score(view.condition(*id), id.node() == self.me.node()));
             self.finder().net().set_restlessness(*id, view.condition(*id).restlessness);
         }
         if view.condition(self.me).limp != old.condition(self.me).limp {
             self.log_limp(&view);
         }
-        self.show(Arc::new(view));
+        self.show(view);
     }
 
     pub fn show(&self, view: Arc<ClusterView>) {

@@ -32,7 +32,7 @@ impl Shared {
     /// brought a renewed identity, whose token would stay good for another host until it expires.
     pub async fn keep_pinned(&self) {
         let net = self.finder().net();
-        while let Some(identity) = net.identity() {
+        while let Some(identity) = net.identity().filter(|_| !self.me.is_further_disk()) {
             if self.lacks_pin(&identity) {
                 let (identity, token, host_proof) = show(net, self.start.0);
                 let request = PinHost { start: self.start, identity, token, host_proof };

@@ -6,6 +6,7 @@
 mod applicant;
 mod boot;
 mod control_state;
+mod disks;
 #[cfg(feature = "fake")]
 mod fake;
 mod fences;
@@ -29,6 +30,7 @@ mod voter_roll;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
+pub use disks::{DiskState, Disks};
 #[cfg(feature = "fake")]
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;

@@ -28,7 +28,7 @@ use crate::observing::Observer;
 use crate::renew::Outbox;
 use crate::standing::Reports;
 use crate::volumes::{StampedVolume, Volumes};
-use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
+use crate::{Applicant, Disks, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
 pub(crate) const CALL_PATIENCE: Duration = Duration::from_secs(10);
@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub stopped_cleanly: bool,
     pub finder: Option<Arc<LeaderFinder>>,
     pub era: Start,
+    pub disks: Option<Arc<Disks>>,
     pub volumes: Option<Volumes>,
     pub stamped: Mutex<Vec<Arc<StampedVolume>>>,
     /// The same as `views` holds, for readers on the data path.
@@ -82,6 +83,7 @@ impl Shared {
             stopped_cleanly: false,
             finder: None,
             era: Start(0),
+            disks: None,
             volumes: None,
             stamped: Mutex::default(),
             view: ArcSwap::new(view.clone()),

@@ -60,7 +60,7 @@ impl Outbox {
 fn until_turn(now: Timestamp, period: Duration, me: NodeId, nodes: usize) -> Duration {
     let period_ms = (period.as_millis() as u64).max(1);
     let cohorts = nodes.div_ceil(NODES_PER_COHORT).max(1) as u64;
-    let turn_ms = u64::from(me.0) % cohorts * period_ms / cohorts;
+    let turn_ms = u64::from(me.node().0) % cohorts * period_ms / cohorts;
     // Or a renewal that is a little early for its turn would be followed at once by another.
     let latest_ms = period_ms + period_ms / 10;
     Duration::from_millis(latest_ms - (now.0 % period_ms + latest_ms - turn_ms) % period_ms)
@@ -70,7 +70,9 @@ impl Shared {
     pub async fn keep_renewing(&self) {
         while !self.superseded.is_cancelled() {
             let period = self.view.load().settings.lease / RENEWALS_PER_LEASE;
-            let (clock, nodes) = (*self.control_clock.lock(), self.view.load().nodes.len());
+            let nodes =
+                self.view.load().nodes.keys().take_while(|id| !id.is_further_disk()).count();
+            let clock = *self.control_clock.lock();
             let now = clock.map(|(time, at)| time.plus(at.elapsed())).unwrap_or_default();
             let due = Instant::now() + until_turn(now, period, self.me, nodes);
             match self.renew().await {
@@ -117,10 +119,16 @@ impl Shared {
         let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
         let until = lease::now() + length;
+        let ask_leader = async {
+            match &self.disks {
+                Some(disks) => disks.renew(self.finder(), &request, length / 2).await,
+                None => self.finder().call(request.clone(), length / 2).await,
+            }
+        };
         let call = async {
             tokio::select! {
                 biased;
-                reply = self.finder().call(request.clone(), length / 2) => reply,
+                reply = ask_leader => reply,
                 grant = self.renew_through_others(&request, length) => Ok(grant),
             }
         };

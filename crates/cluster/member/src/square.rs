@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use keyfall_proto::view::{ClusterView, Membership, NodeKind};
+use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::NodeId;
 
 /// Fewer gateways cannot crowd anything, since each has only a few calls under way.
@@ -21,9 +21,7 @@ pub struct Square {
 
 impl Square {
     fn of(view: &ClusterView, me: NodeId) -> Option<Self> {
-        let nodes = view.nodes.iter().filter(|(_, node)| {
-            node.kind == NodeKind::Storage && node.membership != Membership::Evicted
-        });
+        let nodes = view.gateways().filter(|(_, node)| node.membership != Membership::Evicted);
         let nodes: Arc<[_]> = nodes.map(|(id, _)| *id).collect();
         let own_place = nodes.binary_search(&me).ok()?;
         (nodes.len() >= FEWEST_NODES).then_some(Self { nodes, own_place })

@@ -41,6 +41,7 @@ pub(crate) struct Reports {
     comparisons: BTreeMap<GroupId, Comparison>,
     fill_failures: BTreeMap<GroupId, FillFailure>,
     is_nearly_full: bool,
+    catalog_only: bool,
     /// The sweeps' bytes done and left, and since when.
     sweeps_stand: Option<((u64, u64), Instant)>,
     replicas_waiting: bool,
@@ -121,6 +122,11 @@ impl Member {
     /// Control moves no groups to the node while it is.
     pub fn report_nearly_full(&self, is_nearly_full: bool) {
         self.shared.reports.lock().is_nearly_full = is_nearly_full;
+    }
+
+    /// Control then moves this disk's groups to other disks.
+    pub fn report_catalog_only(&self, catalog_only: bool) {
+        self.shared.reports.lock().catalog_only = catalog_only;
     }
 
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
@@ -242,6 +248,7 @@ impl Shared {
             replicas_waiting: reports.replicas_waiting,
             awaited: reports.awaited.clone(),
             empty_at: reports.empty_at,
+            catalog_only: reports.catalog_only,
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()

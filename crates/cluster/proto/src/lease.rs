@@ -150,6 +150,10 @@ pub struct Renew {
     pub reads: FormatVersion,
 }
 
+/// The renewals of several of the caller's disks, by their numbers. The replies come in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewDisks(pub Vec<(u8, Renew)>);
+
 /// Asks a voter to pass a renewal on, for a node that cannot reach the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayRenewal(pub Renew);
@@ -228,6 +232,7 @@ requests! {
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_ANY_HOST;
     PinHost => ControlResult<()>, "control.pin-host", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    RenewDisks => ControlResult<Vec<Grant>>, "control.renew-disks", Consensus, [Storage], OPEN_TO_EVICTED;
     RelayRenewal => ControlResult<Grant>, "control.relay-renewal", Consensus, [Storage, Key];
     RenewFor => ControlResult<Grant>, "control.renew-for", Consensus, [Key];
     Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key], OPEN_TO_EVICTED;

@@ -5,6 +5,7 @@
 //! decides nothing: it passes each request to control's leader, the key service or the audit.
 
 mod api;
+mod disks;
 mod listener;
 mod metrics;
 mod page;
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use keyfall_member::Member;
+use keyfall_member::{Disks, Member};
 use keyfall_net::Net;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,8 @@ struct Node {
     tokens: Option<PathBuf>,
     /// Set once the node has started.
     member: OnceLock<Member>,
+    /// If it has several.
+    disks: OnceLock<Arc<Disks>>,
     is_stopping: AtomicBool,
     /// When `/readyz` last answered that the node is ready.
     said_ready: Mutex<Option<Instant>>,
@@ -80,6 +83,7 @@ impl Admin {
             net: net.clone(),
             tokens: tokens.clone(),
             member,
+            disks: OnceLock::new(),
             is_stopping,
             said_ready: Mutex::default(),
             s3_certificate_expires,
@@ -96,6 +100,10 @@ impl Admin {
             _serving: AbortOnDropHandle::new(serving),
             keeping_tokens: OnceLock::new(),
         })
+    }
+
+    pub fn watch_disks(&self, disks: Arc<Disks>) {
+        self.node.disks.get_or_init(|| disks);
     }
 
     pub fn watch_s3_certificate(&self, expires: impl Fn() -> SystemTime + Send + Sync + 'static) {

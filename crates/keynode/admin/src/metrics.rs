@@ -42,6 +42,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {
     let mut now = Registry::with_prefix("keyfall");
     describe_node(&mut now, node);
+    node.describe_disks(&mut now);
     let mut text = String::new();
     if let Some(member) = node.member.get() {
         if node.net.role() == keyfall_net::Role::Key {

@@ -40,6 +40,9 @@ pub struct Health {
     /// Control's leader does not answer this node, so another may serve an order sooner.
     #[serde(default)]
     pub leader_silent: bool,
+    /// A line for each further disk that cannot do all its work.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disk_troubles: Vec<String>,
 }
 
 pub fn trust_fingerprint(trust: &Trust) -> String {
@@ -116,6 +119,7 @@ impl Node {
         if self.is_stopping.load(Ordering::Relaxed) {
             return Err("stopping".into());
         }
+        self.failure_of_first_disk().map_or(Ok(()), Err)?;
         let member =
             self.member.get().ok_or("starting: waiting for a majority of the key nodes")?;
         let troubles = member.troubles().into_iter().filter(|(work, _)| work.turns_clients_away());
@@ -146,6 +150,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         certificate_expires: identity.expires().into(),
         trust: trust_fingerprint(identity.trust()),
         trouble: node.trouble().await,
+        disk_troubles: node.disk_troubles(),
         format: node.member.get().map(|member| member.view().format).unwrap_or_default(),
         leader_silent: node.member.get().is_some_and(|member| member.is_leader_silent()),
     })
@@ -157,6 +162,7 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
             *node.said_ready.lock() = Some(tokio::time::Instant::now());
             let troubles = node.member.get().into_iter().flat_map(|member| member.troubles());
             let lines = troubles.map(|(work, why)| format!("{}: {why}\n", work.name()));
+            let lines = lines.chain(node.disk_troubles().into_iter().map(|line| line + "\n"));
             (StatusCode::OK, format!("ready\n{}", lines.collect::<String>()))
         }
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
@@ -186,10 +192,18 @@ mod tests {
             let net = network.join(me, Role::Key);
             net.handle(move |_, WhyNoVote| std::future::ready(wait.clone()));
             let member = Member::fake(me, view.clone()).0.into();
-            let (name, tokens, is_stopping, said_ready, s3_certificate_expires) =
+            let (name, tokens, disks, is_stopping, said_ready, s3_certificate_expires) =
                 Default::default();
-            let node =
-                Node { name, net, tokens, member, is_stopping, said_ready, s3_certificate_expires };
+            let node = Node {
+                name,
+                net,
+                tokens,
+                member,
+                disks,
+                is_stopping,
+                said_ready,
+                s3_certificate_expires,
+            };
             assert_eq!(node.readiness(), Ok(()));
             assert_eq!(readiness(State(node.into())).await.0, status);
         }

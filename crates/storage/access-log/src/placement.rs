@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::{COPIES, ClusterView, Membership, NodeKind};
+use keyfall_proto::view::{COPIES, ClusterView, Membership};
 use keyfall_types::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -13,9 +13,10 @@ pub fn holders(
     gateway: NodeId,
     is_usable: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let mut ranked = Vec::from_iter(view.nodes.iter().filter(|(id, node)| {
-        (node.kind, node.membership) == (NodeKind::Storage, Membership::Member) && is_usable(**id)
-    }));
+    let mut ranked = Vec::from_iter(
+        view.gateways()
+            .filter(|(id, node)| node.membership == Membership::Member && is_usable(**id)),
+    );
     ranked.sort_by_cached_key(|(id, _)| {
         (**id != gateway, xxh3_64_with_seed(&id.0.to_le_bytes(), gateway.0.into()))
     });

@@ -34,7 +34,7 @@ pub struct ProgressReports {
 /// Whether another node is reached at the same host.
 fn shares_machine(view: &ClusterView, me: NodeId) -> bool {
     let host_of = |id| Some(view.nodes.get(id)?.address.rsplit_once(':')?.0);
-    let mut others = view.nodes.keys().filter(|id| **id != me && view.is_up(**id));
+    let mut others = view.nodes.keys().filter(|id| id.node() != me.node() && view.is_up(**id));
     host_of(&me).is_some_and(|mine| others.any(|id| host_of(id) == Some(mine)))
 }
 

@@ -113,7 +113,7 @@ impl Inner {
 fn links_to_storage(view: &ClusterView, me: NodeId) -> Vec<(NodeId, Lane)> {
     let in_turn = view.nodes.range(me..).chain(view.nodes.range(..me));
     let peers = in_turn.filter(|(_, node)| node.up && node.kind == NodeKind::Storage);
-    let peers: Vec<_> = peers.map(|(id, _)| *id).collect();
+    let peers: Vec<_> = peers.map(|(id, _)| *id).filter(|id| !id.is_further_disk()).collect();
     let links = |lane| peers.iter().map(move |peer| (*peer, lane));
     links(Lane::Foreground).chain(links(Lane::Background)).collect()
 }

@@ -65,6 +65,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let dir = tempfile::Builder::new().prefix("keyfall-demo-").tempdir()?;
     let port = args.port.map_or_else(free_ports, Ok)?;
     let shape = Shape {
+        disks: 1,
         nodes: STORAGE_NODES,
         key_nodes: KEY_NODES,
         key_learners: 0,

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use futures::future::{join_all, try_join_all};
 use keyfall_admin::Health;
 use keyfall_net::pki::Trust;
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{MOST_DISKS, NodeKind};
 use tokio::time::{Instant, sleep};
 
 use super::process::{POLL, Process, check_ports};
@@ -24,6 +24,9 @@ pub struct Shape {
     /// Storage nodes
     #[arg(long, default_value_t = 5)]
     pub nodes: u16,
+    /// Disks of each storage node, as folders
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=i64::from(MOST_DISKS)))]
+    pub disks: u8,
     /// Voting key nodes: 3 or 5
     #[arg(long, default_value_t = 3)]
     pub key_nodes: u16,
@@ -47,6 +50,7 @@ pub struct Shape {
 impl Shape {
     fn inventory(&self) -> Result<Inventory> {
         let mut inventory = Inventory::new(settings_with(&self.set)?, self.tls);
+        inventory.placement.disks = (1..self.disks).map(|nth| format!("disk-{nth}")).collect();
         let kinds = [NodeKind::Storage, NodeKind::KeyVoter, NodeKind::KeyLearner];
         for (kind, count) in kinds.into_iter().zip([self.nodes, self.key_nodes, self.key_learners])
         {
@@ -61,7 +65,8 @@ impl Shape {
 }
 
 fn local_node(kind: NodeKind, lowest_port: u16) -> NewNode {
-    let placement = Placement { port: Some(lowest_port), data_dir: Some("data".into()) };
+    let placement =
+        Placement { port: Some(lowest_port), data_dir: Some("data".into()), disks: Vec::new() };
     NewNode { kind, host: "127.0.0.1".into(), name: None, zone: None, placement }
 }
 
@@ -121,6 +126,12 @@ impl DevCluster {
         self.dir.node_dir(&node.name).join(&node.data_dir)
     }
 
+    /// The folders of a storage node's disks, from the data directory on.
+    pub fn disks(&self, node: &NodeEntry) -> Vec<PathBuf> {
+        let dirs = [&node.data_dir].into_iter().chain(&node.disks).filter(|_| node.is_storage());
+        dirs.map(|dir| self.dir.node_dir(&node.name).join(dir)).collect()
+    }
+
     pub fn process(&self, name: &str) -> Result<Process> {
         Ok(Process::new(&self.dir, self.dir.find(name)?))
     }
@@ -159,7 +170,11 @@ impl DevCluster {
         let https = Https::new(&Trust::load(&self.dir.trust_path())?)?;
         let (began, deadline) = (Instant::now(), Instant::now() + patience);
         // A node that was drained is never ready, until it is resumed.
-        let has_started = |h: Health| h.ready || (h.evicted && began.elapsed() > BRIEF_WAIT);
+        let has_started = |h: Health| {
+            // Nor need a node wait for a disk that has failed.
+            h.ready && (h.disk_troubles.is_empty() || began.elapsed() > BRIEF_WAIT * 3)
+                || h.evicted && began.elapsed() > BRIEF_WAIT
+        };
         let wait = async |process: Process| {
             let mut pause = POLL;
             while !https.health(&process.node.admin_address()).await.is_some_and(has_started) {

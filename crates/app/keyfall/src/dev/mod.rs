@@ -66,6 +66,8 @@ struct NodeReport {
     zone: String,
     pid: Option<i32>,
     data_dir: PathBuf,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    disks: Vec<PathBuf>,
     #[serde(skip_serializing_if = "Option::is_none")]
     s3_url: Option<String>,
     admin_url: String,
@@ -124,6 +126,7 @@ fn report(cluster: &DevCluster, nodes: &[NodeEntry], out: Output) -> Result<()> 
             zone: node.zone.clone(),
             pid: process.pid()?.map(|pid| pid.as_raw_pid()),
             data_dir: cluster.data_dir(node),
+            disks: cluster.disks(node),
             s3_url: cluster.dir.inventory.s3_url(node),
             admin_url: format!("https://{}", node.admin_address()),
             log: process.log_path(),

@@ -61,6 +61,8 @@ impl Process {
             }
         }
         self.wait_for_free_ports().await?;
+        // A node makes no folder for a further disk, since that may be a mount that is missing.
+        self.node.disks.iter().for_each(|disk| _ = fs::create_dir(self.dir.join(disk)));
         let mut child = self.command(threads)?.spawn().context("cannot start `keyfall server`")?;
         let listening = async {
             while TcpStream::connect(self.node.admin_address()).await.is_err() {

@@ -189,6 +189,8 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
         listen: node.listen(node.peer_port()),
         advertise: node.address(node.peer_port()),
         data_dir: node.data_dir.clone().into(),
+        disks: node.further_disks().map(|(number, dir)| (number, dir.into())).collect(),
+        catalog_only: false,
         identity_dir: IDENTITY_DIR.into(),
         root_key: on_key_node("root.key"),
         kms: None,

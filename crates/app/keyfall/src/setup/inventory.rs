@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use anyhow::Result;
 use keyfall_admin::Admins;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
-use keyfall_proto::view::{COPIES, NodeKind};
+use keyfall_proto::view::{COPIES, MOST_DISKS, NodeKind, disk_name};
 use keyfall_types::NodeId;
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
@@ -52,6 +52,11 @@ pub struct Placement {
     /// [default: as given to `init`, or /var/lib/keyfall/{name}]
     #[arg(long, value_name = "PATH")]
     pub data_dir: Option<String>,
+    /// A folder on a further disk of each storage node, as for --data-dir. Repeat it for each disk
+    /// [default: as given to `init`]
+    #[arg(long = "disk", value_name = "PATH")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,9 +70,16 @@ pub struct NodeEntry {
     /// The first of its ports.
     pub port: u16,
     pub data_dir: String,
+    /// Its further disks, as its first config has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<String>,
 }
 
 impl NodeEntry {
+    pub fn further_disks(&self) -> impl Iterator<Item = (u8, &String)> {
+        (1..MOST_DISKS).zip(&self.disks)
+    }
+
     pub fn is_storage(&self) -> bool {
         self.kind == NodeKind::Storage
     }
@@ -156,11 +168,26 @@ impl Inventory {
         let neighbours = || self.nodes.iter().filter(|node| node.host == new.host);
         let data_dir = new.placement.data_dir.as_ref().or(self.placement.data_dir.as_ref());
         let data_dir = data_dir.map_or(DEFAULT_DATA_DIR, String::as_str).replace("{name}", &name);
-        if data_dir.starts_with('/') && neighbours().any(|node| node.data_dir == data_dir) {
-            return Err(usage(format!(
-                "two nodes on {} would share {data_dir}; put {{name}} in --data-dir",
-                new.host
-            )));
+        let given = [&new.placement.disks, &self.placement.disks];
+        let disks = given.into_iter().find(|it| !it.is_empty() && new.kind == NodeKind::Storage);
+        let disks =
+            Vec::from_iter(disks.into_iter().flatten().map(|it| it.replace("{name}", &name)));
+        if disks.len() >= MOST_DISKS.into() {
+            return Err(usage(format!("a node can have {MOST_DISKS} disks at most")));
+        }
+        let dirs = Vec::from_iter([&data_dir].into_iter().chain(&disks));
+        for (nth, dir) in dirs.iter().enumerate() {
+            if dirs[..nth].contains(dir) {
+                return Err(usage(format!("{dir} is given twice; name each disk once")));
+            }
+            let has_it = |node: &NodeEntry| node.data_dir == **dir || node.disks.contains(dir);
+            if dir.starts_with('/') && neighbours().any(has_it) {
+                let option = if nth == 0 { "--data-dir" } else { "--disk" };
+                return Err(usage(format!(
+                    "two nodes on {} would share {dir}; put {{name}} in {option}",
+                    new.host
+                )));
+            }
         }
         let after = neighbours().map(|node| node.admin_port().saturating_add(1)).max();
         let lowest_port = new.placement.port.or(self.placement.port).unwrap_or(DEFAULT_PORT);
@@ -175,6 +202,7 @@ impl Inventory {
             host: new.host,
             port,
             data_dir,
+            disks,
             name,
         };
         self.nodes.push(entry.clone());
@@ -215,7 +243,15 @@ impl Inventory {
             address: node.address(node.peer_port()),
             zone: node.zone.clone(),
         };
-        Genesis { settings: self.settings.clone(), nodes: self.nodes.iter().map(founder).collect() }
+        let disks = self.nodes.iter().flat_map(|node| {
+            node.further_disks().map(move |(number, _)| Founder {
+                id: node.id.with_disk(number),
+                name: disk_name(&node.name, number),
+                ..founder(node)
+            })
+        });
+        let nodes = self.nodes.iter().map(founder).chain(disks).collect();
+        Genesis { settings: self.settings.clone(), nodes }
     }
 }
 

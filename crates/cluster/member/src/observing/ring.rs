@@ -8,11 +8,12 @@ use keyfall_types::NodeId;
 /// A majority of these outvotes two that are at fault themselves.
 const WATCHERS: usize = 5;
 
-/// The members, with each zone and the key nodes spread evenly. So a node's watchers are in several
+/// The nodes, with each zone and the key nodes spread evenly. So a node's watchers are in several
 /// zones, and no watcher has many key nodes.
 fn ring(view: &ClusterView) -> Vec<NodeId> {
     let mut classes = BTreeMap::<_, Vec<_>>::new();
-    for (id, node) in view.nodes.iter().filter(|(id, _)| !view.is_evicted(**id)) {
+    let nodes = view.nodes.iter().filter(|(id, _)| !id.is_further_disk());
+    for (id, node) in nodes.filter(|(id, _)| !view.is_evicted(**id)) {
         let zone = (node.kind == NodeKind::Storage).then_some(&node.zone);
         classes.entry(zone).or_default().push(*id);
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use delta::{ViewDelta, ViewUpdate, changes};
-pub use disks::{count_nodes, disk_name};
+pub use disks::{MOST_DISKS, count_nodes, disk_name};
 use imbl::{OrdMap, OrdSet};
 use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,

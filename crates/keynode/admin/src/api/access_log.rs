@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keyfall_net::Net;
 use keyfall_proto::access_log::*;
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -139,10 +139,7 @@ async fn next_segments(
     window: Window,
 ) -> Vec<Vec<(Extent, NodeId)>> {
     let list = ListLogSegments { after: cursor.after, window, limit: SEGMENTS_PER_PAGE as u32 };
-    let up = view
-        .nodes
-        .iter()
-        .filter(|(id, it)| it.kind == NodeKind::Storage && it.up && !view.is_evicted(**id));
+    let up = view.gateways().filter(|(id, it)| it.up && !view.is_evicted(**id));
     let nodes = Vec::from_iter(up.map(|(id, _)| *id));
     let calls = Vec::from_iter(nodes.iter().map(|id| net.call(*id, list.clone(), ASK_TIMEOUT)));
     let mut segments = BTreeMap::<_, Vec<_>>::new();

@@ -5,7 +5,6 @@ use std::time::Duration;
 use axum::Json;
 use futures::future::join_all;
 use keyfall_proto::import::{AskS3Listener, S3Listener};
-use keyfall_proto::view::NodeKind;
 
 use super::caller::Caller;
 use super::error::Answer;
@@ -16,10 +15,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// Only each node knows its port.
 pub(super) async fn list(caller: Caller) -> Answer<Vec<String>> {
     let (view, net) = (caller.member()?.view(), &caller.node.net);
-    let mut nodes: Vec<_> = view.nodes.iter().collect();
-    nodes.retain(|(id, node)| {
-        node.kind == NodeKind::Storage && node.up && !view.is_denied_keys(**id)
-    });
+    let mut nodes: Vec<_> = view.gateways().collect();
+    nodes.retain(|(id, node)| node.up && !view.is_denied_keys(**id));
     nodes.sort_by_cached_key(|(id, _)| net.score(**id));
     let urls = nodes.into_iter().take(MOST_NODES).map(|(id, node)| async move {
         let S3Listener { port, has_tls } = net.call(*id, AskS3Listener, TIMEOUT).await.ok()?;

@@ -82,7 +82,8 @@ impl Service {
             .await;
         let state = self.replica.state();
         let Some(tenant) = being_emptied(&state).choose(&mut rand::rng()) else { return Ok(()) };
-        let fit = state.storage_members().map(|(id, _)| id).filter(|id| state.view.is_fit(*id));
+        let gateways = state.view.gateways().map(|(id, _)| *id);
+        let fit = gateways.filter(|id| state.view.is_fit(*id) && !state.view.is_evicted(*id));
         let unavailable =
             |why| ControlError::Unavailable(format!("cannot empty tenant {tenant}: {why}"));
         let node = fit

@@ -7,8 +7,8 @@ use std::time::Duration;
 use keyfall_net::{Peer, Role};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{
-    Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewFor, Renewal,
-    StopCleanly, WatchView, WhichProcess,
+    Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewDisks,
+    RenewFor, Renewal, StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
 use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp, encoded_bytes};
@@ -68,6 +68,10 @@ impl Service {
         self.handle_relayed(Self::register);
         self.handle_relayed(Self::pin_host);
         self.handle(|service, peer, request| service.renew(peer.node, request));
+        self.handle(|service, peer, RenewDisks(disks)| {
+            let renew = |(disk, request)| service.clone().renew(peer.node.with_disk(disk), request);
+            futures::future::try_join_all(disks.into_iter().map(renew))
+        });
         self.handle(Self::relay_renewal);
         self.handle(Self::renew_for);
         self.handle(|service, peer, Acknowledge { start, fenced, stored_view }| async move {
@@ -132,15 +136,22 @@ impl Service {
                 && request.follows.is_none_or(|start| start == node.start)
                 && !state.is_registered(id, request.nonce)
         });
-        if let Some(node) = node
-            && let Ok(Some(nonce)) = self.net.call(id, WhichProcess, PROBE_TIMEOUT).await
-            && state.is_registered(id, nonce)
+        // A disk takes its node's other disks along to a new address.
+        let disks = state.view.disks_beside(id).map(|disk| (disk, &state.view.nodes[&disk]));
+        let elsewhere =
+            disks.filter(|(disk, it)| *disk != id && it.up && it.address != request.address);
+        for (id, node) in
+            Vec::from_iter(node.map(|it| (id, it)).into_iter().chain(elsewhere.take(1)))
         {
-            return Err(ControlError::Invalid(format!(
-                "{} is running already, at {}; stop that process first, or give this one an \
-                 identity of its own with `keyfall node add`",
-                node.name, node.address
-            )));
+            if let Ok(Some(nonce)) = self.net.call(id, WhichProcess, PROBE_TIMEOUT).await
+                && state.is_registered(id, nonce)
+            {
+                return Err(ControlError::Invalid(format!(
+                    "{} is running already, at {}; stop that process first, or give this one an \
+                     identity of its own with `keyfall node add`",
+                    node.name, node.address
+                )));
+            }
         }
         Ok(())
     }

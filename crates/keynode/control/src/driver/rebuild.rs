@@ -92,8 +92,8 @@ impl Service {
         let ask = async |node: NodeId| {
             Some((node, self.net.call(node, ListReplicas, CALL_TIMEOUT).await.ok()??))
         };
-        let up: Vec<_> =
-            state.storage_members().map(|(id, _)| id).filter(|id| state.is_up(*id)).collect();
+        let nodes = state.view.gateways().map(|(id, _)| *id);
+        let up = Vec::from_iter(nodes.filter(|id| state.is_up(*id) && !state.view.is_evicted(*id)));
         let replicas = join_all(up.into_iter().map(ask)).await.into_iter().flatten().collect();
         rebuilds::plan(state, &replicas)
     }

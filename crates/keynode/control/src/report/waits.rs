@@ -97,7 +97,7 @@ impl Reporter {
     pub(super) fn range_waits(&self, node: NodeId) -> Vec<Blocker> {
         let ranges = self.state.directory.onward_from(&Default::default());
         let ranges: Vec<_> = ranges.filter(|range| range.voters.contains(&node)).collect();
-        let staying = || self.state.staying_storage().map(|(id, _)| id);
+        let staying = || self.state.staying_nodes().map(|(id, _)| id);
         let wanted = planner::voters_wanted(staying().count());
         let leaves =
             self.state.view.nodes.get(&node).is_some_and(|it| it.membership != Membership::Member);

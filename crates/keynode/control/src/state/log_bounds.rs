@@ -1,7 +1,6 @@
 //! What a reader of the access log needs of control: when each gateway can have served, and when a leak began.
 
 use keyfall_proto::access_log::{GatewayLife, LogBounds};
-use keyfall_proto::view::NodeKind;
 use keyfall_types::{FormatVersion, Start, TenantId, Timestamp};
 
 use super::State;
@@ -32,9 +31,7 @@ impl State {
     }
 
     pub fn log_bounds(&self, tenant: TenantId) -> LogBounds {
-        let nodes = self.view.nodes.iter();
-        let started =
-            nodes.filter(|(_, node)| node.kind == NodeKind::Storage && node.start > Start(0));
+        let started = self.view.gateways().filter(|(_, node)| node.start > Start(0));
         let gateways = started.map(|(&id, node)| {
             let record = &self.nodes[&id];
             // It may have served until control was restored, and an era is no lower than that date.

@@ -56,7 +56,8 @@ impl State {
         }
         if self.view.pins.is_empty() && !self.was_restored() {
             // Founders are members before they start, so their tokens would never expire.
-            let unstarted = self.view.nodes.iter().filter(|(_, node)| node.start == Start(0));
+            let nodes = self.view.nodes.iter().filter(|(id, _)| !id.is_further_disk());
+            let unstarted = nodes.filter(|(_, node)| node.start == Start(0));
             self.view.pins = unstarted.map(|(id, _)| (*id, Pin::default())).collect();
         }
         let pin = Pin {

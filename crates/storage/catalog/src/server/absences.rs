@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::ClusterView;
 use keyfall_raft::Absence;
 use keyfall_types::{NodeId, RangeId, Start};
 
@@ -21,9 +21,8 @@ pub fn absence(view: &ClusterView, node: NodeId) -> Absence {
 
 /// An evicted node has no replica that any range still counts, and one that has never started has none.
 pub fn possible_holders(view: &ClusterView) -> Vec<NodeId> {
-    let members = view.nodes.iter().filter(|(id, node)| {
-        node.kind == NodeKind::Storage && node.start > Start(0) && !view.is_evicted(**id)
-    });
+    let members =
+        view.gateways().filter(|(id, node)| node.start > Start(0) && !view.is_evicted(**id));
     members.map(|(id, _)| *id).collect()
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_net::{Net, requests};
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
@@ -53,8 +53,8 @@ struct Meters {
 pub(crate) struct Throttle(Arc<Mutex<Meters>>);
 
 fn gateways(view: &ClusterView) -> Vec<NodeId> {
-    let storage = view.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage);
-    storage.map(|(id, _)| *id).filter(|id| view.is_up(*id) && !view.is_denied_keys(*id)).collect()
+    let gateways = view.gateways().map(|(id, _)| *id);
+    gateways.filter(|id| view.is_up(*id) && !view.is_denied_keys(*id)).collect()
 }
 
 impl Rates {

@@ -358,6 +358,7 @@ impl Node {
             data: Arc::new(data),
             memory: Some(Arc::new(self.memory.lock().clone())),
             segments,
+            disks: None,
             chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
             root_key: self
@@ -419,6 +420,8 @@ impl Node {
             listen,
             advertise: address,
             data_dir: "data".into(),
+            disks: BTreeMap::new(),
+            catalog_only: false,
             identity_dir: "identity".into(),
             root_key: None,
             kms: None,

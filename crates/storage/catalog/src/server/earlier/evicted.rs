@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::CatalogsErased;
-use keyfall_proto::view::NodeKind;
 use keyfall_raft::Group;
 use keyfall_types::{FormatVersion, NodeId, Start};
 use tokio::sync::Mutex;
@@ -87,9 +86,7 @@ pub(super) async fn until_a_member_confirms(server: &Server) {
     loop {
         _ = views.wait_for(|view| view.is_evicted(server.net.me())).await;
         let view = server.member.view();
-        let members = view.nodes.iter().filter(|(id, node)| {
-            node.kind == NodeKind::Storage && node.up && !view.is_denied_keys(**id)
-        });
+        let members = view.gateways().filter(|(id, node)| node.up && !view.is_denied_keys(**id));
         let members: Vec<_> = members.map(|(id, _)| *id).collect();
         let answer = match turn.checked_rem(members.len()) {
             Some(index) => server.net.call(members[index], AreRangesWhole, CALL_TIMEOUT).await.ok(),
