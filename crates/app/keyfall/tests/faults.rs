@@ -43,4 +43,7 @@ async fn assert_round_passes(faults: &str) {
     dir.disable_cleanup(!report.passed());
     assert!(report.passed(), "{report}The evidence is in {}", round.dir.display());
     assert!(report.operations > 0 && report.jobs > 0 && !report.faults.is_empty(), "{report}");
+    for checked in ["requests in the access log", "lists of exposed objects"] {
+        assert!(report.covered[checked] > 0, "{report}");
+    }
 }

@@ -49,6 +49,8 @@ pub struct Context<'a> {
     pub cluster: &'a Cluster,
     pub recorder: Arc<Recorder>,
     pub credentials: BTreeMap<&'static str, Credentials>,
+    /// Every request that was sent with those.
+    pub clients: Vec<crate::watch::access_log::Client>,
     /// Once cancelled, no further fault or job begins.
     pub winding_down: CancellationToken,
     pub report: Mutex<Report>,
@@ -123,6 +125,10 @@ impl Context<'_> {
         faults.iter().any(|(kind, fault)| {
             fault.until_us >= since_us && fault.nodes.contains(&node.name) && matters(*kind)
         })
+    }
+
+    pub fn had_wrong_clocks(&self) -> bool {
+        self.faults.lock().iter().any(|(kind, _)| kind.falsifies_clock())
     }
 
     /// Runs a command that is safe to repeat, until it succeeds.

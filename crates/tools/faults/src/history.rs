@@ -165,28 +165,38 @@ pub struct Seen {
     pub modified_s: i64,
 }
 
-pub struct Writer(BufWriter<File>);
+pub struct Writer {
+    file: BufWriter<File>,
+    frames: usize,
+}
 
 impl Writer {
     pub fn create(path: &Path, endpoints: &[String]) -> Result<Self> {
         let file =
             File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
-        let mut writer = Self(BufWriter::with_capacity(1 << 20, file));
-        writer.0.write_all(MARKER)?;
+        let mut writer = Self { file: BufWriter::with_capacity(1 << 20, file), frames: 0 };
+        writer.file.write_all(MARKER)?;
         writer.append(&endpoints)?;
         Ok(writer)
     }
 
     pub fn append(&mut self, value: &impl Serialize) -> Result<()> {
         let frame = postcard::to_stdvec(value)?;
-        self.0.write_all(&(frame.len() as u32).to_le_bytes())?;
-        Ok(self.0.write_all(&frame)?)
+        self.frames += 1;
+        self.file.write_all(&(frame.len() as u32).to_le_bytes())?;
+        Ok(self.file.write_all(&frame)?)
     }
 
     /// Ends the file with an empty frame. Without it, writes that were under way might be missing.
     pub fn finish(&mut self) -> Result<()> {
         self.append(&())?;
-        Ok(self.0.flush()?)
+        self.flush().map(drop)
+    }
+
+    /// Returns how many frames follow the endpoints.
+    pub fn flush(&mut self) -> Result<usize> {
+        self.file.flush()?;
+        Ok(self.frames - 1)
     }
 }
 

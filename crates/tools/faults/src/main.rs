@@ -11,6 +11,7 @@ use keyfall_faults::check::Check;
 use keyfall_faults::fault_log::Fault;
 use keyfall_faults::record::{Load, Recorder};
 use keyfall_faults::report::Report;
+use keyfall_s3_client::Credentials;
 use tokio_util::sync::CancellationToken;
 
 /// Injects faults into real Keyfall processes, and checks what clients saw against the promises
@@ -120,6 +121,8 @@ async fn record(args: &RecordArgs, interrupt: &CancellationToken) -> Result<()> 
     };
     let (ca, tenants) =
         (args.ca.as_ref().map(read).transpose()?, Tenant::read_all(&args.credentials)?);
+    let tenants = tenants.iter().map(|it| Credentials::new(&it.access_key, &it.secret_key));
+    let tenants = Vec::from_iter(tenants);
     let recorder =
         Recorder::new(&args.endpoints, ca.as_deref(), &tenants, &args.bucket, &args.out).await?;
     let stop = interrupt.child_token();

@@ -43,8 +43,10 @@ pub enum Problem {
     NamesOnDisk,
     /// Overwritten data still fills the disks.
     GarbageKept,
-    /// A certificate or the audit is missing or does not verify.
+    /// A certificate, its list of exposed objects or the audit is missing or wrong.
     BadEvidence,
+    /// The access log lacks a request and names no gap for it, or has one that nobody sent.
+    BadAccessLog,
     /// A backup lacks a live key, or the cluster could not be restored from it.
     BadBackup,
     /// A node that an operator evicted came back in without `node resume`.

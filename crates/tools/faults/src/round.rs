@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use humantime::parse_duration;
 use keyfall_bench::Tenant;
-use keyfall_s3_client::Credentials;
+use keyfall_s3_client::{Credentials, Transcript};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -166,7 +166,7 @@ impl Round {
         self.dir.join("scratch")
     }
 
-    fn history_path(&self) -> PathBuf {
+    pub(crate) fn history_path(&self) -> PathBuf {
         self.dir.join("history.bin")
     }
 
@@ -184,12 +184,19 @@ impl Round {
             ))
             .await?;
         cluster.cli.run("dev up").await?;
-        let (mut tenants, mut credentials) = (Vec::new(), BTreeMap::new());
+        let (mut clients, mut credentials) = (Vec::new(), BTreeMap::new());
         for name in ALL_TENANTS {
             let tenant: Tenant = cluster.cli.json(&format!("tenant create {name}")).await?;
-            credentials.insert(name, Credentials::new(&tenant.access_key, &tenant.secret_key));
-            tenants.extend(LOADED_TENANTS.contains(&name).then_some(tenant));
+            let (keys, sent) =
+                (Credentials::new(&tenant.access_key, &tenant.secret_key), Transcript::default());
+            credentials.insert(name, keys.with_transcript(sent.clone()));
+            clients.push(watch::access_log::Client {
+                tenant: name,
+                access_key: tenant.access_key,
+                sent,
+            });
         }
+        let tenants = LOADED_TENANTS.map(|name| credentials[name].clone());
         let urls: Vec<String> =
             cluster.nodes().into_iter().filter_map(|node| node.s3_url).collect();
         let context = Context {
@@ -197,6 +204,7 @@ impl Round {
             cluster,
             recorder: Recorder::new(&urls, None, &tenants, "faults", &self.history_path()).await?,
             credentials,
+            clients,
             winding_down: interrupt.child_token(),
             report: Mutex::default(),
             faults: Mutex::default(),
@@ -258,6 +266,8 @@ impl Round {
             destroyed.check_disks(context).await?;
             destroyed.check_key_files(context).await;
             destroyed.check_audit(context).await;
+            destroyed.check_exposure_lists(context).await?;
+            watch::access_log::check(context).await;
             overwritten.check_disks(context).await;
             watch::copies::count(context).await;
             watch::sealed::check(context).await;

@@ -56,11 +56,14 @@ impl Client {
     /// Like [`send`](Self::send), but returns once the headers are in.
     pub async fn download(&self, request: Request) -> Result<Download, Error> {
         let (started, timeout) = (Instant::now(), self.timeout);
+        let transcript = self.credentials.transcript.as_ref();
+        let note_reply = transcript.map(|it| it.begin(self.endpoint.authority(), &request));
         let request =
             self.credentials.sign(request, self.endpoint.authority(), jiff::Timestamp::now())?;
         let sent = timeout_at(started + timeout, self.endpoint.send(request)).await;
         let (response, connection) = sent.map_err(|_| Error::TimedOut(timeout))??;
         let (head, body) = response.into_parts();
+        note_reply.into_iter().for_each(|note| note(&head));
         let (status, headers, endpoint) =
             (head.status.as_u16(), head.headers, self.endpoint.clone());
         let download = Download {

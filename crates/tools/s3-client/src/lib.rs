@@ -24,6 +24,7 @@ mod multipart;
 mod objects;
 mod request;
 mod sign;
+mod transcript;
 mod xml;
 
 pub use buckets::{Entry, Marker, Page};
@@ -36,4 +37,5 @@ pub use multipart::Upload;
 pub use objects::{Meta, Object};
 pub use request::{Body, Request};
 pub use sign::Credentials;
+pub use transcript::{Exchange, Reply, Transcript};
 pub use xml::element;

@@ -8,8 +8,8 @@ use aws_lc_rs::{digest, hmac};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::request::{Body, Request};
+use crate::{Error, Transcript};
 
 const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 
@@ -21,6 +21,7 @@ pub struct Credentials {
     region: Arc<str>,
     session_token: Option<Arc<str>>,
     day_key: Arc<Mutex<Option<Arc<DayKey>>>>,
+    pub(crate) transcript: Option<Transcript>,
 }
 
 struct DayKey {
@@ -37,6 +38,7 @@ impl Credentials {
             secret_key,
             region: "us-east-1".into(),
             session_token: None,
+            transcript: None,
             day_key: Arc::default(),
         }
     }
@@ -48,6 +50,11 @@ impl Credentials {
     /// For temporary credentials.
     pub fn with_session_token(self, token: Option<&str>) -> Self {
         Self { session_token: token.map(Into::into), ..self }
+    }
+
+    /// Every client with these credentials notes its requests there.
+    pub fn with_transcript(self, transcript: Transcript) -> Self {
+        Self { transcript: Some(transcript), ..self }
     }
 
     /// For callers that deliver the request themselves.

@@ -63,6 +63,11 @@ impl Cli {
         execute(self.command(line).arg("--json")).await?.json()
     }
 
+    pub async fn json_lines<T: DeserializeOwned>(&self, line: &str) -> Result<Vec<T>> {
+        let printed = execute(self.command(line).arg("--json")).await?.success()?;
+        Ok(serde_json::Deserializer::from_slice(&printed).into_iter().collect::<Result<_, _>>()?)
+    }
+
     pub async fn keys(&self, tenant: &str) -> Result<Vec<KeyVersion>> {
         self.json(&format!("key list {tenant}")).await
     }

@@ -16,6 +16,7 @@ use crate::report::Problem;
 pub struct Certificate {
     #[serde(skip)]
     tenant_name: String,
+    pub serial: u64,
     issued_at: String,
     versions: Vec<Certified>,
     nodes: Vec<Disk>,

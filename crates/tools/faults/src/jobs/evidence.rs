@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 
 use super::audit::{self, Trace};
-use super::key_files;
 use super::search::{self, Sample};
+use super::{exposure, key_files};
 use crate::cluster::{Node, Role};
 use crate::context::Context;
 use crate::history::now_us;
@@ -20,6 +20,7 @@ pub struct Destroyed {
     fingerprints: Vec<String>,
     samples: Vec<Sample>,
     traces: Vec<Trace>,
+    lists: Vec<exposure::List>,
 }
 
 impl Destroyed {
@@ -33,7 +34,7 @@ impl Destroyed {
             versions: versions.iter().map(|version| (tenant.to_owned(), *version)).collect(),
             fingerprints,
             samples,
-            traces: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -41,7 +42,16 @@ impl Destroyed {
         self.traces.push(trace);
     }
 
+    pub fn expect_list(&mut self, list: exposure::List) {
+        self.lists.push(list);
+    }
+
+    pub async fn check_exposure_lists(&self, context: &Context<'_>) -> Result<()> {
+        exposure::check(context, &self.lists).await
+    }
+
     pub fn extend(&mut self, other: Self) {
+        self.lists.extend(other.lists);
         self.versions.extend(other.versions);
         self.fingerprints.extend(other.fingerprints);
         self.samples.extend(other.samples);

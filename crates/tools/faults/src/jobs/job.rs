@@ -11,8 +11,8 @@ use super::audit::Trace;
 use super::canaries::Canaries;
 use super::certificate::Certificate;
 use super::evidence::Destroyed;
-use super::key_files;
 use super::search::{self, Sample};
+use super::{exposure, key_files};
 use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
 use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SIDE_TENANT};
 use crate::history::now_us;
@@ -25,6 +25,10 @@ pub struct Job<'a> {
     context: &'a Context<'a>,
     tenant: &'static str,
     since_us: u64,
+    /// All that was stored by then is under `versions`.
+    covered_us: u64,
+    /// By then the last revocation had returned.
+    fenced_us: Option<u64>,
     /// Those that the cluster had then.
     nodes: Vec<Node>,
     versions: Vec<u32>,
@@ -119,6 +123,8 @@ impl<'a> Job<'a> {
             context,
             tenant,
             since_us,
+            covered_us: now_us(),
+            fenced_us: None,
             nodes,
             versions: Vec::new(),
             fingerprints: Vec::new(),
@@ -176,23 +182,34 @@ impl<'a> Job<'a> {
         context.note(format!("searched the disks for {} samples", destroyed.samples()));
         context.tally("ciphertext samples", destroyed.samples() as u64);
         for job in jobs {
-            destroyed.expect_in_audit(job.check_certificate().await);
+            job.check_certificate(&mut destroyed).await;
         }
         Ok(destroyed)
     }
 
-    async fn check_certificate(self) -> Trace {
+    async fn check_certificate(self, destroyed: &mut Destroyed) {
+        let fence_us = self.covered_us..=self.fenced_us.unwrap_or_else(now_us);
         let Self { context, tenant, since_us, nodes, versions, fingerprints, chunks_read, .. } =
             self;
         let mut rewrites = Vec::new();
         match Certificate::fetch(context, tenant, &versions).await {
             Ok(certificate) => {
                 certificate.check(context, &nodes, &fingerprints, since_us).await;
+                destroyed.expect_list(exposure::List {
+                    tenant,
+                    serial: certificate.serial,
+                    fence_us,
+                });
                 rewrites = certificate.rewrites(context, &fingerprints);
             }
             Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
         }
-        Trace { tenant: tenant.to_owned(), versions, rewrites, chunks_read }
+        destroyed.expect_in_audit(Trace {
+            tenant: tenant.to_owned(),
+            versions,
+            rewrites,
+            chunks_read,
+        });
     }
 
     /// `whom` names the tenants of `jobs` on the command line.
@@ -237,7 +254,7 @@ impl<'a> Job<'a> {
         let tenant = self.tenant;
         self.context.order(&format!("sweep pause {tenant}")).await?;
         self.revoke().await?;
-        let since_us = now_us();
+        let since_us = *self.fenced_us.insert(now_us());
         let before = self.copies_by_node().await;
         self.check_refusal(&before).await?;
         if let Some(canaries) = &self.canaries {
@@ -261,6 +278,7 @@ impl<'a> Job<'a> {
             // A second leak, while the first is being swept.
             self.cover_every_version().await?;
             self.revoke().await?;
+            self.fenced_us = Some(now_us());
         }
         self.destroy().await
     }

@@ -4,6 +4,7 @@ mod audit;
 mod canaries;
 mod certificate;
 mod evidence;
+mod exposure;
 mod job;
 pub mod key_files;
 mod search;

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use keyfall_bench::Tenant;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -58,7 +57,7 @@ impl Recorder {
     pub async fn new(
         urls: &[String],
         ca: Option<&[u8]>,
-        tenants: &[Tenant],
+        tenants: &[Credentials],
         buckets: &str,
         out: &Path,
     ) -> Result<Arc<Self>> {
@@ -67,10 +66,7 @@ impl Recorder {
                 .iter()
                 .map(|url| Endpoint::with_ca(url, ca))
                 .collect::<Result<_, _>>()?,
-            tenants: tenants
-                .iter()
-                .map(|keys| Credentials::new(&keys.access_key, &keys.secret_key))
-                .collect(),
+            tenants: tenants.into(),
             bucket_prefix: buckets.to_owned(),
             memory: Mutex::default(),
             history: Mutex::new(Err(anyhow::anyhow!("the history is not open"))),
@@ -163,6 +159,11 @@ impl Recorder {
         Ok(())
     }
 
+    /// Writes out the events so far, and returns their number.
+    pub(crate) fn flush(&self) -> Result<usize> {
+        self.history.lock().as_mut().map_err(|error| anyhow::anyhow!("{error:#}"))?.flush()
+    }
+
     pub fn finish(&self) -> Result<()> {
         let closed = Err(anyhow::anyhow!("the history is closed"));
         std::mem::replace(&mut *self.history.lock(), closed)
@@ -180,7 +181,7 @@ impl Recorder {
         Client::new(endpoint.clone(), tenant.clone()).with_timeout(REQUEST_TIMEOUT)
     }
 
-    fn bucket(&self, tenant: u16, versioned: bool) -> String {
+    pub(crate) fn bucket(&self, tenant: u16, versioned: bool) -> String {
         format!("{}-{tenant}-{}", self.bucket_prefix, if versioned { "locked" } else { "plain" })
     }
 

@@ -1,6 +1,7 @@
 //! Promises that the clients' history cannot show. Each is watched beside the load, through the faults.
 
 mod access;
+pub mod access_log;
 mod buckets;
 pub mod copies;
 mod garbage;
