@@ -167,10 +167,38 @@ paths:
       responses:
         "200": { description: The certificate, content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } } }
         default: { $ref: "#/components/responses/Error" }
-  /v1/tenants/{tenant}/exposure:
-    parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: cursor, in: query, schema: { type: string } }]
+  /v1/tenants/{tenant}/addenda:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: serial, in: query, description: Only this certificate's, schema: { type: integer } }]
     get:
-      summary: The object versions that had a copy under a key that the newest job revoked, prunes aside
+      summary: The signed addenda to the tenant's certificates, oldest first
+      responses:
+        "200": { description: The addenda, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Addendum" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/destroyed-disks:
+    post:
+      summary: Attest that an outstanding disk is destroyed. Each certificate that lists it, and has no addendum for it, gets one
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, node, statement]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                serial: { type: integer, description: Only this certificate }
+                node: { type: string }
+                former: { type: boolean, default: false, description: It is about every disk that the node ran on earlier }
+                statement: { type: string, description: "How it was destroyed, in up to 256 bytes" }
+                dry_run: { type: boolean, default: false }
+      responses:
+        "200": { description: The serials of the certificates that list the disk, content: { application/json: { schema: { type: array, items: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/exposure:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: cursor, in: query, schema: { type: string } }]
+    get:
+      summary: The object versions that had a copy under a key that the newest job revoked, prunes aside, or the job of a certificate
       responses:
         "200":
           description: A page, which may be empty. Ask again with `next` until that is null
@@ -183,6 +211,14 @@ paths:
                   lacks_marks: { type: boolean, description: "An old release ended the job, so a version may be late and not be marked" }
                   predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
                   since: { type: [string, "null"], format: date-time, description: "On the first page: the leak, or else the revocation" }
+                  parts:
+                    description: "On the first page: the list's hashes, if a certificate has them"
+                    type: [array, "null"]
+                    items: { $ref: "#/components/schemas/ListPart" }
+                  sections:
+                    description: "On the first page: cursors that can be followed at the same time, in place of `next`. Each leads up to where the following one begins"
+                    type: array
+                    items: { type: string }
                   next: { type: [string, "null"] }
                   versions:
                     type: array
@@ -878,6 +914,13 @@ components:
         versions: { $ref: "#/components/schemas/Versions" }
         destroyed_at: { $ref: "#/components/schemas/Time" }
         disks_outstanding: { type: integer }
+        disks_accounted_for: { type: integer, description: Those of them that have an addendum }
+    ListPart:
+      description: Consecutive versions of a list of exposed objects, late ones aside
+      type: object
+      properties:
+        versions: { type: integer }
+        blake3: { type: string }
     Certificate:
       type: object
       properties:
@@ -906,6 +949,7 @@ components:
         active_version: { type: integer }
         rewritten: { type: object, properties: { bytes: { type: integer }, copies: { type: integer }, key_calls: { type: integer } } }
         verified: { $ref: "#/components/schemas/Counts" }
+        exposure_list: { type: array, x-absent-if-unset: true, items: { $ref: "#/components/schemas/ListPart" } }
         ranges_scanned: { type: integer }
         nodes:
           type: array
@@ -936,6 +980,21 @@ components:
             certificate: { type: string, description: "The signing key node's, in PEM" }
             cosignatures: { type: array, items: { type: object, properties: { certificate: { type: string }, value: { type: string } } }, description: "Further voters' `certificate` and `value`, over the same bytes. After voters have left, a `voter_list` may stand beside this, with the ids of the `voters` that remain and their `signatures`" }
             value: { type: string, description: "ECDSA P-256, in hexadecimal" }
+    Addendum:
+      type: object
+      properties:
+        addendum: { type: integer, description: "Counts the certificate's addenda, from 1" }
+        cluster: { type: string }
+        tenant: { type: string }
+        certificate_serial: { type: integer }
+        certificate_digest: { type: string }
+        disk: { $ref: "#/components/schemas/Certificate/properties/disks_outstanding/items" }
+        recorded_at: { $ref: "#/components/schemas/Time" }
+        outcome:
+          anyOf:
+            - const: erased
+            - { type: object, properties: { destroyed: { type: object, properties: { attested_by: { type: string }, statement: { type: string } } } } }
+        signature: { $ref: "#/components/schemas/Certificate/properties/signature" }
     AuditEntry:
       type: object
       properties:

@@ -75,6 +75,9 @@ pub fn quoted_path(path: &std::path::Path) -> String {
 
 /// Users' text, such as an object's name, made safe for a terminal.
 pub fn plain(text: &str) -> String {
+    if !text.contains(char::is_control) {
+        return text.into();
+    }
     let escape =
         |c: char| if c.is_control() { c.escape_default().collect() } else { String::from(c) };
     text.chars().map(escape).collect()

@@ -49,6 +49,10 @@ pub struct Certificate {
     #[serde(default, with = "keyfall_types::since_v5")]
     #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
     pub written_off: Vec<WriteOffRecord>,
+    /// The hashes of what `verified` counts as exposed, in the list's order.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
+    pub exposure_list: Option<Vec<crate::exposure::ListPart>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,6 +93,9 @@ pub struct SurveyFinding {
     pub counts: SurveyCounts,
     /// Some of the chunks with too few good copies.
     pub lacking: Vec<LackingChunk>,
+    /// The hash of the versions that `counts` has as exposed.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub exposed: Option<crate::exposure::ListPart>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +137,7 @@ impl<'de> Deserialize<'de> for SurveyCounts {
 }
 
 /// A certificate shows it in hex.
-mod hex_since_v2 {
+pub(crate) mod hex_since_v2 {
     use keyfall_types::{Digest, since_v2};
     use serde::{Deserialize, Deserializer, Serializer, de};
 

@@ -1,8 +1,10 @@
 //! A certificate of destruction for people to read: as a few lines of text, or as a page to print.
 
 use keyfall_proto::certificate::{Certificate, WriteOffRecord};
+use keyfall_proto::operator::{Addendum, DiskOutcome};
 use keyfall_types::Timestamp;
 use serde::Deserialize;
+use serde_json::Value;
 
 const STYLE: &str = include_str!("../page/certificate.css");
 
@@ -109,9 +111,16 @@ fn totals(c: &Certificate) -> Section {
         "Findings",
         found
             .into_iter()
+            .chain(exposure(c).map(|list| ("Exposed", list)))
             .chain(outstanding.into_iter().map(|disk| ("Disks outstanding", disk)))
             .chain(c.written_off.iter().map(|order| ("Written off", write_off(order)))),
     )
+}
+
+fn exposure(c: &Certificate) -> Option<String> {
+    let hashed =
+        if c.exposure_list.is_some() { ", whose list is hashed in the signed form" } else { "" };
+    Some(format!("{} object versions{hashed}", c.verified.exposed_versions?))
 }
 
 fn write_off(order: &WriteOffRecord) -> String {
@@ -123,6 +132,30 @@ fn write_off(order: &WriteOffRecord) -> String {
         chunks.join(", "),
         String::from_iter(disks)
     )
+}
+
+/// What an addendum says, in one sentence.
+pub fn addendum(addendum: &Addendum) -> String {
+    let Addendum { disk, recorded_at, outcome, .. } = addendum;
+    let disk = format!("the disk of {} that is listed as \"{}\"", disk.node, disk.reason);
+    match outcome {
+        DiskOutcome::Erased => format!("At {recorded_at}, {disk} confirmed its erasure."),
+        DiskOutcome::Destroyed { attested_by, statement } => {
+            format!(
+                "At {recorded_at}, {attested_by} attested that {disk} is destroyed: {statement}"
+            )
+        }
+    }
+}
+
+fn summary(
+    c: &Certificate,
+    addenda: &[Value],
+) -> serde_json::Result<impl Iterator<Item = Section>> {
+    let row = |signed| Ok(vec![addendum(&Addendum::deserialize(signed)?)]);
+    let rows = addenda.iter().map(row).collect::<serde_json::Result<_>>()?;
+    let later = (!addenda.is_empty()).then_some(Section { title: "Addenda", head: &[], rows });
+    Ok([timeline(c), totals(c)].into_iter().chain(later).chain([not_scanned(c)]))
 }
 
 fn not_scanned(c: &Certificate) -> Section {
@@ -170,33 +203,38 @@ fn title(c: &Certificate) -> String {
 }
 
 /// The lines of a summary. They hold users' text as it is.
-pub fn lines(certificate: &Certificate) -> Vec<String> {
+pub fn lines(signed: &Value, addenda: &[Value]) -> serde_json::Result<Vec<String>> {
+    let certificate = &Certificate::deserialize(signed)?;
     let mut lines = vec![title(certificate), statement(certificate)];
-    for section in [timeline(certificate), totals(certificate), not_scanned(certificate)] {
+    for section in summary(certificate, addenda)? {
         lines.extend([String::new(), section.title.to_owned()]);
         lines.extend(section.rows.iter().map(|row| match &row[..] {
             [label, value] => format!("  {label:18} {value}"),
             cells => format!("  {}", cells.join(" ")),
         }));
     }
-    lines
+    Ok(lines)
 }
 
 /// A page with no scripts or links. It ends with the signed JSON, which alone is the evidence.
-pub fn html(signed: &serde_json::Value) -> serde_json::Result<String> {
+pub fn html(signed: &Value, addenda: &[Value]) -> serde_json::Result<String> {
     let c = Certificate::deserialize(signed)?;
-    let sections = [timeline(&c), totals(&c), not_scanned(&c)].into_iter().chain(details(&c));
+    let sections = summary(&c, addenda)?.chain(details(&c));
+    let signed_addendum = |signed: &Value| {
+        format!("\n<h2>Signed addendum</h2>\n<pre>{}</pre>", escape(&signed.to_string()))
+    };
     Ok(format!(
         "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{title}</title>\n\
          <style>{STYLE}</style>\n<h1>{title}</h1>\n<p class=\"issued\">Keyfall cluster {cluster}, \
          issued {issued}</p>\n<p class=\"statement\">{statement}</p>\n{sections}\
          <h2>Signed form</h2>\n<p>Save this text as a file, and check it with \
-         <code>keyfall certificate verify FILE --ca ca.pem</code>.</p>\n<pre>{json}</pre></html>\n",
+         <code>keyfall certificate verify FILE --ca ca.pem</code>.</p>\n<pre>{json}</pre>{later}</html>\n",
         title = title(&c),
         cluster = escape(&c.cluster),
         issued = c.issued_at,
         statement = escape(&statement(&c)),
         sections = sections.map(|section| table(&section)).collect::<String>(),
+        later = String::from_iter(addenda.iter().map(signed_addendum)),
         json = escape(&signed.to_string()),
     ))
 }

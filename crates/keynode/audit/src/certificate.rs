@@ -18,6 +18,9 @@ use serde_json::Value;
 
 const SIGNATURE_FIELD: &str = "signature";
 const CONTEXT: &str = "keyfall certificate of destruction\n";
+/// Only an addendum has this field.
+const ADDENDUM_FIELD: &str = "addendum";
+const ADDENDUM_CONTEXT: &str = "keyfall addendum\n";
 const VOTERS_CONTEXT: &str = "keyfall voters\n";
 
 #[derive(Debug, thiserror::Error)]
@@ -105,8 +108,17 @@ pub fn verify_voters(list: &VoterList, trust: &Trust) -> Result<usize, Certifica
 
 /// `contents` must be a JSON object without fractions.
 pub fn signature(contents: &impl Serialize, identity: &Identity) -> Signature {
+    identity.sign(&message(contents))
+}
+
+/// As in [`Verified::digest`].
+pub fn digest(contents: &impl Serialize) -> String {
+    blake3::hash(&message(contents)).to_string()
+}
+
+fn message(contents: &impl Serialize) -> Vec<u8> {
     let json = serde_json::to_value(contents).expect("a certificate is JSON");
-    identity.sign(&Canonical::deserialize(&json).expect("a certificate has no fractions").message())
+    Canonical::deserialize(&json).expect("a certificate has no fractions").message()
 }
 
 /// The fields of `contents`, and a `signature`.
@@ -160,7 +172,11 @@ enum Canonical {
 
 impl Canonical {
     fn message(&self) -> Vec<u8> {
-        (CONTEXT.to_owned() + &serde_json::to_string(self).expect("JSON serialises")).into_bytes()
+        let context = match self {
+            Self::Object(fields) if fields.contains_key(ADDENDUM_FIELD) => ADDENDUM_CONTEXT,
+            _ => CONTEXT,
+        };
+        (context.to_owned() + &serde_json::to_string(self).expect("JSON serialises")).into_bytes()
     }
 }
 

@@ -102,7 +102,14 @@ fn main() {
 
     let findings = state.view.surveys.clone().into_iter().map(|(survey, _)| {
         let (span, counts, lacking) = (Span::everything(), Default::default(), Vec::new());
-        Command::Findings(vec![SurveyFinding { survey, range: RangeId(1), span, counts, lacking }])
+        Command::Findings(vec![SurveyFinding {
+            survey,
+            range: RangeId(1),
+            span,
+            counts,
+            lacking,
+            exposed: None,
+        }])
     });
     time(state, "destructions", findings);
     println!("{} tenants have had a key destroyed", state.destructions.len());

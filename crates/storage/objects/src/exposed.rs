@@ -1,12 +1,15 @@
 //! The versions that a job exposed: those that are still there, and a row for each that has gone.
 //!
-//! So the list costs a job no write, and what the job has counted of it stays the same until
-//! the tenant's next job.
+//! So a list costs a job no write, and a removed version has one row however many lists have it.
+
+use std::cmp::Ordering;
 
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::SurveyCounts;
-use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure, exposed_digest};
+use keyfall_proto::exposure::{
+    ExposedPage, ExposedVersion, Exposure, LastingFields, PartHasher, exposed_digest,
+};
 use keyfall_types::{JobId, Revision, TenantId, to_marked};
 
 use crate::history::history_key;
@@ -20,6 +23,9 @@ const ROWS_PER_PAGE: usize = 2048;
 /// A page ends once it has this many, and a version with more is listed without them.
 const CHUNKS_PER_PAGE: usize = 1 << 16;
 
+const BYTES_HASHED_AT_ONCE: usize = 1 << 16;
+
+/// The last job whose list may have the version. It was still there at the fence of each earlier one.
 type Row = (JobId, Version);
 
 /// An empty object has no copies.
@@ -27,14 +33,22 @@ fn is_exposed(exposure: &Exposure, Object { size, key_versions, .. }: &Object) -
     *size > 0 && (key_versions.is_empty() || key_versions.iter().any(|one| exposure.includes(*one)))
 }
 
-fn exposed_object<'a>(exposure: &Exposure, version: &'a Version) -> Option<&'a Object> {
-    version.object.as_ref().filter(|object| is_exposed(exposure, object))
+/// May also be true of an object that no list has.
+fn may_be_listed(newest: &Exposure, object: &Object) -> bool {
+    let all_through = |through| Exposure { through, ..Exposure::default() };
+    is_exposed(newest, object)
+        || newest.earlier.is_some_and(|lists| is_exposed(&all_through(lists.through), object))
+}
+
+fn is_certain(exposure: &Exposure, Object { key_versions, .. }: &Object) -> bool {
+    key_versions.iter().any(|one| exposure.surely_includes(*one))
+        || key_versions.is_empty() && exposure.except.is_empty() && exposure.uncertain.is_empty()
 }
 
 /// An upload that spans the fence may end at any time. A range logs the start of each survey, so that
 /// tells the versions that a job's count has seen from those that came too late for it.
 pub(crate) fn mark(object: &mut Object, exposure: &Exposure, surveyed: Revision) {
-    if exposure.counted_at.is_some() && is_exposed(exposure, object) {
+    if exposure.counted_at.is_some() && may_be_listed(exposure, object) {
         object.after_survey = Some(surveyed);
     }
 }
@@ -69,7 +83,11 @@ pub(crate) fn remember(
     exposure: &Exposure,
     version: &Version,
 ) {
-    let Some(object) = exposed_object(exposure, version) else { return };
+    let Some(object) = version.object.as_ref().filter(|it| may_be_listed(exposure, it)) else {
+        return;
+    };
+    // A further revocation may widen the newest job's list, which must not take this version in.
+    let last_job = JobId(exposure.job.0.saturating_sub((!is_exposed(exposure, object)).into()));
     // Sequence numbers start again once a key has no version left.
     let key = [history_key(at, version.sequence), to_marked(&object.layout)].concat();
     let object =
@@ -78,13 +96,13 @@ pub(crate) fn remember(
         rows,
         Table::Exposed,
         key,
-        &(exposure.job, Version { object, imported_id: version.imported_id.clone(), ..*version }),
+        &(last_job, Version { object, imported_id: version.imported_id.clone(), ..*version }),
     );
 }
 
-/// Forgets a removed version, if it belongs to a job before `newest`.
-pub fn forget(rows: &mut dyn RowsMut, key: &[u8], newest: JobId) {
-    if rows.get(Table::Exposed, key).is_some_and(|row| decode::<Row>(&row).0 < newest) {
+/// Forgets a removed version, if it belongs to a job before `oldest_kept`.
+pub fn forget(rows: &mut dyn RowsMut, key: &[u8], oldest_kept: JobId) {
+    if rows.get(Table::Exposed, key).is_some_and(|row| decode::<Row>(&row).0 < oldest_kept) {
         rows.delete(Table::Exposed, key);
     }
 }
@@ -94,11 +112,15 @@ pub fn next_tenant(rows: &dyn Rows, span: &Span) -> Option<TenantId> {
     scan_span(rows, Table::Exposed, span).next().map(|(key, _)| name_of(&key).0.tenant)
 }
 
-/// The keys, among the first rows of `span`, that belong to jobs before `newest`; and where to go on.
-pub fn outdated(rows: &dyn Rows, span: &Span, newest: JobId) -> (Vec<Bytes>, Option<Position>) {
+/// The keys, among the first rows of `span`, that belong to jobs before `oldest_kept`; and where to go on.
+pub fn outdated(
+    rows: &dyn Rows,
+    span: &Span,
+    oldest_kept: JobId,
+) -> (Vec<Bytes>, Option<Position>) {
     let mut scan = scan_span(rows, Table::Exposed, span);
     let old =
-        scan.by_ref().take(ROWS_PER_PAGE / 2).filter(|(_, row)| decode::<Row>(row).0 < newest);
+        scan.by_ref().take(ROWS_PER_PAGE / 2).filter(|(_, row)| decode::<Row>(row).0 < oldest_kept);
     (old.map(|(key, _)| key).collect(), scan.next().map(|(key, _)| Position(key)))
 }
 
@@ -106,34 +128,53 @@ pub fn outdated(rows: &dyn Rows, span: &Span, newest: JobId) -> (Vec<Bytes>, Opt
 struct Placed {
     place: Vec<u8>,
     version: Version,
-    /// The job that it was remembered for.
+    /// As in its [`Row`].
     removed: Option<JobId>,
 }
 
-fn placed<'a>(
-    rows: &'a dyn Rows,
-    table: Table,
-    span: &Span,
-) -> impl Iterator<Item = Placed> + use<'a> {
-    scan_span(rows, table, span).map(move |(key, row)| {
+impl Placed {
+    fn new(table: Table, key: Bytes, row: &[u8]) -> Self {
         let (removed, version) = if table == Table::Exposed {
-            let (job, version): Row = decode(&row);
+            let (job, version): Row = decode(row);
             (Some(job), version)
         } else {
-            (None, decode(&row))
+            (None, decode(row))
         };
-        let at = split_point(&key).expect("a catalog row's key is damaged");
-        Placed { place: history_key(&at, version.sequence), version, removed }
-    })
+        let at = match table {
+            Table::Current => Position(key),
+            _ => split_point(&key).expect("a catalog row's key is damaged"),
+        };
+        Self { place: history_key(&at, version.sequence), version, removed }
+    }
+
+    /// The order of [`Table::Exposed`]. A list's hash depends on it, so no removal may change it.
+    fn order(&self, other: &Self) -> Ordering {
+        let layout = |one: &Self| one.version.object.as_ref().map(|it| to_marked(&it.layout));
+        self.place.cmp(&other.place).then_with(|| layout(self).cmp(&layout(other)))
+    }
+
+    fn exposed_object(&self, exposure: &Exposure) -> Option<&Object> {
+        let was_there = self.removed.is_none_or(|last_job| last_job >= exposure.job);
+        self.version.object.as_ref().filter(|object| was_there && is_exposed(exposure, object))
+    }
 }
 
-const TABLES: [Table; 3] = [Table::Current, Table::History, Table::Exposed];
-
-impl Placed {
-    fn exposed_object(&self, exposure: &Exposure) -> Option<&Object> {
-        exposed_object(exposure, &self.version)
-            .filter(|_| self.removed.is_none_or(|job| job == exposure.job))
-    }
+/// The versions in `span`, removed or not. It may start within an object, but not end within one.
+fn in_order<'a>(rows: &'a dyn Rows, span: &Span) -> impl Iterator<Item = Placed> + use<'a> {
+    let mut tables = [Table::Current, Table::History, Table::Exposed].map(|table| {
+        let object = split_point(&span.start.0).filter(|_| table == Table::Current);
+        let span = Span { start: object.unwrap_or(span.start.clone()), end: span.end.clone() };
+        scan_span(rows, table, &span)
+            .map(move |(key, row)| Placed::new(table, key, &row))
+            .peekable()
+    });
+    let merged = std::iter::from_fn(move || {
+        let heads = tables.iter_mut().enumerate().filter_map(|(nth, it)| Some((nth, it.peek()?)));
+        let (first, _) = heads.min_by(|a, b| a.1.order(b.1))?;
+        tables[first].next()
+    });
+    let start = span.start.clone();
+    merged.skip_while(move |one| one.place[..] < start.0[..])
 }
 
 pub(crate) fn page(
@@ -144,19 +185,8 @@ pub(crate) fn page(
     from: Position,
     clock: Clock,
 ) -> ExposedPage {
-    let (whole, start) = (Span::of_tenant(tenant), split_point(&from.0).unwrap_or(from.clone()));
-    let span = |start| Span { start, end: bounds.end.clone() }.intersect(&whole);
-    let mut next = bounds.end.clone().filter(|end| whole.contains(end)).map(|end| end.0.to_vec());
-    let mut found = Vec::new();
-    for table in TABLES {
-        let start = if table == Table::Current { start.clone() } else { from.clone() };
-        let scan = span(start).into_iter().flat_map(|span| placed(rows, table, &span));
-        let mut scan = scan.filter(|one| one.place[..] >= from.0[..]);
-        found.extend(scan.by_ref().take(ROWS_PER_PAGE));
-        next = next.into_iter().chain(scan.next().map(|one| one.place)).min();
-    }
-    found.retain(|one| next.as_ref().is_none_or(|next| one.place < *next));
-    found.sort_by(|a, b| a.place.cmp(&b.place));
+    let whole = Span::of_tenant(tenant);
+    let span = Span { start: from, end: bounds.end.clone() }.intersect(&whole);
     let describe = |one: &Placed| {
         let (object, ObjectName { bucket, key, .. }) =
             (one.exposed_object(exposure)?, name_of(&one.place).0);
@@ -168,27 +198,25 @@ pub(crate) fn page(
             held: object.attributes.lock.protects(clock, false),
             modified: one.version.modified,
             deleted: one.removed.is_some(),
-            certain: object.key_versions.iter().any(|one| exposure.surely_includes(*one))
-                || object.key_versions.is_empty()
-                    && exposure.except.is_empty()
-                    && exposure.uncertain.is_empty(),
+            certain: is_certain(exposure, object),
             chunks: chunk_ids(rows, &split_point(&one.place)?, object.layout),
             late: is_late(exposure, object),
         })
     };
-    let (mut versions, mut chunks) = (Vec::<ExposedVersion>::new(), 0);
-    for (nth, one) in found.iter().enumerate() {
+    let (mut versions, mut chunks, mut last_place) = (Vec::<ExposedVersion>::new(), 0, Vec::new());
+    for (nth, one) in span.into_iter().flat_map(|span| in_order(rows, &span)).enumerate() {
         // Removed versions may share a place, and a page cannot begin among them.
-        if chunks >= CHUNKS_PER_PAGE && found[nth - 1].place != one.place {
-            next = Some(one.place.clone());
-            break;
+        if (nth >= ROWS_PER_PAGE || chunks >= CHUNKS_PER_PAGE) && one.place != last_place {
+            return ExposedPage { versions, next: Some(one.place.into()) };
         }
-        if let Some(version) = describe(one) {
+        if let Some(version) = describe(&one) {
             chunks += version.chunks.as_ref().map_or(0, Vec::len);
             versions.push(version);
         }
+        last_place = one.place;
     }
-    ExposedPage { versions, next: next.map(Bytes::from) }
+    let next = bounds.end.clone().filter(|end| whole.contains(end)).map(|end| end.0);
+    ExposedPage { versions, next }
 }
 
 fn chunk_ids(rows: &dyn Rows, at: &Position, layout: Layout) -> Option<Vec<String>> {
@@ -211,30 +239,43 @@ fn chunk_ids(rows: &dyn Rows, at: &Position, layout: Layout) -> Option<Vec<Strin
     Some(ids)
 }
 
-/// Counts the versions in `span`, those that are held, and those that the job exposed.
+/// Counts the versions in `span` and those that are held. Counts and hashes those that a job exposed.
 pub(crate) fn count(
     rows: &dyn Rows,
     span: &Span,
-    exposure: Option<&Exposure>,
+    mut list: Option<&mut (Exposure, PartHasher)>,
     clock: Clock,
 ) -> SurveyCounts {
-    let of_one = |one: Placed| {
-        let mut counts = SurveyCounts::default();
-        if let Some(object) = one.version.object.as_ref().filter(|_| one.removed.is_none()) {
+    let exposed_versions = list.is_some().then_some(0);
+    let mut sum = SurveyCounts { exposed_versions, ..SurveyCounts::default() };
+    let (mut unhashed, mut fields) = (0, Vec::new());
+    for one in in_order(rows, span) {
+        let (mut counts, version) = (SurveyCounts::default(), &one.version);
+        if let Some(object) = version.object.as_ref().filter(|_| one.removed.is_none()) {
             counts.versions = 1;
             if object.attributes.lock.protects(clock, false) {
                 (counts.held_versions, counts.held_bytes) = (1, object.size);
             }
         }
-        let counted = |exposure| one.exposed_object(exposure).filter(|it| !is_late(exposure, it));
-        if let Some(object) = exposure.and_then(counted) {
-            let ObjectName { bucket, key, .. } = name_of(&one.place).0;
+        if let Some((exposure, hasher)) = &mut list
+            && let Some(object) = one.exposed_object(exposure).filter(|it| !is_late(exposure, it))
+        {
+            let (ObjectName { bucket, key, .. }, size) = (&name_of(&one.place).0, object.size);
             (counts.exposed_versions, counts.exposed_digest) =
-                (Some(1), exposed_digest(&bucket, &key, one.version.id, object.size));
+                (Some(1), exposed_digest(bucket, key, version.id, size));
+            let (version_id, certain) = (&version.shown_id(), is_certain(exposure, object));
+            LastingFields { bucket, key, version_id, size, modified: version.modified, certain }
+                .append_to(&mut fields);
+            unhashed += 1;
+            if fields.len() >= BYTES_HASHED_AT_ONCE {
+                hasher.add(std::mem::take(&mut unhashed), &fields);
+                fields.clear();
+            }
         }
-        counts
-    };
-    let all = TABLES.into_iter().flat_map(|table| placed(rows, table, span));
-    let none = SurveyCounts { exposed_versions: exposure.map(|_| 0), ..SurveyCounts::default() };
-    all.map(of_one).fold(none, std::ops::Add::add)
+        sum = sum + counts;
+    }
+    if let Some((_, hasher)) = list {
+        hasher.add(unhashed, &fields);
+    }
+    sum
 }

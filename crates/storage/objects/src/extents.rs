@@ -6,11 +6,11 @@
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::SurveyCounts;
-use keyfall_proto::exposure::Exposure;
+use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_types::{NodeId, Start, Timestamp};
 
 use crate::rows::{decode, load, name_of, scan_span, store};
-use crate::{Clock, Rows, RowsMut, Table, Written, exposed};
+use crate::{Clock, Rows, RowsMut, Table, Written, exposed, split_point};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -79,7 +79,7 @@ pub struct Census {
 pub fn census(
     rows: &dyn Rows,
     span: &Span,
-    exposure: Option<&Exposure>,
+    list: Option<&mut (Exposure, PartHasher)>,
     clock: Clock,
     enough: usize,
 ) -> Census {
@@ -91,9 +91,12 @@ pub fn census(
     }
     let resume = extents.next().map(|(key, _)| Position(key));
     let rest = resume.clone().map(|start| Span { start, end: span.end.clone() });
-    let span = &Span { start: span.start.clone(), end: resume.or_else(|| span.end.clone()) };
+    // All versions of one name go together, so that they are hashed in order.
+    let name_at = |place: &Position| split_point(&place.0).unwrap_or(place.clone());
+    let end = resume.as_ref().or(span.end.as_ref()).map(name_at);
+    let span = &Span { start: name_at(&span.start), end };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.len)).sum();
-    let versions = exposed::count(rows, span, exposure, clock);
+    let versions = exposed::count(rows, span, list, clock);
     let counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..versions };
     Census { chunks, counts, rest }
 }

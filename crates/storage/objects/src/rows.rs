@@ -37,7 +37,7 @@ pub enum Table {
     Garbage,
     /// Nothing; the sequence number of a delete marker that became the latest version again.
     Tops,
-    /// The inverted sequence number and the layout; a job, and a removed `Version` that it exposed.
+    /// The inverted sequence number and the layout; a job, and a removed `Version` that lists up to its own may have.
     Exposed,
     /// The id of a version that does not start with its sequence number; that number.
     Sequences,

@@ -104,6 +104,20 @@ impl Api {
         })
     }
 
+    /// For one of many streams of requests. It has its own connection, and begins at another key node.
+    pub fn for_stream(&self, number: usize) -> Self {
+        let mut addresses = self.addresses.lock().clone();
+        let first = number % addresses.len();
+        addresses.rotate_left(first);
+        Self {
+            https: self.https.clone(),
+            trust: self.trust.clone(),
+            authorization: self.authorization.clone(),
+            addresses: Mutex::new(addresses),
+            idle: Mutex::default(),
+        }
+    }
+
     /// From now on talks only to the key node of this name. False if no key node answers to it.
     pub async fn pin_to(&self, name: &str) -> bool {
         let ask = async |address: String| {

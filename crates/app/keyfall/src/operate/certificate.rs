@@ -1,5 +1,7 @@
 //! `keyfall certificate`: the signed record of a destruction.
 
+pub(super) mod addenda;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -7,8 +9,7 @@ use keyfall_admin::printable;
 use keyfall_audit::attestation::Verdict;
 use keyfall_audit::certificate::Verified;
 use keyfall_net::pki::Trust;
-use keyfall_proto::certificate::Certificate;
-use keyfall_proto::operator::CertificateSummary;
+use keyfall_proto::operator::{Addendum, CertificateSummary};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -19,7 +20,7 @@ use crate::setup::attestation;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show a tenant's newest certificate. With --json, in the signed form that can be verified
+    /// Show a tenant's newest certificate and its addenda. With --json, only the certificate, as it can be verified
     Show {
         #[arg(value_parser = tenant_name())]
         tenant: String,
@@ -32,9 +33,11 @@ pub enum Command {
     },
     /// List certificates, newest first
     List { tenant: Option<String> },
-    /// Check a saved certificate, offline
+    /// Attest that an outstanding disk is destroyed. The certificates that list it get a signed addendum
+    DiskDestroyed(addenda::DestroyedArgs),
+    /// Check a saved certificate or addendum, offline
     Verify {
-        /// From `certificate show --json`
+        /// From `certificate show --json` or `evidence export`
         file: PathBuf,
         /// The cluster's ca.pem
         #[arg(long, value_name = "FILE")]
@@ -56,22 +59,32 @@ pub fn report(signed: &Value, out: Output) -> Result<()> {
 }
 
 pub fn text(contents: &Value) -> Result<String> {
-    let certificate =
-        Certificate::deserialize(contents).context("this release cannot read that certificate")?;
-    Ok(printable::lines(&certificate)
-        .iter()
-        .map(|line| output::plain(line))
-        .collect::<Vec<_>>()
-        .join("\n"))
+    text_with(contents, &[])
+}
+
+fn text_with(contents: &Value, addenda: &[Value]) -> Result<String> {
+    let lines =
+        printable::lines(contents, addenda).context("this release cannot read that certificate")?;
+    Ok(Vec::from_iter(lines.iter().map(|line| output::plain(line))).join("\n"))
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     match command {
         Command::Show { tenant, serial, html } => {
-            let signed = fetch(&session.api()?, &tenant, serial).await?;
-            if html { output::print(printable::html(&signed)?) } else { report(&signed, out) }
+            let api = session.api()?;
+            let signed = fetch(&api, &tenant, serial).await?;
+            if out.json {
+                return report(&signed, out);
+            }
+            let later = addenda::of_certificate(&api, &tenant, &signed).await?;
+            output::print(if html {
+                printable::html(&signed, &later)?
+            } else {
+                text_with(&signed, &later)?
+            })
         }
+        Command::DiskDestroyed(args) => addenda::attest(&session.api()?, args, out).await,
         Command::List { tenant } => {
             let query =
                 tenant.map(|tenant| format!("?tenant={}", escaped(&tenant))).unwrap_or_default();
@@ -86,9 +99,17 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                     versions,
                     c.destroyed_at.to_string(),
                     disks,
+                    c.disks_accounted_for.to_string(),
                 ]
             };
-            let head = ["SERIAL", "TENANT", "VERSIONS", "DESTROYED", "DISKS OUTSTANDING"];
+            let head = [
+                "SERIAL",
+                "TENANT",
+                "VERSIONS",
+                "DESTROYED",
+                "DISKS OUTSTANDING",
+                "WITH AN ADDENDUM",
+            ];
             out.report(&all, || output::table(head, all.iter().map(row)))
         }
         Command::Verify { file, ca, attestation } => verify(&file, &ca, attestation, out),
@@ -142,7 +163,10 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
             ),
         ),
     };
-    let text = text(&verified.contents)?;
+    let text = match Addendum::deserialize(&verified.contents) {
+        Ok(addendum) => addenda::text(&addendum),
+        Err(_) => text(&verified.contents)?,
+    };
     let (signer, signers) = (verified.signer.node, &verified.signers);
     let by = match signers.len() {
         1 => format!(

@@ -1,5 +1,7 @@
 //! `keyfall evidence`: all that an incident's report needs, in one folder that verifies offline.
 
+mod lists;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufWriter, Read, Write};
@@ -9,16 +11,18 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use keyfall_admin::bodies::{ErrorCode, NewReceipt};
 use keyfall_admin::printable;
+use keyfall_audit::certificate::Verified;
 use keyfall_audit::receipt::Receipt;
 use keyfall_net::pki::Trust;
 use keyfall_proto::audit::ChainHead;
-use keyfall_proto::operator::CertificateSummary;
+use keyfall_proto::certificate::{Certificate, OutstandingDisk};
+use keyfall_proto::operator::{Addendum, CertificateSummary};
 use keyfall_types::Timestamp;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::access_log::{self, Line};
-use super::{Session, audit, certificate, exposure, keys, parse_past_time, status, tenant_name};
+use super::{Session, audit, certificate, keys, parse_past_time, status, tenant_name};
 use crate::client::{Api, Refused, escaped};
 use crate::output::{self, Output};
 
@@ -30,18 +34,18 @@ const CAVEATS: &str = "caveats.txt";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Save tenants' certificates, exposure lists, audit entries and access logs
+    /// Save tenants' certificates, addenda, exposure lists, audit entries and access logs
     Export {
         #[arg(value_name = "TENANT", value_parser = tenant_name(), required = true)]
         tenants: Vec<String>,
         /// A new or empty folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// Leave out the access log before this RFC 3339 time, or before this long ago
+        /// Leave out the access log and earlier jobs' lists from before this RFC 3339 time, or this long ago
         #[arg(long, value_name = "TIME", value_parser = parse_past_time)]
         since: Option<Timestamp>,
     },
-    /// Check, offline, that no file of such a folder was changed, removed or added
+    /// Check, offline, that no file of such a folder was changed, and each list against its certificate
     Verify {
         dir: PathBuf,
         /// The cluster's ca.pem
@@ -56,6 +60,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Verify { dir, ca } => {
             let trust = Trust::load(&ca)?;
             verify(&dir, &trust, session.out)
+                .await
                 .with_context(|| format!("{} is NOT valid evidence", dir.display()))
         }
     }
@@ -121,27 +126,33 @@ async fn export_tenant(
 ) -> Result<Vec<String>> {
     fs::create_dir(folder)?;
     let (mut lacks, status) = (Vec::new(), status::of(api, tenant).await?);
-    lacks.extend((!status.revoked_versions.is_empty()).then(|| "A job is still open.".into()));
+    let has_open_job = !status.revoked_versions.is_empty();
+    lacks.extend(has_open_job.then(|| "A job is still open.".into()));
     let versions = json!({ "tenant": tenant, "keys": keys(api, tenant).await? });
     fs::write(folder.join("keys.json"), serde_json::to_vec_pretty(&versions)?)?;
     let issued: Vec<CertificateSummary> =
         api.get(&format!("/certificates?tenant={}", escaped(tenant))).await?;
-    for CertificateSummary { serial, .. } in &issued {
+    let mut certificates = Vec::new();
+    for summary @ CertificateSummary { serial, .. } in &issued {
         let signed = certificate::fetch(api, tenant, Some(*serial)).await?;
         fs::write(
             folder.join(format!("certificate-{serial}.json")),
             serde_json::to_vec_pretty(&signed)?,
         )?;
-        fs::write(folder.join(format!("certificate-{serial}.html")), printable::html(&signed)?)?;
+        let addenda = certificate::addenda::fetch(api, summary).await?;
+        for (number, addendum) in (1..).zip(&addenda) {
+            fs::write(
+                folder.join(format!("addendum-{serial}-{number}.json")),
+                serde_json::to_vec_pretty(addendum)?,
+            )?;
+        }
+        fs::write(
+            folder.join(format!("certificate-{serial}.html")),
+            printable::html(&signed, &addenda)?,
+        )?;
+        certificates.push(Certificate::deserialize(signed)?);
     }
-
-    let mut lines = Lines::create(&folder.join("exposure.jsonl"))?;
-    if !exists(exposure::each_line(api, tenant, |line| lines.add(line)).await)? {
-        lacks.push("No job has left a list of exposed objects.".into());
-    } else if issued.len() + usize::from(!status.revoked_versions.is_empty()) > 1 {
-        lacks.push("Only the newest job's list of exposed objects is kept.".into());
-    }
-    lines.finish()?;
+    lacks.extend(lists::export(api, tenant, &certificates, has_open_job, folder, since).await?);
 
     let mut lines = Lines::create(&folder.join("audit.jsonl"))?;
     audit::each_entry(api, Some(tenant), |entry| lines.add(&entry)).await?;
@@ -213,7 +224,7 @@ fn sums_of(dir: &Path) -> Result<String> {
     Ok(lines.concat())
 }
 
-fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
+async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
     let read = |name: &str| {
         keyfall_disk::read_text(&dir.join(name)).with_context(|| format!("cannot read {name}"))
     };
@@ -231,25 +242,54 @@ fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
     if !differing.is_empty() {
         bail!("these files were changed, removed or added: {}", output::list(differing));
     }
-    let is_certificate = |name: &&str| {
-        name.contains("/certificate-") && Path::new(name).extension().is_some_and(|it| it == "json")
+    let signed_files = |prefix: &str| {
+        let is_json = |name: &&str| Path::new(name).extension().is_some_and(|it| it == "json");
+        Vec::from_iter(
+            signed.iter().map(|it| it.1).filter(|it| it.contains(prefix)).filter(is_json),
+        )
     };
-    let certificates = Vec::from_iter(signed.iter().map(|(_, name)| *name).filter(is_certificate));
+    let (certificates, mut addenda) = (signed_files("/certificate-"), Vec::new());
+    for name in signed_files("/addendum-") {
+        let contents = certificate::check_signatures(&dir.join(name), trust)?.contents;
+        addenda.push((name, Addendum::deserialize(contents).with_context(|| name.to_owned())?));
+    }
+    let (mut matching, mut unresolved, mut digests) = (0, Vec::new(), BTreeSet::new());
     for name in &certificates {
-        certificate::check_signatures(&dir.join(name), trust)?;
+        let path = dir.join(name);
+        let Verified { contents, digest, .. } = certificate::check_signatures(&path, trust)?;
+        let contents = Certificate::deserialize(contents).with_context(|| name.to_string())?;
+        let own = addenda.iter().map(|(_, it)| it).filter(|it| it.certificate_digest == digest);
+        for disk in &contents.disks_outstanding {
+            if own.clone().all(|addendum| addendum.disk != *disk) {
+                let OutstandingDisk { node, reason, .. } = disk;
+                unresolved.push(format!("{name} has no addendum for a disk of {node}: {reason}."));
+            }
+        }
+        digests.insert(digest);
+        match lists::verify(&path, contents).await? {
+            lists::Found::Matching => matching += 1,
+            lists::Found::Absent => {
+                unresolved.push(format!("The list of {name} is not in the folder."))
+            }
+            lists::Found::Unhashed => {}
+        }
+    }
+    for (name, addendum) in &addenda {
+        ensure!(digests.contains(&addendum.certificate_digest), "{name} is of no certificate here");
     }
     let (export, caveats) = (&receipt.export, read(CAVEATS)?);
-    let caveats = Vec::from_iter(caveats.lines());
+    let caveats = Vec::from_iter(caveats.lines().chain(unresolved.iter().map(String::as_str)));
     let report = json!({
         "valid": true, "export": export, "signer": signer, "files": signed.len(),
-        "certificates": certificates.len(), "caveats": caveats,
+        "certificates": certificates.len(), "addenda": addenda.len(), "exposure_lists": matching,
+        "caveats": caveats,
     });
     out.report(&report, || {
         let valid = format!(
             "Valid: the {} files are as {} exported them at {}, says the key node with id {signer}. \
-             The {} certificate(s) have their voters' signatures; `keyfall certificate verify` says \
-             whether each is attested.",
-            signed.len(), export.by, export.at, certificates.len()
+             The {} certificate(s) and {} addenda have their voters' signatures; `keyfall certificate verify` says \
+             whether each is attested. {matching} exposure list(s) match their certificates.",
+            signed.len(), export.by, export.at, certificates.len(), addenda.len()
         );
         Vec::from_iter([&*valid].iter().chain(&caveats).map(|line| output::plain(line))).join("\n")
     })

@@ -1,77 +1,156 @@
 //! `keyfall exposure`.
 
+pub(super) mod check;
 mod late;
 mod reads;
+mod sections;
+
+use std::sync::Arc;
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_admin::bodies::ExposedVersions;
 use keyfall_proto::exposure::ExposedVersion;
+use keyfall_types::JobId;
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 
+use self::check::{Check, Counted};
 use self::late::Late;
 use self::reads::Reads;
-use super::Session;
-use crate::client::{Api, escaped};
-use crate::output;
+use super::evidence::exists;
+use super::{Session, tenant_name};
+use crate::client::{Api, tenant_path};
+use crate::output::{self, Output};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
-    tenant: String,
+    #[arg(value_parser = tenant_name())]
+    pub(super) tenant: String,
+    /// The list of the job with this certificate, from `certificate list`. Default: the newest job's
+    #[arg(long, value_name = "N")]
+    pub(super) serial: Option<u64>,
+}
+
+impl Args {
+    fn path(&self, cursor: &str) -> String {
+        let serial = self.serial.map(|serial| format!("&serial={serial}")).unwrap_or_default();
+        tenant_path(&self.tenant, &format!("/exposure?cursor={cursor}{serial}"))
+    }
 }
 
 #[derive(Serialize)]
-pub struct Line {
+struct Line {
     #[serde(flatten)]
     version: ExposedVersion,
     /// Whether a client has read it since the leak. `None` if the access log cannot say.
     read: Option<bool>,
 }
 
+#[derive(Default)]
+pub struct Totals {
+    pub versions: u64,
+    /// Those of which the access log cannot say whether they were read.
+    pub unknown: u64,
+}
+
 /// CSV, or with `--json` one object a line.
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     const TITLES: &str = "bucket,key,version_id,size,held,modified,deleted,certain,read,late";
-    let (out, mut count, mut unknown) = (session.out, 0_u64, 0_u64);
-    let show_titles = |count| if count == 0 && !out.json { output::print(TITLES) } else { Ok(()) };
-    let show = |line: &Line| {
-        show_titles(count)?;
-        (count, unknown) = (count + 1, unknown + u64::from(line.read.is_none()));
-        out.report(line, || csv(line))
+    let mut titles = (!session.out.json).then_some(TITLES);
+    let show = |lines: &str| {
+        titles.take().into_iter().chain(lines.strip_suffix('\n')).try_for_each(output::print)
     };
-    each_line(&session.api()?, &args.tenant, show).await?;
-    show_titles(count)?;
+    let Totals { versions, unknown } = write(&session.api()?, &args, session.out, show).await?;
     if unknown > 0 {
         eprintln!(
             "The access log has gaps, so {unknown} may or may not have been read; see `keyfall access-log`."
         );
     }
-    eprintln!("{count} object version(s)");
+    if !output::is_reader_gone() {
+        eprintln!("{versions} object version(s)");
+    }
     Ok(())
 }
 
-pub async fn each_line(
-    api: &Api,
-    tenant: &str,
-    mut take: impl FnMut(&Line) -> Result<()>,
-) -> Result<()> {
-    let mut listed = page(api, tenant, "").await?;
-    let reads = Reads::find(api, tenant, listed.since).await?;
-    let late = if listed.lacks_marks {
-        Late::find(api, tenant, listed.job).await?
-    } else {
-        Late::default()
-    };
-    loop {
-        for mut version in listed.versions {
-            version.late |= late.includes(&version)?;
-            take(&Line { read: reads.include(&version), version })?;
-        }
-        let Some(cursor) = listed.next.filter(|_| !output::is_reader_gone()) else { return Ok(()) };
-        listed = page(api, tenant, &cursor).await?;
-    }
+/// `None` if no job has left a list.
+pub async fn newest_job(api: &Api, tenant: &str) -> Result<Option<JobId>> {
+    let first = api.get(&Args { tenant: tenant.into(), serial: None }.path("")).await;
+    let mut job = None;
+    exists(first.map(|page: ExposedVersions| job = Some(page.job)))?;
+    Ok(job)
 }
 
-async fn page(api: &Api, tenant: &str, cursor: &str) -> Result<ExposedVersions> {
-    api.get(&format!("/tenants/{}/exposure?cursor={cursor}", escaped(tenant))).await
+/// Gives `take` the list's lines, many at a time. If they are not what a certificate has hashed, it
+/// gets them all the same, and this then fails with [`check::Differs`].
+pub async fn write(
+    api: &Api,
+    list: &Args,
+    out: Output,
+    mut take: impl FnMut(&str) -> Result<()>,
+) -> Result<Totals> {
+    let first: ExposedVersions = api.get(&list.path("")).await?;
+    // The previous release names no sections.
+    let cursors =
+        if first.sections.is_empty() { Vec::from_iter(first.next) } else { first.sections };
+    let rest = sections::pages(api, list, cursors);
+    let reads = Reads::find(api, &list.tenant, first.since).await?;
+    let late =
+        if first.lacks_marks { Late::find(api, list, first.job).await? } else { Late::default() };
+    let marks = Arc::new(Marks { reads, late, out });
+    let rest = rest.map(|page| {
+        let marks = marks.clone();
+        let rendering = spawn_blocking(move || marks.render(page?.versions()?));
+        async { rendering.await? }
+    });
+    let first_page = stream::iter([marks.render(first.versions)]);
+    let mut pages = std::pin::pin!(first_page.chain(rest.buffered(check::cores())));
+    let (mut totals, mut check) = (Totals::default(), first.parts.map(Check::against));
+    while let Some(page) = pages.try_next().await? {
+        take(&page.lines)?;
+        if output::is_reader_gone() {
+            return Ok(totals);
+        }
+        check.iter_mut().for_each(|check| check.add(&page.counted));
+        totals.versions += page.totals.versions;
+        totals.unknown += page.totals.unknown;
+    }
+    check.map_or(Ok(()), Check::finish)?;
+    Ok(totals)
+}
+
+/// What turns a page into lines.
+struct Marks {
+    reads: Reads,
+    late: Late,
+    out: Output,
+}
+
+struct Rendered {
+    lines: String,
+    counted: Counted,
+    totals: Totals,
+}
+
+impl Marks {
+    fn render(&self, versions: Vec<ExposedVersion>) -> Result<Rendered> {
+        let (mut lines, mut counted, mut totals) =
+            (Vec::new(), Counted::default(), Totals::default());
+        for mut version in versions {
+            version.late |= self.late.includes(&version)?;
+            counted.add(&version);
+            let line = Line { read: self.reads.include(&version), version };
+            totals.versions += 1;
+            totals.unknown += u64::from(line.read.is_none());
+            if self.out.json {
+                serde_json::to_writer(&mut lines, &line)?;
+            } else {
+                lines.extend(csv(&line).as_bytes());
+            }
+            lines.push(b'\n');
+        }
+        Ok(Rendered { lines: String::from_utf8(lines)?, counted, totals })
+    }
 }
 
 fn csv(Line { version, read }: &Line) -> String {

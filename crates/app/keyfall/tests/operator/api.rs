@@ -229,6 +229,8 @@ async fn answers_match_the_description() {
         json!({ "tenants": ["acme"], "sha256": "0".repeat(64) }),
         200,
     );
+    let disk = json!({ "tenants": "all", "node": "storage-1", "statement": "Shredded" });
+    check("POST", "/v1/destroyed-disks", disk, 404);
     check("POST", "/v1/audit/verify", json!({}), 200);
     check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
     check("POST", "/v1/nodes/abandon", json!({ "nodes": ["storage-1"], "dry_run": true }), 409);

@@ -149,3 +149,57 @@ async fn an_object_that_was_cached_before_its_key_was_revoked_is_listed_as_read(
         assert_eq!(Vec::from_iter(lines.iter().map(|line| line["read"] == true)), read);
     }
 }
+
+#[tokio::test]
+async fn each_certificates_list_outlasts_later_jobs_and_a_disk_and_goes_with_its_tenant() {
+    let cluster = Cluster::up_with("--nodes 3 --set range_split_bytes=20000");
+    let client = &cluster.tenant("acme").remove(0);
+    cluster.run("tenant create globex");
+    client.create_bucket("plain").await.unwrap();
+    let mut first = Vec::from_iter((100..400).map(|number| number.to_string()));
+    for key in &first {
+        put(client, "plain", key, 4, false).await;
+    }
+    let upload = client.start_upload("plain", "late").await.unwrap();
+    let part = client.send(upload.part(1).body(vec![7; 9].into())).await.unwrap();
+    cluster.run("key rotate acme");
+    put(client, "plain", "second", 5, false).await;
+    let destroy = |version| {
+        cluster.run(&format!("key revoke acme --version {version} --yes"));
+        cluster.run("key destroy acme --wait --yes");
+        cluster.json("certificate show acme")["exposure_list"].as_array().unwrap().clone()
+    };
+    let hashed = destroy(1).into_iter().map(|part| part["versions"].as_u64().unwrap());
+    assert_eq!(hashed.sum::<u64>(), 300);
+    client.delete("plain", "100", None).await.unwrap();
+
+    // Until its second revocation, the second job has none of the first one's versions.
+    cluster.run("key revoke acme --version 2 --yes");
+    client.delete("plain", "101", None).await.unwrap();
+    client.complete_upload(&upload, &[part.meta().etag]).await.unwrap();
+    destroy(3);
+    put(client, "plain", "102", 6, false).await;
+    cluster.dev("stop storage-2 --kill");
+    std::fs::remove_dir_all(&cluster.storage_nodes()[1].data_dir).unwrap();
+    cluster.dev("start storage-2");
+
+    // The command fails unless the list has its certificate's hashes.
+    let keys = |serial, mark: &str| {
+        let lines = cluster.json_lines(&format!("exposure acme --serial {serial}"));
+        let marked = lines.iter().filter(|line| line[mark] != false);
+        Vec::from_iter(marked.map(|line| line["key"].as_str().unwrap().to_owned()))
+    };
+    first.push("late".into());
+    assert_eq!(keys(1, "key"), first);
+    assert_eq!(keys(1, "deleted"), first[..3]);
+    assert_eq!(keys(1, "late"), ["late"]);
+    assert_eq!(keys(2, "key"), [&first[2..], &["second".into()]].concat());
+    assert_says(cluster.try_run("exposure globex --serial 1"), 1, &["no certificate 1"]);
+    cluster.run("evidence export acme --out before");
+    assert_eq!(cluster.json("evidence verify before --ca ca.pem")["exposure_lists"], 2);
+
+    cluster.run("tenant delete acme --yes");
+    assert_says(cluster.try_run("exposure acme --serial 2"), 1, &["is gone"]);
+    assert_says(cluster.try_run("evidence export acme --out after"), 0, &["no longer has"]);
+    assert_says(cluster.try_run("evidence verify after --ca ca.pem"), 0, &["not in the folder"]);
+}

@@ -2,10 +2,13 @@
 
 use std::fs;
 
+use aws_lc_rs::digest::{SHA256, digest};
+use keyfall_audit::receipt::Receipt;
 use keyfall_testing::files_under;
 use keyfall_types::Timestamp;
 use serde_json::{Value, json};
 
+use crate::api::Http;
 use crate::common::Cluster;
 use crate::{assert_says, audited};
 
@@ -68,6 +71,47 @@ async fn a_responder_learns_what_was_read_since_the_leak_and_exports_evidence_th
     let receipt = fs::read_to_string(saved.join("receipt.json")).unwrap();
     fs::write(saved.join("receipt.json"), receipt.replace("\"dana\"", "\"olga\"")).unwrap();
     assert_says(verify(), 1, &["receipt.json"]);
+}
+
+/// Changes a file, and has a key node sign the folder anew, as any holder of a token can.
+pub fn forge(cluster: &Cluster, file: &str, change: impl Fn(&str) -> String) {
+    let sha256 = |text: &str| hex::encode(digest(&SHA256, text.as_bytes()));
+    let path = |name| cluster.dir().join("saved").join(name);
+    let [old, sums] = [file, "SHA256SUMS"].map(|name| fs::read_to_string(path(name)).unwrap());
+    let new = change(&old);
+    let sums = sums.replace(&sha256(&old), &sha256(&new));
+    let asked = json!({ "tenants": ["acme"], "sha256": sha256(&sums) }).to_string();
+    let (_, receipt) =
+        Http::to(cluster, "key-1", true).send("POST", "/v1/evidence/receipts", &asked);
+    let receipt: Receipt = serde_json::from_str(&receipt).unwrap();
+    let receipt = serde_json::to_string_pretty(&receipt).unwrap();
+    for (name, text) in [(file, new), ("SHA256SUMS", sums), ("receipt.json", receipt)] {
+        fs::write(path(name), text).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_its_exporter_has_changed_does_not_verify() {
+    let cluster = Cluster::up(3);
+    let client = &cluster.tenant("acme")[0];
+    client.create_bucket("files").await.unwrap();
+    for key in ["payroll", "recipes"] {
+        client.put("files", key, vec![7; 100].into()).await.unwrap();
+    }
+    cluster.run("reprotect acme --yes");
+    cluster.run("evidence export acme --out saved");
+    let list = fs::read_to_string(cluster.dir().join("saved/acme/exposure-1.jsonl")).unwrap();
+    let shorter = list.split_once('\n').unwrap().1.into();
+    let forgeries = [shorter, list.repeat(3), list.replace("payroll", "menu"), String::new()];
+    for (text, code) in forgeries.into_iter().map(|text| (text, 1)).chain([(list, 0)]) {
+        tokio::task::block_in_place(|| forge(&cluster, "acme/exposure-1.jsonl", |_| text.clone()));
+        let said = ["1 exposure list(s) match", "NOT the one that its certificate has hashed"];
+        assert_says(
+            cluster.try_run("evidence verify saved --ca ca.pem"),
+            code,
+            &[said[code as usize]],
+        );
+    }
 }
 
 #[test]

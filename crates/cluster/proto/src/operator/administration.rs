@@ -58,6 +58,8 @@ pub enum Administration {
     /// From control's leader, after its search.
     #[serde(with = "keyfall_types::only_v5")]
     WriteOff(crate::write_off::FruitlessSearch),
+    #[serde(with = "keyfall_types::only_v5")]
+    DestroyedDisk(super::DestroyedDisk),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

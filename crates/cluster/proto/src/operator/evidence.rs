@@ -44,10 +44,6 @@ impl std::fmt::Display for Incident {
     }
 }
 
-/// From when on a read of what the tenant's newest job exposed counts: the leak, or else the revocation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetExposedSince(pub keyfall_types::TenantId);
-
 /// Waits a few seconds for one that is about to be issued.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCertificate {
@@ -91,6 +87,9 @@ pub struct CertificateSummary {
     pub versions: Vec<KeyVersion>,
     pub destroyed_at: Timestamp,
     pub disks_outstanding: u32,
+    /// Those of them that have an addendum.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub disks_accounted_for: u32,
 }
 
 /// The audit chains' heads that certificates name: the furthest for each chain.
@@ -98,7 +97,6 @@ pub struct CertificateSummary {
 pub struct CertifiedHeads;
 
 requests! {
-    GetExposedSince => ControlResult<Timestamp>, "operator.exposed-since", Background, [Key];
     SignCertificate => Option<Signature>, "operator.sign-certificate", Background, [Key];
     SignVoters => Option<Signature>, "operator.sign-voters", Background, [Key];
     GetVoterList => ControlResult<Option<VoterList>>, "operator.voter-list", Background, [Key];

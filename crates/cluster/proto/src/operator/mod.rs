@@ -3,6 +3,7 @@
 //! Every call that changes something carries an [`Order`], is audited, and is safe to retry.
 
 mod abandon;
+mod addenda;
 mod administration;
 mod evidence;
 mod key_nodes;
@@ -13,6 +14,7 @@ mod status;
 mod tenants;
 
 pub use abandon::*;
+pub use addenda::*;
 pub use administration::*;
 pub use evidence::*;
 pub use key_nodes::*;

@@ -309,6 +309,13 @@ pub struct ExposedVersions {
     /// On the first page, once the cluster keeps an access log: the leak, or else the revocation.
     #[serde(default)]
     pub since: Option<Timestamp>,
+    /// On the first page: the list's hashes, as its certificate has them.
+    #[serde(default)]
+    pub parts: Option<Vec<keyfall_proto::exposure::ListPart>>,
+    /// On the first page: cursors that can be followed at the same time, in place of `next`. Each leads
+    /// up to where the following one begins.
+    #[serde(default)]
+    pub sections: Vec<String>,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
 }
@@ -333,4 +340,17 @@ pub struct LogGap {
 #[serde(deny_unknown_fields)]
 pub struct ChunksToWriteOff {
     pub chunks: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DestroyedDisk {
+    pub tenants: Which,
+    pub serial: Option<u64>,
+    pub node: String,
+    #[serde(default)]
+    pub former: bool,
+    pub statement: String,
+    #[serde(default)]
+    pub dry_run: bool,
 }

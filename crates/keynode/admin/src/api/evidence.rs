@@ -9,19 +9,19 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_audit::certificate::{CertificateError, sign, verify, verify_voters};
 use keyfall_audit::receipt::{Export, Receipt};
+use keyfall_net::Request;
+use keyfall_net::pki::Signature;
 use keyfall_proto::audit::{
     AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
 };
-use keyfall_proto::exposure::{ExposedPage, ListExposed};
 use keyfall_proto::operator::{
-    Administration, CertificateSummary, CertifiedHeads, GetCertificate, GetExposedSince,
-    GetVoterList, ListCertificates, ListKeys, Names, SignCertificate, Tenants,
+    Administration, CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList,
+    ListCertificates, ListKeys, Names, SignCertificate, Tenants,
 };
-use keyfall_proto::view::NodeKind;
 use keyfall_types::TenantId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use super::bodies::{self, ApiError, AuditEntries, ErrorCode, ExposedVersions};
+use super::bodies::{self, ApiError, AuditEntries, ErrorCode};
 use super::caller::Caller;
 use super::error::Answer;
 use crate::printable;
@@ -30,13 +30,12 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
 const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
 const MAX_NEWEST_ENTRIES: u32 = 500;
-const EXPOSURE_TRIES: usize = 3;
 const MAX_PAGE_ENTRIES: u32 = 5000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Serial {
-    serial: Option<u64>,
+    pub serial: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -73,17 +72,26 @@ pub async fn certificate(
     Query(Serial { serial }): Query<Serial>,
 ) -> Answer<serde_json::Value> {
     let Json(contents) = caller.control(GetCertificate { tenant, serial }).await?;
+    cosigned(&caller, &contents, SignCertificate { serial: contents.serial }).await.map(Json)
+}
+
+/// Has most voters sign `contents`. Each makes that anew from `request` and its own copy of control.
+pub(super) async fn cosigned(
+    caller: &Caller,
+    contents: &impl Serialize,
+    request: impl Request<Reply = Option<Signature>> + Clone,
+) -> Result<serde_json::Value, ApiError> {
     let (identity, view, net) = (caller.node.identity(), caller.member()?.view(), &caller.node.net);
     let majority = view.key_voters().count() / 2 + 1;
-    let ask = |voter| net.call(voter, SignCertificate { serial: contents.serial }, SIGN_TIMEOUT);
+    let ask = |voter| net.call(voter, request.clone(), SIGN_TIMEOUT);
     let others = view.key_voters().filter(|voter| *voter != net.me());
     let mut answers: FuturesUnordered<_> = others.map(ask).collect();
     let (mut cosignatures, mut voter_list) = (Vec::new(), None);
     let mut may_have_list = true;
     loop {
-        let signed = sign(&contents, &identity, cosignatures.clone(), voter_list.clone());
+        let signed = sign(contents, &identity, cosignatures.clone(), voter_list.clone());
         let found = match verify(&signed.to_string(), identity.trust()) {
-            Ok(verified) if verified.signers.len() >= majority => return Ok(Json(signed)),
+            Ok(verified) if verified.signers.len() >= majority => return Ok(signed),
             Ok(verified) => verified.signers.len(),
             // The identities are from a time of more voters.
             Err(CertificateError::TooFewSigners { found, .. })
@@ -116,11 +124,14 @@ pub async fn certificate(
 
 pub async fn printable_certificate(
     caller: Caller,
-    tenant: Path<String>,
+    Path(tenant): Path<String>,
     serial: Query<Serial>,
 ) -> Result<Html<String>, ApiError> {
-    let Json(signed) = certificate(caller, tenant, serial).await?;
-    printable::html(&signed).map(Html).map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
+    let Json(signed) = certificate(caller.clone(), Path(tenant.clone()), serial).await?;
+    let addenda = super::addenda::signed(&caller, tenant, signed["serial"].as_u64()).await?;
+    printable::html(&signed, &addenda)
+        .map(Html)
+        .map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
 }
 
 pub async fn certificates(
@@ -165,79 +176,6 @@ impl Page {
             None => Ok((None, limit)),
         }
     }
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Cursor {
-    #[serde(default)]
-    cursor: String,
-}
-
-pub async fn exposure(
-    caller: Caller,
-    Path(name): Path<String>,
-    Query(page): Query<Cursor>,
-) -> Answer<ExposedVersions> {
-    let tenant = tenant_id(&caller, name).await?;
-    let view = caller.member()?.view();
-    let exposure =
-        view.tenants.get(&tenant).and_then(|it| it.exposure.clone()).ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::NotFound,
-                "no key of this tenant has been revoked, or its job kept no list",
-            )
-        })?;
-    let job = exposure.job;
-    let is_open = view.tenants[&tenant].job.is_some_and(|open| open.id == job);
-    let lacks_marks = !is_open && exposure.counted_at <= Some(keyfall_types::Revision(0));
-    let predates_restore = job.0 < caller.member()?.era().0;
-    let mut since = None;
-    if page.cursor.is_empty() && view.format >= keyfall_types::FormatVersion::V5 {
-        since = Some(caller.control(GetExposedSince(tenant)).await?.0);
-    }
-    let cursor = match page.cursor.split_once('-') {
-        None if page.cursor.is_empty() => Some(Vec::new()),
-        Some((of_job, place)) if of_job == job.to_string() => hex::decode(place).ok(),
-        _ => None,
-    };
-    let cursor = cursor
-        .filter(|at| at.is_empty() || at.starts_with(&tenant.0.to_be_bytes()))
-        .ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::Invalid,
-                "the cursor is not of this tenant's newest job; start again",
-            )
-        })?;
-    let (net, call) = (&caller.node.net, ListExposed { tenant, exposure, cursor: cursor.into() });
-    let storage = view
-        .nodes
-        .iter()
-        .filter(|(id, node)| node.kind == NodeKind::Storage && node.up && !view.is_evicted(**id));
-    let mut nodes: Vec<_> = storage.map(|(id, _)| *id).collect();
-    nodes.sort_by_cached_key(|node| net.score(*node));
-    let mut why = "no storage node is up".to_owned();
-    for node in nodes.into_iter().take(EXPOSURE_TRIES) {
-        match net
-            .call(node, call.clone(), LIST_TIMEOUT / 2)
-            .await
-            .unwrap_or_else(|error| Err(error.to_string()))
-        {
-            Ok(ExposedPage { versions, next }) => {
-                let next = next.map(|place| format!("{job}-{}", hex::encode(place)));
-                return Ok(Json(ExposedVersions {
-                    job,
-                    versions,
-                    lacks_marks,
-                    predates_restore,
-                    since,
-                    next,
-                }));
-            }
-            Err(cause) => why = cause,
-        }
-    }
-    Err(ApiError::new(ErrorCode::Unavailable, why))
 }
 
 pub(super) async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {

@@ -1,12 +1,14 @@
 //! The routes under `/v1`, and the token check in front of them.
 
 mod access_log;
+mod addenda;
 mod administration;
 pub mod bodies;
 mod caller;
 mod endpoints;
 mod error;
 mod evidence;
+mod exposure;
 mod grant;
 mod key_nodes;
 mod keys;
@@ -47,6 +49,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/destroy", post(keys::destroy))
         .route("/tenants/{tenant}/certificate", get(evidence::certificate))
         .route("/tenants/{tenant}/certificate.html", get(evidence::printable_certificate))
+        .route("/tenants/{tenant}/addenda", get(addenda::list))
+        .route("/destroyed-disks", post(addenda::destroyed_disk))
         .route("/rotate", post(keys::rotate))
         .route("/schedule-rotation", post(keys::schedule_rotation))
         .route("/revoke", post(keys::revoke))
@@ -55,7 +59,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/certificates", get(evidence::certificates))
         .route("/audit", get(evidence::audit))
         .route("/audit/newest", get(evidence::newest_audit))
-        .route("/tenants/{tenant}/exposure", get(evidence::exposure))
+        .route("/tenants/{tenant}/exposure", exposure::route())
         .route("/tenants/{tenant}/access-log", get(access_log::of_tenant))
         .route("/access-log", get(access_log::of_strangers))
         .route("/evidence/receipts", post(evidence::receipt))

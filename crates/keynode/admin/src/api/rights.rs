@@ -41,7 +41,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
         ("GET", ["tenants", _])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])
-        | ("GET", ["tenants", _, "certificate" | "certificate.html" | "access-log"]) => {
+        | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)
         }
         ("POST", ["revoke"]) => (Responder, ChosenTenants),

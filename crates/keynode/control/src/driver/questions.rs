@@ -1,5 +1,7 @@
 //! Serving the operator's calls that change nothing.
 
+mod addenda;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use keyfall_net::Peer;
 use keyfall_proto::access_log::GetLogBounds;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
+use keyfall_proto::exposure::FindExposureList;
 use keyfall_proto::operator::*;
 use keyfall_types::TenantId;
 use tokio::time::timeout;
@@ -29,6 +32,7 @@ impl Service {
         self.handle(Self::delete_tenant);
         self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
+        self.serve_addenda();
         self.handle(|service, _, ListKeys { tenant }| async move {
             let state = service.read().await?;
             Ok(report::keys(&state, state.tenant_named(&tenant)?))
@@ -50,8 +54,9 @@ impl Service {
         self.handle(|service, _, GetLogBounds(tenant)| async move {
             Ok(service.read().await?.log_bounds(tenant))
         });
-        self.handle(|service, _, GetExposedSince(tenant)| async move {
-            Ok(service.read().await?.exposed_since(tenant))
+        self.handle(|service, _, FindExposureList { tenant, serial }| async move {
+            let state = service.read().await?;
+            Ok((state.exposure_list(tenant, serial)?, state.range_starts(tenant)))
         });
         self.handle(|service, _, CertifiedHeads| async move {
             Ok(service.read().await?.certified_heads.values().cloned().collect())

@@ -4,11 +4,11 @@ use keyfall_proto::certificate::{
     Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord,
 };
 use keyfall_proto::control::SweepTotals;
-use keyfall_proto::operator::CertificateSummary;
+use keyfall_proto::operator::{Addendum, CertificateSummary};
 use keyfall_proto::write_off::WrittenOff;
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 
-use crate::state::{Destroyed, DiskReport, Issued, State};
+use crate::state::{DiskReport, Outstanding, State, WhyOutstanding};
 
 const FORMAT: u32 = 1;
 const NEVER_SCANNED: [&str; 3] = [
@@ -100,8 +100,9 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         ranges_scanned: facts.proof.ranges,
         nodes: nodes.collect(),
         key_nodes_erased: issued.erased_on.iter().map(name).collect(),
-        disks_outstanding: outstanding(state, facts, issued),
+        disks_outstanding: facts.outstanding().map(|disk| outstanding(state, disk)).collect(),
         written_off: facts.written_off.iter().map(|it| write_off_record(state, it)).collect(),
+        exposure_list: facts.list.as_ref().and_then(|list| list.parts.clone()),
         audit_heads: state.heads_of(issued).to_vec(),
         not_scanned: former_disks
             .chain(backups)
@@ -154,32 +155,51 @@ fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<Strin
     ))
 }
 
-fn outstanding(state: &State, facts: &Destroyed, issued: &Issued) -> Vec<OutstandingDisk> {
-    let evicted = facts.evicted.iter().map(|id| (id, "evicted, and has not confirmed its erasure"));
-    let silent =
-        issued.unconfirmed.iter().map(|id| (id, "has not confirmed that the key file is erased"));
-    let disk = |(id, reason): (&NodeId, &str)| {
-        let node = &state.view.nodes[id];
-        OutstandingDisk { node: node.name.clone(), kind: node.kind, reason: reason.into() }
+fn outstanding(state: &State, (id, why): Outstanding) -> OutstandingDisk {
+    let reason = match why {
+        WhyOutstanding::Evicted => "evicted, and has not confirmed its erasure",
+        WhyOutstanding::Unconfirmed => "has not confirmed that the key file is erased",
+        WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };
-    let former =
-        facts.former_disks.iter().map(|id| (id, "ran on another disk, which has not come back"));
-    evicted.chain(silent).chain(former).map(disk).collect()
+    let node = &state.view.nodes[&id];
+    OutstandingDisk { node: node.name.clone(), kind: node.kind, reason: reason.into() }
+}
+
+impl State {
+    /// Empty until the certificate is issued.
+    pub fn worded_addenda(&self, serial: u64) -> Vec<Addendum> {
+        let all = self.addenda_of(serial);
+        let Some(original) = all.first().and_then(|_| certificate(self, serial)) else {
+            return Vec::new();
+        };
+        let digest = keyfall_audit::certificate::digest(&original);
+        let worded = (1..).zip(all).map(|(addendum, facts)| Addendum {
+            addendum,
+            cluster: original.cluster.clone(),
+            tenant: original.tenant.clone(),
+            certificate_serial: serial,
+            certificate_digest: digest.clone(),
+            disk: outstanding(self, facts.disk),
+            recorded_at: facts.time,
+            outcome: facts.outcome.clone(),
+        });
+        worded.collect()
+    }
 }
 
 /// Newest first.
 pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<CertificateSummary> {
     let summary = |serial: &u64| {
         let facts = &state.destructions[serial];
-        let outstanding = facts.evicted.len()
-            + facts.former_disks.len()
-            + facts.issued.as_ref()?.unconfirmed.len();
+        facts.issued.as_ref()?;
+        let has_addendum = |disk: &_| state.addenda_of(*serial).iter().any(|it| it.disk == *disk);
         Some(CertificateSummary {
             serial: *serial,
             tenant: name_to_ask_by(state, facts.tenant),
             versions: facts.versions.clone(),
             destroyed_at: facts.destroyed_at,
-            disks_outstanding: outstanding as u32,
+            disks_outstanding: facts.outstanding().count() as u32,
+            disks_accounted_for: facts.outstanding().filter(has_addendum).count() as u32,
         })
     };
     let serials = tenants.iter().flat_map(|tenant| &state.tenants[tenant].destructions);

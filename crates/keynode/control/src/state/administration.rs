@@ -84,6 +84,9 @@ impl State {
             }
             Administration::Abandon(nodes) => return self.abandon(&order.actor, &nodes),
             Administration::WriteOff(search) => return self.write_off(&order.actor, search),
+            Administration::DestroyedDisk(word) => {
+                return self.record_destroyed_disk(&order.actor, &word);
+            }
             Administration::SkipRecovery(name) => ("skip-recovery".into(), name),
             Administration::Note { action, detail } => (action, detail),
         };

@@ -290,6 +290,7 @@ impl State {
         if self.format() >= FormatVersion::V4 && self.view.is_former_key_node(id) {
             // It stays out for good, but no key is as old as this.
             self.nodes[&id].unerased_since = Some(Revision(0));
+            self.note_erased_disk(id);
             return Ok(());
         }
         let is_present =
@@ -308,6 +309,7 @@ impl State {
                 About::Cluster,
                 self.view.nodes[&id].name.clone(),
             );
+            self.note_erased_disk(id);
             if self.format() >= FormatVersion::V2 {
                 self.nodes[&id].former_groups = Some(BTreeSet::new());
             }

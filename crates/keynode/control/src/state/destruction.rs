@@ -45,6 +45,8 @@ pub struct Destroyed {
     pub held_back: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub written_off: Vec<keyfall_proto::write_off::WrittenOff>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub list: Option<Arc<keyfall_proto::exposure::ExposureList>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,6 +267,7 @@ impl State {
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
+            list: job.list.clone(),
             held_back: job.held_back
                 || self.format() >= FormatVersion::V2
                     && job
@@ -287,7 +290,7 @@ impl State {
         serials.push(serial);
         if !keeps_oldest && serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT } {
             let oldest = serials.remove(0);
-            self.destructions.remove(&oldest);
+            self.destructions.remove(&oldest).inspect(|facts| self.addenda.forget(oldest, facts));
             self.uncertified.remove(&oldest);
         }
         serial
@@ -319,7 +322,8 @@ impl State {
                 self.issued_heads.clone().into_iter().filter(|(key, _)| in_use.contains(key));
             self.issued_heads = kept.chain([(first, std::mem::take(&mut heads))]).collect();
         }
-        serials.into_iter().for_each(|serial| self.issue(serial, heads.clone(), shared));
+        serials.iter().for_each(|serial| self.issue(*serial, heads.clone(), shared));
+        self.await_key_nodes(serials);
     }
 
     pub fn heads_of<'a>(&'a self, issued: &'a Issued) -> &'a [ChainHead] {

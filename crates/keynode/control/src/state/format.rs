@@ -66,6 +66,8 @@ impl State {
                 // The view now has a place for these.
                 self.nodes.clone().keys().for_each(|id| self.note_rights(*id));
                 self.tenants.clone().keys().for_each(|id| self.publish_history(*id));
+                self.keep_lists_of_format_4();
+                self.await_key_nodes(self.destructions.clone().keys().copied());
             }
         }
     }

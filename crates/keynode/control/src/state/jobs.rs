@@ -1,11 +1,12 @@
 //! A job gathers the two proofs of rule 4: first every disk's, then the catalog's.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use imbl::OrdMap;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::{IsAllRewritten, SurveyCounts, SweepTotals};
-use keyfall_proto::exposure::Exposure;
+use keyfall_proto::exposure::{Exposure, ExposureList};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
 use keyfall_types::{
@@ -54,6 +55,9 @@ pub struct JobRecord {
     /// report. It is no part of the proof, and ends as the proof's own survey begins.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub early_survey: Option<(SurveyId, Revision)>,
+    /// What the latest proof counted as exposed.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub list: Option<Arc<ExposureList>>,
 }
 
 impl JobRecord {
@@ -94,6 +98,7 @@ impl State {
             stage,
             held_back: false,
             early_survey: None,
+            list: None,
         };
         let others = self.jobs.insert(tenant, job).is_some() || self.jobs.len() > 1;
         if others || self.view.tenants[&tenant].steering != Steering::default() {
@@ -204,7 +209,14 @@ impl State {
             uncertain.extend(earlier.filter(|version| !versions.contains_key(version)));
         }
         let counted_at = (self.format() >= FormatVersion::V4).then_some(Exposure::UNCOUNTED);
-        Exposure { job, through, except, uncertain, counted_at }
+        Exposure {
+            job,
+            through,
+            except,
+            uncertain,
+            counted_at,
+            earlier: self.lists_before(id, job),
+        }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {
@@ -276,6 +288,8 @@ impl State {
             if self.format() >= FormatVersion::V4 && !self.is_exposure_of_job(tenant) {
                 (counts.exposed_versions, counts.exposed_digest) = Default::default();
             }
+            self.jobs[&tenant].list =
+                counts.exposed_versions.and_then(|_| self.newest_list(tenant, survey.list_parts()));
             self.jobs[&tenant].stage =
                 Stage::Proven(Proof { verified_at: self.now, counts, ranges });
             self.note_heir(tenant);

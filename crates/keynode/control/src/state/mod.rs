@@ -4,6 +4,7 @@
 //! and says when a schedule is due, but never makes anything safe.
 
 mod abandonment;
+mod addenda;
 mod administration;
 mod backups;
 mod command;
@@ -12,6 +13,7 @@ mod departures;
 mod destruction;
 mod directory;
 mod disks;
+mod exposure_lists;
 mod format;
 mod further_disks;
 mod genesis;
@@ -55,6 +57,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tokens::refuse_token;
 pub use abandonment::node_is_up;
+pub use addenda::{Outstanding, WhyOutstanding};
 pub use backups::Progress;
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use deletion::DeletionStep;
@@ -153,6 +156,8 @@ pub struct State {
     /// About when each access key was last used.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub key_uses: OrdMap<String, Timestamp>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    addenda: addenda::Addenda,
 }
 
 impl State {

@@ -308,6 +308,7 @@ impl State {
             None => {}
         }
         self.note_root_at_upgrade(id);
+        self.note_erased_keys(id);
         if !self.is_up(id) {
             self.view.nodes[&id].up = true;
         }

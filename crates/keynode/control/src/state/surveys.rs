@@ -7,6 +7,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
+use keyfall_proto::exposure::ListPart;
 use keyfall_proto::view::{MAJORITY, Survey};
 use keyfall_types::{FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -112,6 +113,12 @@ impl SurveyRecord {
             .values()
             .map(|finding| finding.counts)
             .fold(SurveyCounts::default(), std::ops::Add::add)
+    }
+
+    /// `None` if a range reported before format 5, and so with no hash.
+    pub fn list_parts(&self) -> Option<Vec<ListPart>> {
+        let listing = self.findings.values().filter(|it| it.counts.exposed_versions != Some(0));
+        listing.map(|finding| finding.exposed).collect()
     }
 
     pub fn lacking(&self) -> impl Iterator<Item = &LackingChunk> {

@@ -261,7 +261,8 @@ async fn give_evidence(net: &Net, member: &Member, view: &ClusterView) {
     }
     for (survey, span) in view.surveys.iter().map(|(id, survey)| (*id, survey.span.clone())) {
         let (counts, lacking) = Default::default();
-        let findings = vec![SurveyFinding { survey, range: RangeId(1), span, counts, lacking }];
+        let findings =
+            vec![SurveyFinding { survey, range: RangeId(1), span, counts, lacking, exposed: None }];
         _ = member.call_control(ReportSurveys { findings }).await;
     }
 }

@@ -302,6 +302,7 @@ impl World<'_> {
                 span,
                 counts,
                 lacking: Vec::new(),
+                exposed: None,
             }]));
             return Some(());
         };

@@ -1,4 +1,4 @@
-//! Forgets what a job exposed, once its tenant has a newer one.
+//! Forgets the removed versions that no kept list of exposed objects has.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keyfall_objects::exposed;
 use keyfall_proto::catalog::Span;
+use keyfall_proto::exposure::Exposure;
 use keyfall_types::{JobId, TenantId};
 use tokio::time::sleep;
 
@@ -43,22 +44,22 @@ async fn forget_once(
         };
         let whole = Span::of_tenant(tenant);
         rest = whole.end.clone().and_then(|start| span.intersect(&Span { start, end: None }));
-        let newest = view.tenants.get(&tenant).and_then(|it| Some(it.exposure.as_ref()?.job));
-        let Some(newest) = newest.filter(|job| done_for.get(&tenant) != Some(job)) else {
+        let oldest = view.exposure_to_note(tenant).map(Exposure::oldest_kept);
+        let Some(oldest) = oldest.filter(|job| done_for.get(&tenant) != Some(job)) else {
             continue;
         };
         let mut unread = span.intersect(&whole);
         while let Some(span) = unread {
             let end = span.end.clone();
             let (keys, next) = reader
-                .scan_in_background(move |rows| exposed::outdated(rows, &span, newest))
+                .scan_in_background(move |rows| exposed::outdated(rows, &span, oldest))
                 .await?;
             if !keys.is_empty() {
-                hosted.commit(&RangeOrder::ForgetExposed((newest, keys))).await?;
+                hosted.commit(&RangeOrder::ForgetExposed((oldest, keys))).await?;
             }
             unread = next.map(|start| Span { start, end });
         }
-        done_for.insert(tenant, newest);
+        done_for.insert(tenant, oldest);
     }
     Ok(())
 }

@@ -19,8 +19,9 @@ use keyfall_objects::{Clock, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
+use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, Revision, SurveyId, TenantId, Timestamp};
+use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
@@ -106,6 +107,9 @@ struct Shortfall {
     good_copies: u8,
 }
 
+/// What the tenant's newest job exposed, as far as it is hashed. Only a job's survey needs that.
+type List = Option<(Exposure, PartHasher)>;
+
 /// The outcome of a scan, kept current as its shortfalls are made up.
 struct Scanned {
     span: Span,
@@ -113,6 +117,7 @@ struct Scanned {
     shortfalls: Vec<Shortfall>,
     /// There were more shortfalls than are listed.
     overflowed: bool,
+    list: List,
 }
 
 impl Surveyor<'_> {
@@ -163,6 +168,11 @@ impl Surveyor<'_> {
         Ok(())
     }
 
+    fn exposure(&self) -> Option<Exposure> {
+        let tenant = self.survey.span.start.tenant().filter(|_| self.survey.copies_needed > 0)?;
+        self.server.member.view().exposure_to_note(tenant).cloned()
+    }
+
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {
         self.announce().await?;
         if self.survey.span == Span::everything() {
@@ -176,17 +186,20 @@ impl Surveyor<'_> {
             counts: SurveyCounts::default(),
             shortfalls: Vec::new(),
             overflowed: false,
+            list: self.exposure().map(|exposure| (exposure, PartHasher::default())),
         };
         let leaders = &self.server.leaders;
+        let large =
+            if self.survey.copies_needed > 0 { &leaders.large_batches } else { &leaders.counts };
         let mut turn = leaders.small_batches.acquire().await;
         let (mut start, mut batch) = (span.start.clone(), Census::default());
-        self.read_into(&mut batch, &reader, span, FIRST_SLICE_CHUNKS).await?;
+        self.read_into(&mut batch, &mut scanned.list, &reader, span, FIRST_SLICE_CHUNKS).await?;
         loop {
             if batch.rest.is_some() {
                 // The permits bound the batches in memory on this node.
                 drop(turn);
-                turn = leaders.large_batches.acquire().await;
-                self.fill(&mut batch, &reader).await?;
+                turn = large.acquire().await;
+                self.fill(&mut batch, &mut scanned.list, &reader).await?;
             }
             let Census { chunks, counts, rest } = batch;
             let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
@@ -199,13 +212,18 @@ impl Surveyor<'_> {
         }
     }
 
-    async fn fill(&self, batch: &mut Census, reader: &Reader) -> Result<(), Declined> {
+    async fn fill(
+        &self,
+        batch: &mut Census,
+        list: &mut List,
+        reader: &Reader,
+    ) -> Result<(), Declined> {
         let full = self.server.member_count() * BATCH_CHUNKS_PER_NODE;
         let full = full.clamp(*BATCH_CHUNKS.start(), *BATCH_CHUNKS.end());
         while batch.chunks.len() < full
             && let Some(span) = batch.rest.take()
         {
-            self.read_into(batch, reader, span, SLICE_CHUNKS).await?;
+            self.read_into(batch, list, reader, span, SLICE_CHUNKS).await?;
         }
         Ok(())
     }
@@ -214,19 +232,18 @@ impl Surveyor<'_> {
     async fn read_into(
         &self,
         batch: &mut Census,
+        list: &mut List,
         reader: &Reader,
         span: Span,
         enough: usize,
     ) -> Result<(), Declined> {
         let (now, steady) = (Timestamp::now(), self.server.member.steady_clock());
         let clock = Clock { now, retention_now: self.server.member.retention_clock(), steady };
-        let view = self.server.member.view();
-        let tenant =
-            self.survey.span.start.0.first_chunk().map(|id| TenantId(u64::from_be_bytes(*id)));
-        let exposure = tenant.and_then(|id| view.tenants.get(&id)?.exposure.clone());
-        let read =
-            move |rows: &dyn Rows| extents::census(rows, &span, exposure.as_ref(), clock, enough);
-        let Census { chunks, counts, rest } = match enough {
+        let mut lent = list.take();
+        let read = move |rows: &dyn Rows| {
+            (extents::census(rows, &span, lent.as_mut(), clock, enough), lent)
+        };
+        let (Census { chunks, counts, rest }, lent) = match enough {
             // A small tenant's survey does not wait behind other background work.
             FIRST_SLICE_CHUNKS => reader.scan(read).await?,
             _ => reader.scan_in_background(read).await?,
@@ -237,7 +254,7 @@ impl Surveyor<'_> {
         };
         batch.chunks.extend(chunks.into_iter().filter(is_asked));
         batch.counts = batch.counts + counts;
-        batch.rest = rest;
+        (batch.rest, *list) = (rest, lent);
         Ok(())
     }
 
@@ -302,7 +319,9 @@ impl Surveyor<'_> {
             good_copies: shortfall.good_copies,
         };
         let range = self.hosted.replica.id();
+        let may_be_logged = self.server.member.view().format >= FormatVersion::V5;
         let finding = SurveyFinding {
+            exposed: scanned.list.as_ref().filter(|_| may_be_logged).map(|(_, it)| it.part()),
             survey: self.id,
             range,
             span: scanned.span.clone(),

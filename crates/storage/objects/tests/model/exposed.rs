@@ -3,7 +3,9 @@
 use keyfall_objects::*;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::SurveyCounts;
-use keyfall_proto::exposure::{ExposedPage, Exposure};
+use keyfall_proto::exposure::{
+    EarlierLists, ExposedPage, ExposedVersion, Exposure, ListPart, PartHasher,
+};
 use keyfall_types::{JobId, KeyVersion, VersionId};
 
 use crate::ranges::{Ranges, answer, bucket};
@@ -27,16 +29,75 @@ fn apply_fast(ranges: &mut Ranges, command: Command) -> Changed {
     answer(apply(rows, span, Clock::default(), Default::default(), command)).unwrap()
 }
 
-fn counts(ranges: &Ranges, exposure: &Exposure) -> SurveyCounts {
-    let mut sum = SurveyCounts::default();
+/// In slices of so many chunks.
+fn survey(ranges: &Ranges, exposure: &Exposure, slice: usize) -> (SurveyCounts, ListPart) {
+    let (mut sum, mut list) = (SurveyCounts::default(), (exposure.clone(), PartHasher::default()));
     for (span, rows) in &ranges.all {
         let mut rest = Some(span.clone());
         while let Some(span) = rest {
-            let census = extents::census(rows, &span, Some(exposure), Clock::default(), 700);
+            let census = extents::census(rows, &span, Some(&mut list), Clock::default(), slice);
             (sum, rest) = (sum + census.counts, census.rest);
         }
     }
-    sum
+    (sum, list.1.part())
+}
+
+fn counts(ranges: &Ranges, exposure: &Exposure) -> SurveyCounts {
+    survey(ranges, exposure, 700).0
+}
+
+fn listed(ranges: &Ranges, exposure: &Exposure) -> Vec<ExposedVersion> {
+    let (mut listed, mut next) = (Vec::new(), Some(Span::of_tenant(bucket().tenant).start));
+    while let Some(from) = next {
+        let (span, rows) = ranges.all.iter().find(|(span, _)| span.contains(&from)).unwrap();
+        let asked = Query::Exposed((bucket().tenant, exposure.clone(), from, Clock::default()));
+        let page: ExposedPage = answer(query(rows, span, asked)).unwrap();
+        listed.extend(page.versions);
+        next = page.next.map(Position);
+    }
+    listed
+}
+
+proptest::proptest! {
+    /// Each version has a size of its own. Each job exposes one key version, and leaves out the others.
+    #[test]
+    fn every_jobs_list_keeps_its_versions_and_its_hash(
+        steps in proptest::collection::vec((0..8_u8, "[abz]", proptest::bool::ANY), 1..60),
+    ) {
+        let mut ranges = Ranges::with_bucket(true);
+        ranges.split("m");
+        let (mut live, mut lists) = (std::collections::BTreeMap::new(), Vec::<(Exposure, _, _)>::new());
+        for (size, (step, key, flag)) in (1..).zip(steps) {
+            let active = KeyVersion(lists.len() as u32 + 1);
+            let exposure = lists.last().map(|(newest, ..)| newest.clone());
+            let commit = Commit { exposure, ..ranges.commit() };
+            let name = bucket().object(&key);
+            if step < 4 {
+                let body = Body { key_versions: [active].into(), ..ranges.body(&[size]) };
+                let put = ObjectChange::Put { body, attributes: Attributes::default(), commit };
+                let id = apply_fast(&mut ranges, Command::Object(name, put)).version;
+                live.insert(u64::from(size), (key, id, active));
+            } else if step == 7 {
+                let except = (1..active.0).map(KeyVersion).filter(|_| flag).collect();
+                let earlier = lists.last().map(|it| EarlierLists { oldest: JobId(1), through: it.0.through });
+                let exposure = Exposure { through: active, except, earlier, ..job(active.0.into()) };
+                let sizes = live.iter().filter(|(_, it)| exposure.includes(it.2)).map(|it| *it.0);
+                let (sizes, hash) = (Vec::from_iter(sizes), survey(&ranges, &exposure, 1).1);
+                lists.push((exposure, sizes, hash));
+            } else if let Some((_, (key, version, _))) = if flag { live.pop_last() } else { live.pop_first() } {
+                let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
+                apply_fast(&mut ranges, Command::Object(bucket().object(key), delete));
+            }
+        }
+        for (exposure, sizes, hash) in lists {
+            let (mut listed, mut fields) = (listed(&ranges, &exposure), Vec::new());
+            listed.iter().for_each(|one| one.lasting_fields().append_to(&mut fields));
+            let mut hasher = PartHasher::default();
+            hasher.add(listed.len() as u64, &fields);
+            listed.sort_by_key(|one| one.size);
+            assert_eq!((Vec::from_iter(listed.iter().map(|one| one.size)), hasher.part()), (sizes, hash));
+        }
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use anyhow::{Context, Result};
+use keyfall_admin::bodies::ExposedVersions;
 use keyfall_proto::exposure::{ExposedVersion, exposed_digest};
 use keyfall_proto::import::version_named;
 use keyfall_proto::operator::CertificateSummary;
@@ -59,13 +60,13 @@ impl Unmarked {
 pub struct Late(BTreeSet<Mark>);
 
 impl Late {
-    pub async fn find(api: &Api, tenant: &str, job: JobId) -> Result<Self> {
-        let Some(certified) = certified(api, tenant, job).await? else {
+    pub async fn find(api: &Api, list: &super::Args, job: JobId) -> Result<Self> {
+        let Some(certified) = certified(api, &list.tenant, job).await? else {
             return Ok(Self::default());
         };
         let (mut unmarked, mut next) = (Unmarked::default(), Some(String::new()));
         while let Some(cursor) = next {
-            let page = super::page(api, tenant, &cursor).await?;
+            let page: ExposedVersions = api.get(&list.path(&cursor)).await?;
             for version in page.versions.iter().filter(|version| !version.late) {
                 unmarked.add(mark_of(version)?);
             }

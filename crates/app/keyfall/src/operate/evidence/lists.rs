@@ -1,0 +1,105 @@
+//! The lists of exposed objects in a folder of evidence.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use keyfall_proto::certificate::Certificate;
+use keyfall_types::Timestamp;
+
+use super::exists;
+use crate::client::Api;
+use crate::operate::exposure::check::{self, Differs};
+use crate::operate::exposure::{self, Args};
+use crate::output::Output;
+
+const UNCERTIFIED: &str = "exposure.jsonl";
+
+fn file_name(serial: u64) -> String {
+    format!("exposure-{serial}.jsonl")
+}
+
+/// `certificates` has the newest first. Returns what the lists lack.
+pub async fn export(
+    api: &Api,
+    tenant: &str,
+    certificates: &[Certificate],
+    has_open_job: bool,
+    folder: &Path,
+    since: Option<Timestamp>,
+) -> Result<Vec<String>> {
+    let (mut lacks, of) = (Vec::new(), |serial| Args { tenant: tenant.into(), serial });
+    let counted = certificates.iter().filter(|it| it.verified.exposed_versions.is_some());
+    let newest = exposure::newest_job(api, tenant).await?;
+    // A restore may have lost the certificate of a job that has ended.
+    let is_newest_certified = !has_open_job && counted.clone().next().map(|it| it.job) == newest;
+    if newest.is_none() {
+        lacks.push("No key has been revoked, or the newest job has left no list.".into());
+    } else if !is_newest_certified {
+        lacks.extend(save(api, &of(None), folder, UNCERTIFIED).await?);
+        lacks.push(format!("{UNCERTIFIED} is the newest job's list, and has no certificate."));
+    }
+    for (nth, certificate) in counted.enumerate() {
+        let name = file_name(certificate.serial);
+        if nth > 0 && Some(certificate.issued_at) < since {
+            lacks.push(format!("{name} is left out, since its job had ended before then."));
+            continue;
+        }
+        // During an upgrade, a list can be had only as the newest.
+        let as_newest = nth == 0 && is_newest_certified && certificate.exposure_list.is_none();
+        let list = of((!as_newest).then_some(certificate.serial));
+        lacks.extend(save(api, &list, folder, &name).await?);
+        if folder.join(&name).exists() {
+            if certificate.exposure_list.is_none() {
+                lacks.push(format!("{name} cannot be checked, since its certificate has no hash."));
+            }
+            if certificate.leaked_at.is_some() {
+                lacks.push(format!(
+                    "{name} lacks any version that was deleted or overwritten between the leak and \
+                     the revocation. Look for such requests in the access log."
+                ));
+            }
+        }
+    }
+    Ok(lacks)
+}
+
+/// Returns what is amiss with the list. One that its certificate does not bear out is still worth saving.
+async fn save(api: &Api, list: &Args, folder: &Path, name: &str) -> Result<Option<String>> {
+    let path = folder.join(name);
+    let mut file = File::create_new(&path)?;
+    let take = |lines: &str| Ok(file.write_all(lines.as_bytes())?);
+    match exists(exposure::write(api, list, Output { json: true }, take).await.map(drop)) {
+        Ok(true) => Ok(None),
+        Ok(false) => {
+            fs::remove_file(&path)?;
+            Ok(Some(format!("{name} is left out, since the cluster no longer has it.")))
+        }
+        Err(error) if error.is::<Differs>() => {
+            fs::rename(&path, folder.join(format!("unverified-{name}")))?;
+            Ok(Some(format!("unverified-{name} is what the cluster has, but {error}.")))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+pub enum Found {
+    Matching,
+    Absent,
+    Unhashed,
+}
+
+/// Checks the list beside the certificate that was read from `path`.
+pub async fn verify(path: &Path, certificate: Certificate) -> Result<Found> {
+    let serial = certificate.serial;
+    let is_named_rightly = path.ends_with(format!("certificate-{serial}.json"));
+    ensure!(is_named_rightly, "{} holds certificate {serial}", path.display());
+    let Some(parts) = certificate.exposure_list else { return Ok(Found::Unhashed) };
+    let list = path.with_file_name(file_name(serial));
+    if !list.exists() {
+        return Ok(Found::Absent);
+    }
+    check::file(&list, parts).await.with_context(|| list.display().to_string())?;
+    Ok(Found::Matching)
+}

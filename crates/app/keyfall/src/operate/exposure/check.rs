@@ -1,0 +1,142 @@
+//! Checking a list of exposed objects against the hashes in its certificate.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_proto::exposure::{ExposedVersion, ListPart, PartHasher};
+
+const BYTES_PARSED_AT_ONCE: u64 = 1 << 20;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error(
+    "the list is NOT the one that its certificate has hashed: it has {found} versions that are not \
+     late, the certificate counts {certified}, and only the first {sound} are known to be right"
+)]
+pub struct Differs {
+    found: u64,
+    certified: u64,
+    sound: u64,
+}
+
+/// The hashed fields of consecutive versions, late ones aside.
+#[derive(Default)]
+pub struct Counted {
+    fields: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Counted {
+    pub fn add(&mut self, version: &ExposedVersion) {
+        if !version.late {
+            version.lasting_fields().append_to(&mut self.fields);
+            self.ends.push(self.fields.len());
+        }
+    }
+}
+
+/// Cuts the list where the certificate's counts say, since ranges may have split or merged since.
+pub struct Check {
+    certified: Vec<ListPart>,
+    found: Vec<ListPart>,
+    open: PartHasher,
+}
+
+impl Check {
+    pub fn against(certified: Vec<ListPart>) -> Self {
+        Self { certified, found: Vec::new(), open: PartHasher::default() }
+    }
+
+    pub fn add(&mut self, Counted { fields, ends }: &Counted) {
+        let (mut start, mut ends) = (0, &ends[..]);
+        while !ends.is_empty() {
+            let size = self.certified.get(self.found.len()).map_or(u64::MAX, |it| it.versions);
+            let lacking = size - self.open.part().versions;
+            let (taken, rest) = ends.split_at(lacking.min(ends.len() as u64) as usize);
+            let end = taken.last().copied().unwrap_or(start);
+            self.open.add(taken.len() as u64, &fields[start..end]);
+            if taken.len() as u64 == lacking {
+                self.found.push(std::mem::take(&mut self.open).part());
+            }
+            (start, ends) = (end, rest);
+        }
+    }
+
+    pub fn finish(self) -> Result<(), Differs> {
+        let Self { certified, mut found, open } = self;
+        found.extend(Some(open.part()).filter(|part| part.versions > 0));
+        if found == certified {
+            return Ok(());
+        }
+        let sound = found.iter().zip(&certified).take_while(|(a, b)| a == b).count();
+        let count = |parts: &[ListPart]| parts.iter().map(|part| part.versions).sum();
+        Err(Differs {
+            found: count(&found),
+            certified: count(&certified),
+            sound: count(&found[..sound]),
+        })
+    }
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Checks a list that was saved with one JSON object a line.
+pub async fn file(path: &Path, certified: Vec<ListPart>) -> Result<()> {
+    let mut file = BufReader::new(File::open(path)?);
+    let mut whole_lines = || {
+        let mut lines = Vec::with_capacity(BYTES_PARSED_AT_ONCE as usize * 2);
+        file.by_ref().take(BYTES_PARSED_AT_ONCE).read_to_end(&mut lines)?;
+        file.read_until(b'\n', &mut lines)?;
+        anyhow::Ok(Some(lines).filter(|lines| !lines.is_empty()))
+    };
+    let parse = |lines: Result<Vec<u8>>| {
+        let mut counted = Counted::default();
+        for line in String::from_utf8(lines?)?.lines() {
+            counted.add(&serde_json::from_str(line)?);
+        }
+        anyhow::Ok(counted)
+    };
+    let mut batches = stream::iter(std::iter::from_fn(|| whole_lines().transpose()))
+        .map(|lines| async move { tokio::task::spawn_blocking(move || parse(lines)).await? })
+        .buffered(cores());
+    let mut check = Check::against(certified);
+    while let Some(counted) = batches.try_next().await? {
+        check.add(&counted);
+    }
+    Ok(check.finish()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter stands for a version.
+    fn check(pages: &[&str]) -> Result<(), Differs> {
+        let part = |text: &str| {
+            let mut hasher = PartHasher::default();
+            hasher.add(text.len() as u64, text.as_bytes());
+            hasher.part()
+        };
+        let mut check = Check::against(["abc", "d", "ef"].map(part).into());
+        for page in pages {
+            check.add(&Counted { fields: (*page).into(), ends: (1..=page.len()).collect() });
+        }
+        check.finish()
+    }
+
+    #[test]
+    fn only_the_certified_list_passes_however_it_is_paged() {
+        assert_eq!([check(&["abcdef"]), check(&["a", "", "bcde", "f"])], [Ok(()), Ok(())]);
+        // An exclusive or would miss the first two.
+        for (list, sound) in [("abcdefxx", 6), ("abcdfe", 4), ("abcxef", 3), ("abcd", 4), ("", 0)] {
+            assert_eq!(
+                check(&[list]),
+                Err(Differs { found: list.len() as u64, certified: 6, sound })
+            );
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What is signed later about a certificate's outstanding disks.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::common::{Cluster, eventually};
+use crate::incident::forge;
+use crate::{assert_says, audited, fill};
+
+fn accounted_for(cluster: &Cluster) -> Value {
+    cluster.json("certificate list acme")[0]["disks_accounted_for"].clone()
+}
+
+fn await_addenda(cluster: &Cluster, count: u64) {
+    eventually("an addendum", || (accounted_for(cluster) == count).then_some(()));
+}
+
+fn unsigned_certificate(cluster: &Cluster) -> Value {
+    let mut certificate = cluster.json("certificate show acme");
+    certificate["signature"].take();
+    certificate
+}
+
+fn take_disk_away(cluster: &Cluster, name: &str) {
+    let node = cluster.nodes().into_iter().find(|node| node.name == name).unwrap();
+    fs::rename(&node.data_dir, node.dir().join("old-disk")).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_outstanding_disk_gets_an_addendum_from_its_own_erasure_or_an_admins_word() {
+    let cluster = Cluster::up(5);
+    fill(&cluster.tenant("acme")[0]).await;
+    cluster.run("admin-token add dana --dir . --role responder");
+    for node in ["storage-4", "storage-5"] {
+        cluster.dev(&format!("stop {node}"));
+        cluster.run(&format!("node evict {node} --wait --yes"));
+    }
+    cluster.dev("stop key-3");
+    cluster.run("reprotect acme --yes");
+    let certificate = unsigned_certificate(&cluster);
+    assert_eq!(certificate["disks_outstanding"].as_array().unwrap().len(), 3);
+
+    take_disk_away(&cluster, "storage-5");
+    cluster.dev("start storage-5");
+    assert_eq!(audited(&cluster, "cluster", "disk-erased"), "storage-5");
+    assert_eq!(accounted_for(&cluster), 0, "an empty directory spoke for the disk");
+    cluster.dev("start storage-4");
+    cluster.dev("start key-3");
+    await_addenda(&cluster, 2);
+    cluster.run("--config admin-dana.toml evidence export acme --out early");
+    let open = ["2 addenda", "has no addendum for a disk of storage-5"];
+    assert_says(cluster.try_run("evidence verify early --ca ca.pem"), 0, &open);
+
+    let attest = |rest: &str| cluster.try_run(&format!("certificate disk-destroyed {rest} --yes"));
+    let order = "--all --node storage-5 --statement Shredded,<b>receipt-77";
+    assert_says(attest(&format!("{order} --config admin-dana.toml")), 1, &["role admin"]);
+    assert_says(attest(&format!("{order} --former")), 1, &["leave out --former"]);
+    assert_says(attest(&format!("{order} --serial 2")), 1, &["no such certificate"]);
+    assert_says(attest(&format!("{order}{}", "7".repeat(256))), 1, &["256 bytes"]);
+    assert_says(attest("acme --node storage-1 --statement Lost"), 1, &["no such certificate"]);
+    for _repeat in 0..2 {
+        assert_says(attest(order), 0, &["certificate(s) 1"]);
+    }
+    assert_eq!(unsigned_certificate(&cluster), certificate);
+    let shown = ["Addenda", "admin attested", "receipt-77", "\" confirmed its erasure"];
+    assert_says(cluster.try_run("certificate show acme"), 0, &shown);
+    assert_says(cluster.try_run("certificate show acme --html"), 0, &["&lt;b&gt;receipt-77"]);
+
+    cluster.run("--config admin-dana.toml evidence export acme --out saved");
+    let verified = cluster.json("evidence verify saved --ca ca.pem");
+    assert_eq!(
+        json!([verified["addenda"], verified.to_string().contains("no addendum")]),
+        json!([3, false])
+    );
+    let alone = cluster.try_run("certificate verify saved/acme/addendum-1-3.json --ca ca.pem");
+    assert_says(alone, 0, &["Addendum 3 to certificate no. 1", "receipt-77"]);
+    tokio::task::block_in_place(|| {
+        forge(&cluster, "acme/addendum-1-3.json", |text| text.replace("Shredded", "Melted"));
+    });
+    assert_says(cluster.try_run("evidence verify saved --ca ca.pem"), 1, &["addendum-1-3.json"]);
+}
+
+#[test]
+fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() {
+    let cluster = Cluster::up_with("--nodes 3 --key-nodes 5");
+    cluster.run("tenant create acme");
+    cluster.wait_until_settled();
+    for node in ["key-4", "key-5"] {
+        cluster.dev(&format!("stop {node}"));
+        cluster.run(&format!("node evict {node} --wait --yes"));
+    }
+    cluster.run("reprotect acme --yes");
+    take_disk_away(&cluster, "key-4");
+    for (node, count) in cluster.key_nodes()[3..].iter().zip(0..) {
+        cluster.try_run(&format!("dev start {} --dir .", node.name));
+        let has_ended =
+            || cluster.nodes().iter().any(|it| it.name == node.name && it.pid.is_none());
+        eventually("the node to erase its keys and end", || has_ended().then_some(()));
+        assert_eq!(accounted_for(&cluster), count, "{}", node.name);
+    }
+}

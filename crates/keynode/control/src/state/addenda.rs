@@ -1,0 +1,180 @@
+//! What became of the disks that certificates list as outstanding.
+
+use imbl::{OrdMap, OrdSet};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants};
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{About, CLUSTER_ACTOR, Destroyed, State, invalid};
+
+/// Each of thousands of certificates may get a copy.
+const MAX_STATEMENT_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WhyOutstanding {
+    Evicted,
+    /// A key node that was still a member.
+    Unconfirmed,
+    /// It stands for all that the node ran on earlier.
+    FormerDisk,
+}
+
+pub type Outstanding = (NodeId, WhyOutstanding);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AddendumFacts {
+    pub disk: Outstanding,
+    pub time: Timestamp,
+    pub outcome: DiskOutcome,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Addenda {
+    by_serial: OrdMap<u64, Vec<AddendumFacts>>,
+    /// The certificates that lack a key node's word, so that its reports need no walk over all.
+    unconfirmed: OrdSet<(NodeId, u64)>,
+}
+
+impl Addenda {
+    pub fn forget(&mut self, serial: u64, facts: &Destroyed) {
+        self.by_serial.remove(&serial);
+        facts.outstanding().for_each(|(node, _)| _ = self.unconfirmed.remove(&(node, serial)));
+    }
+}
+
+impl Destroyed {
+    /// In the certificate's order.
+    pub fn outstanding(&self) -> impl Iterator<Item = Outstanding> {
+        let evicted = self.evicted.iter().map(|id| (*id, WhyOutstanding::Evicted));
+        let silent = self.issued.iter().flat_map(|issued| &issued.unconfirmed);
+        let former = self.former_disks.iter().map(|id| (*id, WhyOutstanding::FormerDisk));
+        evicted.chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed))).chain(former)
+    }
+}
+
+impl State {
+    pub fn addenda_of(&self, serial: u64) -> &[AddendumFacts] {
+        self.addenda.by_serial.get(&serial).map_or(&[], Vec::as_slice)
+    }
+
+    /// As certificates are issued, and for the earlier ones as the format rises to 5.
+    pub(super) fn await_key_nodes(&mut self, serials: impl IntoIterator<Item = u64>) {
+        for serial in serials.into_iter().filter(|_| self.view.format >= FormatVersion::V5) {
+            let silent = self.destructions[&serial].issued.iter().flat_map(|it| &it.unconfirmed);
+            self.addenda.unconfirmed.extend(silent.map(|node| (*node, serial)));
+        }
+    }
+
+    /// After each of a key node's reports.
+    pub(super) fn note_erased_keys(&mut self, id: NodeId) {
+        for (_, serial) in
+            Vec::from_iter(self.addenda.unconfirmed.range((id, 0)..=(id, u64::MAX)).copied())
+        {
+            let facts = &self.destructions[&serial];
+            if self.nodes[&id].keys.has_erased(facts.tenant, facts.revision) {
+                self.confirm_erasure(id, serial);
+            }
+        }
+    }
+
+    /// An evicted node has erased all that its present disk had.
+    pub(super) fn note_erased_disk(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V5 {
+            self.destructions.clone().keys().for_each(|serial| self.confirm_erasure(id, *serial));
+        }
+    }
+
+    fn confirm_erasure(&mut self, id: NodeId, serial: u64) {
+        self.addenda.unconfirmed.remove(&(id, serial));
+        let (record, revision) = (&self.nodes[&id], self.destructions[&serial].revision);
+        // A node that runs on an empty directory has erased nothing.
+        let may_be_another =
+            record.former_disks.any_since(revision) || record.disk_replaced >= Some(revision);
+        let Some(disk) = self.listed_disk(serial, id, false).filter(|_| !may_be_another) else {
+            return;
+        };
+        let is_known = |it: &AddendumFacts| it.disk == disk && it.outcome == DiskOutcome::Erased;
+        if !self.addenda_of(serial).iter().any(is_known) {
+            self.add_addendum(serial, disk, DiskOutcome::Erased);
+        }
+    }
+
+    fn listed_disk(&self, serial: u64, id: NodeId, is_former: bool) -> Option<Outstanding> {
+        let mut disks = self.destructions[&serial].outstanding();
+        disks.find(|(node, why)| *node == id && (*why == WhyOutstanding::FormerDisk) == is_former)
+    }
+
+    /// The certificates that `word` is about, each with its entry for the disk.
+    pub fn certificates_with(
+        &self,
+        word: &DestroyedDisk,
+    ) -> ControlResult<Vec<(u64, Outstanding)>> {
+        let DestroyedDisk { tenants, serial, node, is_former, statement } = word;
+        let is_unfit =
+            statement.len() > MAX_STATEMENT_BYTES || statement.contains(char::is_control);
+        if statement.trim().is_empty() || is_unfit {
+            return invalid(format!(
+                "a statement has 1 to {MAX_STATEMENT_BYTES} bytes, on one line"
+            ));
+        }
+        let mut serials = match tenants {
+            Tenants::All => OrdSet::<u64>::from_iter(self.destructions.keys().copied()),
+            Tenants::Named(names) => {
+                let ids: ControlResult<Vec<_>> =
+                    names.iter().map(|it| self.tenant_named(it)).collect();
+                ids?.iter().flat_map(|id| &self.tenants[id].destructions).copied().collect()
+            }
+        };
+        serials = serials.relative_complement(self.uncertified.clone());
+        let named = self.view.nodes.iter().filter(|(_, it)| it.name == *node);
+        let named = Vec::from_iter(named.map(|(id, _)| *id));
+        let listing = |is_former| {
+            let disk =
+                |serial| named.iter().find_map(|id| self.listed_disk(serial, *id, is_former));
+            let chosen = serials.iter().filter(|it| serial.is_none_or(|only| only == **it));
+            Vec::from_iter(chosen.filter_map(|serial| Some((*serial, disk(*serial)?))))
+        };
+        let found = listing(*is_former);
+        if !found.is_empty() {
+            return Ok(found);
+        }
+        Err(ControlError::NotFound(match (listing(!is_former).is_empty(), is_former) {
+            (true, _) => format!(
+                "no such certificate lists a disk of {node:?}; see `keyfall certificate list`"
+            ),
+            (false, true) => format!("no former disk of {node} is listed; leave out --former"),
+            (false, false) => format!(
+                "only a disk that {node} ran on earlier is listed; if you mean that, give --former"
+            ),
+        }))
+    }
+
+    pub(super) fn record_destroyed_disk(
+        &mut self,
+        actor: &str,
+        word: &DestroyedDisk,
+    ) -> ControlResult<()> {
+        for (serial, disk) in self.certificates_with(word)? {
+            if self.addenda_of(serial).iter().all(|known| known.disk != disk) {
+                let (attested_by, statement) = (actor.into(), word.statement.clone());
+                self.add_addendum(serial, disk, DiskOutcome::Destroyed { attested_by, statement });
+            }
+        }
+        Ok(())
+    }
+
+    fn add_addendum(&mut self, serial: u64, disk: Outstanding, outcome: DiskOutcome) {
+        let (actor, what) = match &outcome {
+            DiskOutcome::Erased => (CLUSTER_ACTOR, "erased".into()),
+            DiskOutcome::Destroyed { attested_by, statement } => {
+                (&**attested_by, format!("destroyed: {statement}"))
+            }
+        };
+        let detail =
+            format!("certificate {serial}, a disk of {} is {what}", self.view.nodes[&disk.0].name);
+        self.audit(actor, "addendum", About::Tenant(self.destructions[&serial].tenant), detail);
+        let facts = AddendumFacts { disk, time: self.now, outcome };
+        self.addenda.by_serial.entry(serial).or_default().push(facts);
+    }
+}
