@@ -105,11 +105,17 @@ async fn committed_keys(files: &KeyFiles, roster: &Roster) -> io::Result<BTreeMa
 struct Voters<'a> {
     net: &'a Net,
     ids: BTreeSet<NodeId>,
+    /// The node's roster names some, so it has run on this folder before.
+    are_remembered: bool,
 }
 
 impl<'a> Voters<'a> {
     fn new(net: &'a Net, known: &[NodeId], configured: &[NodeId]) -> Self {
-        Self { net, ids: known.iter().chain(configured).copied().collect() }
+        Self {
+            net,
+            ids: known.iter().chain(configured).copied().collect(),
+            are_remembered: !known.is_empty(),
+        }
     }
 
     async fn say_it_has_left(&self) -> bool {
@@ -142,9 +148,11 @@ impl<'a> Voters<'a> {
     }
 
     async fn erase(&self, files: &KeyFiles, root_key: Option<RootKeyFile>) -> io::Result<Erased> {
-        files.erase(files.list().await?).await?.check()?;
+        let found = files.list().await?;
+        let is_unused = found.is_empty() && !self.are_remembered;
+        files.erase(found).await?.check()?;
         let root_key = erase_root_key(root_key).await;
-        if files.is_swapped().await {
+        if is_unused || files.is_swapped().await {
             tracing::warn!("this node has had another folder of keys; erase that one by hand");
         } else {
             self.ask(true).await;

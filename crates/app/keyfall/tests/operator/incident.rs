@@ -79,7 +79,8 @@ pub fn forge(cluster: &Cluster, file: &str, change: impl Fn(&str) -> String) {
     let path = |name| cluster.dir().join("saved").join(name);
     let [old, sums] = [file, "SHA256SUMS"].map(|name| fs::read_to_string(path(name)).unwrap());
     let new = change(&old);
-    let sums = sums.replace(&sha256(&old), &sha256(&new));
+    let sums =
+        sums.replace(&format!("{}  {file}", sha256(&old)), &format!("{}  {file}", sha256(&new)));
     let asked = json!({ "tenants": ["acme"], "sha256": sha256(&sums) }).to_string();
     let (_, receipt) =
         Http::to(cluster, "key-1", true).send("POST", "/v1/evidence/receipts", &asked);

@@ -114,7 +114,7 @@ async fn fetch(caller: &Caller, call: ListExposed) -> Result<ExposedPage, ApiErr
     let view = caller.member()?.view();
     let storage = (view.nodes.iter())
         .filter(|(id, node)| node.kind == NodeKind::Storage && node.up && !view.is_evicted(**id));
-    let mut nodes = Vec::from_iter(storage.map(|(id, _)| *id));
+    let mut nodes = Vec::from_iter(storage.map(|(id, _)| *id).filter(|id| !id.is_further_disk()));
     nodes.sort_by_cached_key(|node| (!view.is_fit(*node), rand::random::<u32>()));
     let mut why = "no storage node is up".to_owned();
     for node in nodes.into_iter().take(NODES_TRIED) {

@@ -107,7 +107,7 @@ struct Shortfall {
     good_copies: u8,
 }
 
-/// What the tenant's newest job exposed, as far as it is hashed. Only a job's survey needs that.
+/// What the tenant's newest job exposed, as far as it is hashed.
 type List = Option<(Exposure, PartHasher)>;
 
 /// The outcome of a scan, kept current as its shortfalls are made up.
@@ -169,7 +169,7 @@ impl Surveyor<'_> {
     }
 
     fn exposure(&self) -> Option<Exposure> {
-        let tenant = self.survey.span.start.tenant().filter(|_| self.survey.copies_needed > 0)?;
+        let tenant = self.survey.span.start.tenant()?;
         self.server.member.view().exposure_to_note(tenant).cloned()
     }
 
