@@ -322,6 +322,8 @@ pub struct NodeLoad {
     pub stalls: crate::waits::Histogram,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub meter: SweepMeter,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub backup: Option<crate::operator::KeptBackup>,
 }
 
 /// How all of a node's sweeps stood at one moment.

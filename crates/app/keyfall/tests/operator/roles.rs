@@ -18,6 +18,7 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}/exposure",
     "GET /tenants/{tenant}/certificate",
     "GET /tenants/{tenant}/certificate.html",
+    "GET /tenants/{tenant}/addenda",
     "GET /tenants/{tenant}/access-log",
     "GET /certificates",
     "GET /keys/{fingerprint}",
