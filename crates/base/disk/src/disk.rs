@@ -168,13 +168,23 @@ impl dyn Disk {
 
     /// After a crash the file holds the old bytes or the new.
     pub fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_file_with(name, |file| file.write_at(bytes, 0))
+    }
+
+    /// The same, with whatever `write` puts in an empty file.
+    pub fn replace_file_with<T>(
+        &self,
+        name: &str,
+        write: impl FnOnce(&Arc<dyn File>) -> io::Result<T>,
+    ) -> io::Result<T> {
         let draft = format!("{name}.draft");
         self.remove(&draft)?;
         let file = self.create(&draft, Access::Cached)?;
-        file.write_at(bytes, 0)?;
+        let written = write(&file)?;
         file.sync()?;
         self.rename(&draft, name)?;
-        self.sync_dir()
+        self.sync_dir()?;
+        Ok(written)
     }
 
     /// `None` if there is no such file; `InvalidData` if it is damaged.

@@ -4,12 +4,12 @@
 //!
 //! | Step | Does |
 //! |---|---|
-//! | `fill:COPIES:CHUNK_BYTES:FILES` | Writes copies into at least so many files |
+//! | `fill:COPIES:CHUNK_BYTES:FILES` | Ten tenants write copies into at least so many files |
 //! | `read:FILES` | Reads copies at random from so many files |
 //! | `compare` | Lists every group and looks each copy up, as two members do that differ everywhere |
 //! | `thin:PERCENT` | Drops that share of the copies |
 //! | `compact` | Waits until no segment is a third dead |
-//! | `sweep` | Revokes the key, and waits for the clean report |
+//! | `sweep:TENANTS` | Revokes the keys of so many tenants, and waits for the clean reports |
 //! | `drop:GROUPS` | Drops so many of the thirty groups, all at once |
 //!
 //! Meanwhile a thread looks up a chunk every millisecond, to show how long the store's lock is held.
@@ -21,6 +21,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_custodian::{Custodian, Opener};
 use keyfall_disk::{Disk, RealDisk};
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
@@ -41,15 +42,21 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ME: NodeId = NodeId(1);
 const KEY_NODES: [NodeId; 2] = [NodeId(10), NodeId(11)];
-const TENANT: TenantId = TenantId(7);
+const TENANTS: u64 = 10;
 const GROUPS: u32 = 30;
-const WRITERS: u64 = 100;
+const WRITES_AT_ONCE: usize = 512;
 const READS: u64 = 200_000;
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
-fn view(active: u32) -> ClusterView {
-    let mut view = FakeKeyService::view(&KEY_NODES, TENANT, active);
+fn tenants() -> impl Iterator<Item = TenantId> {
+    (1..=TENANTS).map(TenantId)
+}
+
+fn view(active: impl Fn(TenantId) -> KeyVersion) -> ClusterView {
+    let view_of = |tenant| FakeKeyService::view(&KEY_NODES, tenant, active(tenant).0);
+    let mut view = view_of(TenantId(1));
+    view.tenants.extend(tenants().flat_map(|tenant| view_of(tenant).tenants));
     let members = [1, 2, 3].map(|node| GroupMember { node: NodeId(node), filled: true });
     let group = Group { epoch: GroupEpoch(1), members, moving: None };
     view.groups.extend((0..GROUPS).map(|id| (GroupId(id), group.clone())));
@@ -71,16 +78,23 @@ async fn wait_until(is_done: impl Fn() -> bool) {
     }
 }
 
-async fn write(store: Store, version: KeyVersion, copies: u64, chunk_bytes: usize) {
+async fn write(store: Store, key: SegmentKey, files: u64, copies_each: u64, chunk_bytes: usize) {
     let (tenant_key, plaintext) =
-        (FakeKeyService::tenant_key(TENANT, version), vec![7; chunk_bytes]);
-    for _ in 0..copies {
-        let key = tenant_key.mint(&[ChunkId::random()], KEY_NODES[0]).remove(0);
-        let object = ObjectName { tenant: TENANT, bucket: "b".into(), key: "k".into() };
+        (FakeKeyService::tenant_key(key.tenant, key.version), vec![7; chunk_bytes]);
+    let write_one = |_| {
+        let data_key = tenant_key.mint(&[ChunkId::random()], KEY_NODES[0]).remove(0);
+        let object = ObjectName { tenant: key.tenant, bucket: "b".into(), key: "k".into() };
         let owner = Owner { object, write: WriteId { node: ME, start: Start(1), sequence: 1 } };
         let group = GroupId(rand::random_range(0..GROUPS));
-        let record = keyfall_crypto::seal(&key, group, owner, &plaintext);
-        store.admit(record, Admission::Write { epoch: GroupEpoch(1) }).await.expect("a write");
+        let record = keyfall_crypto::seal(&data_key, group, owner, &plaintext);
+        store.admit(record, Admission::Write { epoch: GroupEpoch(1) })
+    };
+    let at_once = WRITES_AT_ONCE.min((8 << 20) / chunk_bytes.max(1));
+    for _ in 0..files {
+        let writes =
+            stream::iter(0..copies_each).map(Ok).try_for_each_concurrent(at_once, write_one);
+        writes.await.expect("a write");
+        store.seal(key);
     }
 }
 
@@ -95,8 +109,8 @@ impl Node {
         self.store.segment_infos().iter().map(|segment| segment.live_copies).sum()
     }
 
-    fn active(&self) -> KeyVersion {
-        self.member.view().tenants[&TENANT].active
+    fn active(&self, tenant: TenantId) -> KeyVersion {
+        self.member.view().tenants[&tenant].active
     }
 
     fn custodian(&self) -> Custodian {
@@ -110,13 +124,17 @@ impl Node {
     }
 
     async fn fill(&self, copies: u64, chunk_bytes: usize, files: u64) -> Outcome<()> {
-        let (version, each) = (self.active(), copies / files / WRITERS);
-        for _ in 0..files {
-            let writer = |_| tokio::spawn(write(self.store.clone(), version, each, chunk_bytes));
-            try_join_all((0..WRITERS).map(writer)).await?;
-            self.store.seal(SegmentKey { tenant: TENANT, version });
-        }
-        Ok(())
+        let writer = |tenant| {
+            let key = SegmentKey { tenant, version: self.active(tenant) };
+            tokio::spawn(write(
+                self.store.clone(),
+                key,
+                files / TENANTS,
+                copies / files,
+                chunk_bytes,
+            ))
+        };
+        Ok(try_join_all(tenants().map(writer)).await.map(drop)?)
     }
 
     async fn read(&self, files: usize) -> Outcome<()> {
@@ -154,13 +172,19 @@ impl Node {
         wait_until(|| infos().iter().all(|it| it.dead_copies * 2 <= it.live_copies + 64)).await;
     }
 
-    async fn sweep(&self) {
-        let (mut view, reports) = (view(self.active().0 + 1), self.control.clean_reports());
-        let job = Job { id: JobId(self.active().0.into()), deadline: Timestamp(u64::MAX) };
-        Arc::make_mut(&mut view.tenants[&TENANT]).job = Some(job);
-        self.control.set_view(view).await;
+    async fn sweep(&self, count: u64) {
+        let mut view =
+            view(|tenant| KeyVersion(self.active(tenant).0 + u32::from(tenant.0 <= count)));
+        for tenant in tenants().take(count as usize) {
+            let job = Job { id: JobId(rand::random()), deadline: Timestamp(u64::MAX) };
+            Arc::make_mut(&mut view.tenants[&tenant]).job = Some(job);
+        }
+        let before = self.control.clean_reports();
+        let reported =
+            || self.control.clean_reports().iter().filter(|it| !before.contains(it)).count();
+        self.control.set_view(view).await.expect("the fence is stored");
         let _custodian = self.custodian();
-        wait_until(|| self.control.clean_reports() != reports).await;
+        wait_until(|| reported() as u64 >= count.min(TENANTS)).await;
     }
 
     async fn drop_groups(&self, count: usize) -> Outcome<()> {
@@ -180,7 +204,7 @@ impl Node {
             ["compare"] => self.compare(),
             ["thin", percent] => self.thin(percent.parse()?).await,
             ["compact"] => self.compact().await,
-            ["sweep"] => self.sweep().await,
+            ["sweep", tenants] => self.sweep(tenants.parse()?).await,
             ["drop", groups] => self.drop_groups(groups.parse()?).await?,
             _ => return Err(format!("{step} is no step; see the top of {}", file!()).into()),
         }
@@ -219,8 +243,10 @@ async fn main() -> Outcome<()> {
     let mut args = std::env::args().skip(1);
     let dir = args.next().ok_or("usage: store_speed DIR STEP...")?;
     let disk = Arc::new(RealDisk::new(Path::new(&dir))?);
-    let newest = disk.list()?.iter().filter_map(|n| Some(SegmentName::parse(n)?.key.version)).max();
-    let (member, control) = Member::fake(ME, view(newest.map_or(1, |version| version.0)));
+    let keys =
+        Vec::from_iter(disk.list()?.iter().filter_map(|it| Some(SegmentName::parse(it)?.key)));
+    let newest = |tenant| keys.iter().filter(|it| it.tenant == tenant).map(|it| it.version).max();
+    let (member, control) = Member::fake(ME, view(|it| newest(it).unwrap_or(KeyVersion::FIRST)));
     let began = Instant::now();
     let node = Node { store: Store::open(disk, member.clone()).await?, member, control };
     let (took, files) = (began.elapsed(), node.store.segments().len());

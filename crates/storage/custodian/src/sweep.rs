@@ -232,10 +232,7 @@ impl Sweep {
             self.segments_left().into_iter().filter(|segment| !segment.name.is_foreign(&view));
         let segments: BTreeSet<_> = segments.map(|segment| segment.name.id).collect();
         for group in store.groups() {
-            let entries =
-                store.all_entries(group).filter(|entry| segments.contains(&entry.place().segment));
-            let copies: Vec<_> = entries.map(|entry| (group, entry.chunk)).collect();
-            store.drop_copies(&copies).await;
+            store.drop_where(group, |entry| segments.contains(&entry.segment)).await;
         }
     }
 

@@ -307,18 +307,30 @@ impl Repair {
 
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.drain_writes(id, group.epoch).await?;
-        // Only these are dropped. What an unread segment adds meanwhile waits for the next offer.
-        let copies: Vec<_> = self.store.all_entries(id).collect();
-        let has_sound = copies.iter().any(|copy| !copy.is_damaged());
+        let reloaded = self.store.reloaded_copies();
+        let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
         let takers = if has_sound { self.offer(id, group).await? } else { BTreeSet::new() };
-        // A node is evicted only once all that is live has been found elsewhere.
-        let kept = match self.member.is_evicted() {
-            true => BTreeSet::new(),
-            false => self.not_safe_elsewhere(id, group, &copies, takers).await?,
-        };
-        let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
-        self.store.drop_copies(&dropped.map(|copy| (id, copy.chunk)).collect::<Vec<_>>()).await;
-        kept.first().map_or(Ok(()), |chunk| Err(RepairError::NotTaken(*chunk)))
+        let mut not_taken = None;
+        // A part at a time, as all of a full node's groups may be here at once.
+        for slices in Vec::from_iter(0..=u8::MAX).chunks(SLICES_PER_LIST) {
+            let copies = Vec::from_iter(slices.iter().flat_map(|it| self.store.entries(id, *it)));
+            // What has come since the offer, from an unread segment or with a move back, waits for the next.
+            let epoch = self.member.view().groups.get(&id).map(|group| group.epoch);
+            if self.store.reloaded_copies() != reloaded || epoch != Some(group.epoch) {
+                break;
+            } else if copies.is_empty() {
+                continue;
+            }
+            // A node is evicted only once all that is live has been found elsewhere.
+            let kept = match self.member.is_evicted() {
+                true => BTreeSet::new(),
+                false => self.not_safe_elsewhere(id, group, slices, &copies, &takers).await?,
+            };
+            let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
+            self.store.drop_copies(&Vec::from_iter(dropped.map(|copy| (id, copy.chunk)))).await;
+            not_taken = not_taken.or(kept.first().copied());
+        }
+        not_taken.map_or(Ok(()), |chunk| Err(RepairError::NotTaken(chunk)))
     }
 
     /// Returns the members that have taken all that this node could supply.
@@ -338,23 +350,18 @@ impl Repair {
         &self,
         id: GroupId,
         group: &Group,
+        slices: &[u8],
         copies: &[Entry],
-        takers: BTreeSet<NodeId>,
+        takers: &BTreeSet<NodeId>,
     ) -> Result<BTreeSet<ChunkId>, RepairError> {
-        let mut unlisted = Vec::new();
-        // A part at a time, as all of a full node's groups may be here at once.
-        let part = |copy: &Entry| usize::from(copy.chunk.0[0]) / SLICES_PER_LIST;
-        for copies in copies.chunk_by(|a, b| part(a) == part(b)) {
-            let slices = Vec::from_iter(copies[0].chunk.0[0]..=copies[copies.len() - 1].chunk.0[0]);
-            let mut lists = Vec::new();
-            for &peer in &takers {
-                lists.push((peer, self.list_sound(peer, id, &slices).await?));
-            }
-            for copy in copies {
-                let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
-                if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
-                    unlisted.push(copy.chunk);
-                }
+        let (mut lists, mut unlisted) = (Vec::new(), Vec::new());
+        for &peer in takers {
+            lists.push((peer, self.list_sound(peer, id, slices).await?));
+        }
+        for copy in copies {
+            let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
+            if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
+                unlisted.push(copy.chunk);
             }
         }
         // Those that are gone by now were condemned.

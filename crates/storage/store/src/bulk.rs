@@ -14,7 +14,7 @@ use crate::format::window::{Window, is_about_the_bytes};
 use crate::format::{Hiding, SegmentId, SegmentName, buffer_for, scan};
 use crate::inventory::Phase;
 use crate::read::Reader;
-use crate::store::Store;
+use crate::store::{Shared, Store};
 
 /// The most that a block spans. Aligned both as it is read and as it is written, it fits two huge pages.
 pub const MAX_BLOCK_BYTES: usize = (4 << 20) - 3 * BLOCK_BYTES;
@@ -73,6 +73,15 @@ impl Listing {
     }
 }
 
+impl Shared {
+    pub fn keep_live(&self, listed: &[Listed], live: &mut Vec<Listed>) {
+        let inventory = self.inventory.lock();
+        let is_live =
+            |c: &&Listed| inventory.entry_at(c.group, c.entry.chunk, c.entry.place()).is_some();
+        live.extend(listed.iter().filter(is_live));
+    }
+}
+
 impl Store {
     /// Copies that the index places in the segment, but its file does not show, are checked one by one.
     pub async fn listing(&self, name: SegmentName) -> io::Result<Listing> {
@@ -87,7 +96,7 @@ impl Store {
         };
         let mut copies = Vec::with_capacity(listed.len());
         for slice in listed.chunks(ENTRIES_PER_LOCK) {
-            self.keep_live(slice, &mut copies);
+            self.0.keep_live(slice, &mut copies);
             tokio::task::yield_now().await;
         }
         let mut listing = Listing { name, copies };
@@ -101,13 +110,6 @@ impl Store {
             listing.copies.sort_by_key(|copy| copy.entry.offset);
         }
         Ok(listing)
-    }
-
-    fn keep_live(&self, listed: &[Listed], live: &mut Vec<Listed>) {
-        let inventory = self.0.inventory.lock();
-        let is_live =
-            |c: &&Listed| inventory.entry_at(c.group, c.entry.chunk, c.entry.place()).is_some();
-        live.extend(listed.iter().filter(is_live));
     }
 
     /// Returns how much of `buffer` it filled, with zeroes for blocks that the disk refuses. For
@@ -199,25 +201,20 @@ impl Store {
     /// Walks the whole index, but only after damage to both a footer and a head. Returns the sound ones.
     async fn check_unlisted(&self, listing: &Listing, end: u64) -> Vec<Listed> {
         let mut sound = Vec::new();
-        let is_unlisted = |entry: &&Entry| {
+        let is_unlisted = |entry: &Entry| {
             entry.segment == listing.name.id
                 && entry.end() as u64 <= end
                 && listing.copies.binary_search_by_key(&entry.offset, |c| c.entry.offset).is_err()
         };
         for group in self.groups() {
-            for first_byte in 0..=u8::MAX {
-                let lost: Vec<Entry> = {
-                    let inventory = self.0.inventory.lock();
-                    let entries = inventory.index().entries(group, first_byte);
-                    entries.iter().filter(is_unlisted).copied().collect()
-                };
-                for entry in lost {
+            for slice in 0..=u8::MAX {
+                for entry in self.entries(group, slice).into_iter().filter(is_unlisted) {
                     let read = self.read_placed(group, entry.chunk, Reader::Repair).await.ok();
                     let read = read.filter(|(_, place)| *place == entry.place());
                     sound.extend(read.map(|(it, at)| Listed::new(&it.header, at, entry.bytes())));
                 }
+                tokio::task::yield_now().await;
             }
-            tokio::task::yield_now().await;
         }
         sound
     }

@@ -100,11 +100,11 @@ impl Store {
     }
 
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
-        self.0.inventory.lock().segments().collect()
+        self.0.segments(None).collect()
     }
 
     pub fn segments_of(&self, tenant: TenantId) -> Vec<SegmentInfo> {
-        self.0.inventory.lock().segments_of(tenant).collect()
+        self.0.segments(Some(tenant)).collect()
     }
 
     /// `None` if the segment is gone, open, unread or has another owner.

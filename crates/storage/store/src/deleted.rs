@@ -30,7 +30,7 @@ impl Shared {
     /// The store itself unlinks no file that has a live copy.
     fn find_deleted_file(&self) -> io::Result<Option<SegmentName>> {
         let is_live = |info: &SegmentInfo| info.live_copies > 0;
-        let before: Vec<_> = self.inventory.lock().segments().filter(is_live).collect();
+        let before: Vec<_> = self.segments(None).filter(is_live).collect();
         let listed: HashSet<_> = self.disk.list()?.into_iter().collect();
         let mut absent = before.iter().filter(|info| !listed.contains(&info.name.file_name()));
         let is_still_live = |id| self.inventory.lock().segment(id).as_ref().is_some_and(is_live);

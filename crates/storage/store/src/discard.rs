@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::SegmentId;
-use crate::format::footer::ShortDigest;
+use crate::format::footer::{Entry, ShortDigest};
 use crate::inventory::{Inventory, Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 
@@ -43,8 +43,18 @@ impl Store {
 
     /// Only for a group that has moved away (rule 10).
     pub async fn drop_group(&self, group: GroupId) {
-        let copies: Vec<_> = self.all_entries(group).map(|entry| (group, entry.chunk)).collect();
-        self.drop_copies(&copies).await;
+        self.drop_where(group, |_| true).await;
+    }
+
+    /// Only for copies that nothing needs here. It goes in batches, as a group may have millions.
+    pub async fn drop_where(&self, group: GroupId, picks: impl Fn(&Entry) -> bool) {
+        const BATCH_ENTRIES: usize = 16_384;
+        let mut entries = self.all_entries(group).peekable();
+        while entries.peek().is_some() {
+            let batch = entries.by_ref().take(BATCH_ENTRIES).filter(&picks);
+            let copies: Vec<_> = batch.map(|entry| (group, entry.chunk)).collect();
+            self.drop_copies(&copies).await;
+        }
     }
 
     /// Lets an unread segment go like any other, once its known copies have left it. Only for a

@@ -9,24 +9,27 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format};
-use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_proto::view::KeyState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::format::window::is_about_the_bytes;
-use crate::format::{Place, SegmentKey, frame, unframe};
-use crate::inventory::{Amount, Inventory};
+use crate::format::{Place, SegmentId, SegmentKey, frame, unframe};
+use crate::inventory::Totals;
+use crate::store::Shared;
 
 pub const FILE_NAME: &str = "drops";
 /// Drops in segments that are gone stay in the log until there are this many, and they are half.
 const STALE_DROPS_TOLERATED: usize = 100_000;
+/// A log that is written afresh goes in batches of about this many, as it may have tens of millions.
+const BATCH_DROPS: usize = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 struct Batch {
     places: Vec<Place>,
     /// The totals so far of the keys that these drops are under.
     #[serde(default, with = "keyfall_types::since_v2")]
-    rewritten: BTreeMap<SegmentKey, Amount>,
+    rewritten: Totals,
 }
 
 impl Format for Batch {
@@ -34,17 +37,15 @@ impl Format for Batch {
     const VERSION: u16 = 1;
 }
 
-/// In order of place.
-pub fn read(disk: &dyn Disk) -> io::Result<Vec<Place>> {
-    Ok(read_with_totals(disk)?.0)
-}
+/// Each segment's offsets, in order.
+pub type Drops = BTreeMap<SegmentId, Vec<u32>>;
 
-type Contents = (Vec<Place>, BTreeMap<SegmentKey, Amount>);
+type Contents = (Drops, Totals);
 
 /// For a start. A log that the disk refuses is lost like a tail. It is removed, since new segments
 /// may now get the numbers that it names, and the disk may give it back later.
 pub fn recover(disk: &dyn Disk) -> io::Result<Contents> {
-    let recovered = match read_with_totals(disk) {
+    let recovered = match read(disk) {
         Err(error) if is_about_the_bytes(&error) => {
             tracing::warn!(file = FILE_NAME, %error, "removing a log that cannot be read");
             disk.remove(FILE_NAME).and_then(|()| disk.sync_dir()).map(|()| Contents::default())
@@ -54,15 +55,19 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Contents> {
     recovered.map_err(disk.naming(FILE_NAME))
 }
 
-fn read_with_totals(disk: &dyn Disk) -> io::Result<Contents> {
+fn read(disk: &dyn Disk) -> io::Result<Contents> {
     let bytes = disk.read_file(FILE_NAME)?.unwrap_or_default();
-    let (mut rest, mut places, mut rewritten) = (&bytes[..], Vec::new(), BTreeMap::new());
+    let (mut rest, (mut drops, mut rewritten)) = (&bytes[..], Contents::default());
     while let Ok(batch) = unframe::<Batch>(&mut rest) {
-        places.extend(batch.places);
+        batch.places.iter().for_each(|it| drops.entry(it.segment).or_default().push(it.offset));
         rewritten.extend(batch.rewritten);
     }
-    places.sort_unstable();
-    Ok((places, rewritten))
+    for offsets in drops.values_mut() {
+        offsets.sort_unstable();
+        offsets.dedup();
+        offsets.shrink_to_fit();
+    }
+    Ok((drops, rewritten))
 }
 
 #[derive(Default)]
@@ -83,47 +88,58 @@ struct Tail {
     is_synced: bool,
 }
 
+impl Tail {
+    fn append(&mut self, places: Vec<Place>, rewritten: Totals) -> io::Result<()> {
+        self.drops += places.len();
+        self.is_synced = false;
+        let bytes = frame(&Batch { places, rewritten });
+        self.file.write_at(&bytes, self.len)?;
+        self.len += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Drops go on meanwhile. The last batch has those, and the totals as of the same moment.
+    fn append_all(&mut self, store: &Shared) -> io::Result<()> {
+        let mut places = Vec::new();
+        for segment in store.segments(None).filter(|segment| segment.dead_copies > 0) {
+            places.extend(store.inventory.lock().drops_in(segment.name.id));
+            if places.len() >= BATCH_DROPS {
+                self.append(std::mem::take(&mut places), Totals::new())?;
+            }
+        }
+        let (view, mut inventory) = (store.member.view(), store.inventory.lock());
+        let state = |key: &SegmentKey| view.key_state(key.tenant, key.version);
+        inventory.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
+        let ((later, _), rewritten) = (inventory.take_unsaved(), inventory.rewritten.clone());
+        drop(inventory);
+        self.append([places, later].concat(), rewritten)
+    }
+}
+
+fn write_afresh(store: &Shared) -> io::Result<Tail> {
+    let draft = store.disk.replace_file_with(FILE_NAME, |file| {
+        let mut draft = Tail { file: file.clone(), len: 0, drops: 0, is_synced: false };
+        draft.append_all(store).map(|()| draft)
+    })?;
+    Ok(Tail { file: store.disk.open(FILE_NAME, Access::Cached)?, is_synced: true, ..draft })
+}
+
 impl DropLog {
-    pub fn save(
-        &self,
-        disk: &dyn Disk,
-        inventory: &Mutex<Inventory>,
-        view: &ClusterView,
-    ) -> io::Result<()> {
+    pub fn save(&self, store: &Shared) -> io::Result<()> {
         let mut log = self.0.lock();
-        let mut inventory = inventory.lock();
-        let unsaved = inventory.take_unsaved_drops();
+        let mut inventory = store.inventory.lock();
+        let (unsaved, rewritten) = inventory.take_unsaved();
+        let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
+        // The last process may have left what this one has loaded in the page cache alone.
+        log.is_behind |= log.tail.is_none() && inventory.dropped_count() > 0;
+        drop(inventory);
         if unsaved.is_empty() && !log.is_behind {
             return Ok(());
         }
-        let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
         log.is_behind = true;
-        let tail = log.tail.take().filter(|tail| tail.drops < limit);
-        let (places, rewritten) = if tail.is_some() {
-            let keys = unsaved.chunk_by(|a, b| a.segment == b.segment);
-            let keys = keys.filter_map(|run| Some(inventory.segment(run[0].segment)?.name.key));
-            let rewritten =
-                keys.filter_map(|key| Some((key, *inventory.rewritten.get(&key)?))).collect();
-            (unsaved, rewritten)
-        } else {
-            let state = |key: &SegmentKey| view.key_state(key.tenant, key.version);
-            inventory.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
-            (inventory.all_drops(), inventory.rewritten.clone())
-        };
-        drop(inventory);
-        let (drops, bytes) = (places.len(), frame(&Batch { places, rewritten }));
-        let len = bytes.len() as u64;
-        log.tail = Some(if let Some(tail) = tail {
-            tail.file.write_at(&bytes, tail.len)?;
-            Tail {
-                file: tail.file,
-                len: tail.len + len,
-                drops: tail.drops + drops,
-                is_synced: false,
-            }
-        } else {
-            disk.replace_file(FILE_NAME, &bytes)?;
-            Tail { file: disk.open(FILE_NAME, Access::Cached)?, len, drops, is_synced: true }
+        log.tail = Some(match log.tail.take().filter(|tail| tail.drops < limit) {
+            Some(mut tail) => tail.append(unsaved, rewritten).map(|()| tail)?,
+            None => write_afresh(store)?,
         });
         log.is_behind = false;
         Ok(())

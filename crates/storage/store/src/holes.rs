@@ -6,10 +6,12 @@ use std::sync::Arc;
 use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 
 use crate::append::append_footer;
+use crate::bulk::ENTRIES_PER_LOCK;
 use crate::claim::Claim;
 use crate::format::footer::{Footer, Listed, footer_len};
 use crate::format::window::Window;
 use crate::format::{SegmentName, scan};
+use crate::inventory::SegmentInfo;
 use crate::store::Shared;
 
 impl Claim {
@@ -44,12 +46,9 @@ impl Shared {
             return Ok(());
         }
         let direct = self.disk.open(&name.file_name(), Access::Direct)?;
-        let mut records = scan::listing(&mut Window::new(&*direct, name.id, self.hiding(name))?)?;
+        let records = scan::listing(&mut Window::new(&*direct, name.id, self.hiding(name))?)?;
         let old_footer_bytes = footer_len(records.len()) as u64;
-        let inventory = self.inventory.lock();
-        records.retain(|r| inventory.entry_at(r.group, r.entry.chunk, r.entry.place()).is_some());
-        let info = inventory.segment(name.id).expect("it is claimed");
-        drop(inventory);
+        let (records, info) = self.live_among(name, records);
         if records.len() as u64 != info.live_copies {
             return Err(io::Error::other("the file does not show all its copies"));
         }
@@ -70,6 +69,22 @@ impl Shared {
         // Also after a failure, or each try would add a footer.
         self.inventory.lock().note_holes(info, size);
         punch_between(&*file, &records, footer_start)
+    }
+
+    /// With the segment's counts as of the same moment. It is claimed, so copies can only leave it.
+    fn live_among(
+        &self,
+        name: SegmentName,
+        mut records: Vec<Listed>,
+    ) -> (Vec<Listed>, SegmentInfo) {
+        let info = || self.inventory.lock().segment(name.id).expect("it is claimed");
+        loop {
+            let (before, listed) = (info(), std::mem::take(&mut records));
+            listed.chunks(ENTRIES_PER_LOCK).for_each(|slice| self.keep_live(slice, &mut records));
+            if info().live_copies == before.live_copies {
+                return (records, before);
+            }
+        }
     }
 
     /// Makes a start scan the file. It writes in place, so it needs no space.

@@ -53,8 +53,8 @@ impl SegmentInfo {
 
 struct Segment {
     info: SegmentInfo,
-    /// Records that a restart should not bring back.
-    dropped_offsets: BTreeSet<u32>,
+    /// Records that a restart should not bring back, in order. A segment has only some thousands.
+    dropped_offsets: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +89,8 @@ impl Sum for Amount {
     }
 }
 
+pub type Totals = BTreeMap<SegmentKey, Amount>;
+
 #[derive(Default)]
 pub struct Inventory {
     index: Index,
@@ -102,11 +104,14 @@ pub struct Inventory {
     dropped_count: usize,
     unsaved_drops: Vec<Place>,
     /// What has moved from under each key to a later one. Saved with the drops that it made.
-    pub rewritten: BTreeMap<SegmentKey, Amount>,
+    pub rewritten: Totals,
+    unsaved_totals: BTreeSet<SegmentKey>,
     /// The damaged copies of which every other witness has said that it has no sound one.
     pub lost: BTreeSet<(GroupId, ChunkId)>,
     /// How often repair has judged that since this start.
     pub judgements: u64,
+    /// How many records unread segments have added since this start.
+    pub reloaded_copies: u64,
 }
 
 impl Inventory {
@@ -122,12 +127,16 @@ impl Inventory {
         self.segments.get(&id).map(|segment| segment.info)
     }
 
-    pub fn segments(&self) -> impl Iterator<Item = SegmentInfo> {
-        self.segments.values().map(|segment| segment.info)
+    pub fn segments(&self, first: SegmentId) -> impl Iterator<Item = SegmentInfo> {
+        self.segments.range(first..).map(|(_, segment)| segment.info)
     }
 
-    pub fn segments_of(&self, tenant: TenantId) -> impl Iterator<Item = SegmentInfo> {
-        let ids = self.by_tenant.range((tenant, SegmentId(0))..=(tenant, SegmentId(u64::MAX)));
+    pub fn segments_of(
+        &self,
+        tenant: TenantId,
+        first: SegmentId,
+    ) -> impl Iterator<Item = SegmentInfo> {
+        let ids = self.by_tenant.range((tenant, first)..=(tenant, SegmentId(u64::MAX)));
         ids.map(|(_, id)| self.segments[id].info)
     }
 
@@ -150,7 +159,7 @@ impl Inventory {
             dead_copies: 0,
             hole_bytes: 0,
         };
-        let old = self.segments.insert(name.id, Segment { info, dropped_offsets: BTreeSet::new() });
+        let old = self.segments.insert(name.id, Segment { info, dropped_offsets: Vec::new() });
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
         self.unread.extend((phase == Phase::Unread).then_some(name.id));
@@ -208,13 +217,13 @@ impl Inventory {
         self.dropped_count -= dropped_offsets.len();
     }
 
-    /// For a start: these records of the segment go into the index that `adopt` will get.
-    pub fn count_loaded<'a>(&mut self, id: SegmentId, entries: impl Iterator<Item = &'a Entry>) {
-        let info = &mut self.segment_mut(id).info;
-        for entry in entries {
-            info.live_bytes += entry.bytes() as u64;
-            info.live_copies += 1;
-        }
+    /// For a start: `live` goes into the index that `adopt` will get, and the log has these drops.
+    pub fn note_loaded(&mut self, id: SegmentId, live: Amount, dropped_offsets: Vec<u32>) {
+        self.dropped_count += dropped_offsets.len();
+        let segment = self.segment_mut(id);
+        (segment.info.live_bytes, segment.info.live_copies) = (live.bytes, live.copies);
+        segment.info.dead_copies = dropped_offsets.len() as u64;
+        segment.dropped_offsets = dropped_offsets;
     }
 
     /// Takes the index that a start has built, and the records that it left out for another of the
@@ -253,10 +262,16 @@ impl Inventory {
         self.count_rewrite(old.segment, &entry)
     }
 
+    pub fn install_reloaded(&mut self, group: GroupId, entry: Entry) {
+        self.reloaded_copies += 1;
+        self.install(group, entry);
+    }
+
     fn count_rewrite(&mut self, from: SegmentId, to: &Entry) -> Option<SegmentKey> {
         let [old, new] = [from, to.segment].map(|id| self.segments[&id].info.name.key);
         (old.version < new.version).then_some(())?;
         *self.rewritten.entry(old).or_default() += Amount::of(to);
+        self.unsaved_totals.insert(old);
         Some(old)
     }
 
@@ -306,29 +321,32 @@ impl Inventory {
 
     /// Notes that the record at `place` should stay dead after a restart.
     pub fn bury(&mut self, place: Place) {
-        if self.segment_mut(place.segment).dropped_offsets.insert(place.offset) {
-            self.segment_mut(place.segment).info.dead_copies += 1;
+        let Segment { info, dropped_offsets } = self.segment_mut(place.segment);
+        if let Err(at) = dropped_offsets.binary_search(&place.offset) {
+            dropped_offsets.insert(at, place.offset);
+            info.dead_copies += 1;
             self.dropped_count += 1;
             self.unsaved_drops.push(place);
         }
     }
 
     pub fn is_buried(&self, place: Place) -> bool {
-        self.segments[&place.segment].dropped_offsets.contains(&place.offset)
+        self.segments[&place.segment].dropped_offsets.binary_search(&place.offset).is_ok()
     }
 
     pub fn dropped_count(&self) -> usize {
         self.dropped_count
     }
 
-    pub fn take_unsaved_drops(&mut self) -> Vec<Place> {
-        std::mem::take(&mut self.unsaved_drops)
+    /// The drops since the last call, and the totals that have changed with them.
+    pub fn take_unsaved(&mut self) -> (Vec<Place>, Totals) {
+        let keys = std::mem::take(&mut self.unsaved_totals).into_iter();
+        let totals = keys.filter_map(|key| Some((key, *self.rewritten.get(&key)?))).collect();
+        (std::mem::take(&mut self.unsaved_drops), totals)
     }
 
-    pub fn all_drops(&self) -> Vec<Place> {
-        let places = self.segments.iter().flat_map(|(id, segment)| {
-            segment.dropped_offsets.iter().map(|offset| Place { segment: *id, offset: *offset })
-        });
-        places.collect()
+    pub fn drops_in(&self, segment: SegmentId) -> impl Iterator<Item = Place> {
+        let offsets = self.segments.get(&segment).map_or(&[][..], |it| &it.dropped_offsets);
+        offsets.iter().map(move |&offset| Place { segment, offset })
     }
 }

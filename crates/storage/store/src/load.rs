@@ -17,13 +17,16 @@ use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::window::Window;
-use crate::format::{Hiding, Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
-use crate::index::IndexBuilder;
-use crate::inventory::{Inventory, Phase};
+use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
+use crate::index::Index;
+use crate::inventory::{Amount, Inventory, Phase};
+use crate::leaves::Unsorted;
 use crate::store::hiding_of;
 
 /// More than there are threads, so that one long scan leaves none of them idle.
 const FILES_AT_ONCE: usize = 256;
+/// Each needs a copy of what it sorts.
+const SORTS_AT_ONCE: usize = 4;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -39,42 +42,64 @@ pub async fn load(
     member: &Member,
 ) -> io::Result<(Inventory, Vec<SegmentId>)> {
     let (job_disk, job_member) = (disk.clone(), member.clone());
-    let ((names, outdated), (drops, rewritten)) = disk
+    let ((names, outdated), (mut drops, rewritten)) = disk
         .run(Queue::Reads, move || {
             io::Result::Ok((list_segments(&*job_disk, &job_member)?, drops::recover(&*job_disk)?))
         })
         .await?;
-    let (mut inventory, mut builder) = (Inventory::default(), IndexBuilder::default());
+    let (mut inventory, mut groups) = (Inventory::default(), BTreeMap::<_, Unsorted>::new());
     outdated.iter().for_each(|name| inventory.never_reuse(name.id));
     erase_destroyed(disk, member, outdated).await?;
     inventory.rewritten = rewritten;
-    if let Some(last) = drops.last() {
-        inventory.never_reuse(last.segment);
+    if let Some((last, _)) = drops.last_key_value() {
+        inventory.never_reuse(*last);
     }
-    let load_one = |name| {
+    let load_one = move |name: SegmentName| {
         let (job_disk, member) = (disk.clone(), member.clone());
-        let job = move || (name, load_segment(&*job_disk, name, hiding_of(name, &member)));
-        disk.run(Queue::Reads, job)
+        let dropped = drops.remove(&name.id).unwrap_or_default();
+        disk.run(Queue::Reads, move || {
+            let mut loaded = load_segment(&*job_disk, name, hiding_of(name, &member));
+            if let Ok(loaded) = &mut loaded {
+                loaded.entries.retain(|(_, entry)| dropped.binary_search(&entry.offset).is_err());
+            }
+            (name, loaded, dropped)
+        })
     };
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
-    while let Some((name, loaded)) = files.next().await {
+    while let Some((name, loaded, dropped)) = files.next().await {
         inventory.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
-        // Of an unread segment too, as the log is written afresh from the inventory.
-        drops_in(name.id, &drops).iter().for_each(|place| inventory.bury(*place));
-        match loaded {
-            Ok(Loaded { file_bytes, mut entries }) => {
-                entries.retain(|(_, entry)| !inventory.is_buried(entry.place()));
-                inventory.set_file_bytes(name.id, file_bytes);
-                inventory.count_loaded(name.id, entries.iter().map(|(_, entry)| entry));
-                builder.extend(entries);
-            }
+        let Loaded { file_bytes, entries } = match loaded {
+            Ok(loaded) => loaded,
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            Err(error) => tracing::error!(file = name.file_name(), %error, "cannot read a segment"),
-        }
+            Err(error) => {
+                tracing::error!(file = name.file_name(), %error, "cannot read a segment");
+                Loaded::default()
+            }
+        };
+        inventory.set_file_bytes(name.id, file_bytes);
+        // The drops of an unread segment too, as the log is written afresh from the inventory.
+        inventory.note_loaded(name.id, entries.iter().map(|it| Amount::of(&it.1)).sum(), dropped);
+        entries
+            .into_iter()
+            .for_each(|(group, it)| groups.entry(group.origin()).or_default().push(it));
     }
-    let (index, rivals) = builder.finish();
+    let (index, rivals) = build_index(disk, groups).await;
     let contested = inventory.adopt(index, &rivals);
     Ok((inventory, contested))
+}
+
+/// The index has the earliest record of each chunk. The others come with it, to be judged.
+async fn build_index(
+    disk: &Arc<dyn Disk>,
+    groups: BTreeMap<GroupId, Unsorted>,
+) -> (Index, Vec<Entry>) {
+    let sort = |(id, group): (_, Unsorted)| disk.run(Queue::Reads, move || (id, group.sort()));
+    let mut groups = stream::iter(groups).map(sort).buffered(SORTS_AT_ONCE);
+    let (mut index, mut rivals) = (Index::default(), Vec::new());
+    while let Some((id, sorted)) = groups.next().await {
+        rivals.extend(index.add_group(id, sorted));
+    }
+    (index, rivals)
 }
 
 /// Those to load, and those that an old disk holds under the numbers of destroyed versions.
@@ -179,10 +204,4 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::R
     }
     let entries = records.iter().map(|record| (record.group, record.entry)).collect();
     Ok(Loaded { file_bytes: file.size()?, entries })
-}
-
-/// `drops` are in order of place.
-fn drops_in(segment: SegmentId, drops: &[Place]) -> &[Place] {
-    let drops = &drops[drops.partition_point(|place| place.segment < segment)..];
-    &drops[..drops.partition_point(|place| place.segment == segment)]
 }

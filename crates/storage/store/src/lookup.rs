@@ -35,45 +35,49 @@ impl Store {
         chunks.iter().map(is_good).collect()
     }
 
-    /// The groups with copies on this disk.
+    /// The groups that the copies on this disk were written to, before any split.
     pub fn groups(&self) -> Vec<GroupId> {
         self.0.inventory.lock().index().groups()
     }
 
-    /// Equal on two nodes where they have the same sound copies, by first byte of the chunk id.
+    /// A damaged copy counts too.
+    pub fn has_any(&self, group: GroupId) -> bool {
+        self.0.inventory.lock().index().entries(group, group.chunks()).next().is_some()
+    }
+
+    /// Equal on two nodes for each slice in which they have the same sound copies.
     pub fn summary(&self, group: GroupId) -> [u64; 256] {
-        self.0.inventory.lock().index().summary(group)
+        std::array::from_fn(|slice| {
+            self.0.inventory.lock().index().summary(group, group.slice(slice as u8))
+        })
     }
 
-    /// In order, damaged copies included.
-    pub fn entries(&self, group: GroupId, first_byte: u8) -> Vec<Entry> {
-        self.0.inventory.lock().index().entries(group, first_byte).to_vec()
+    /// In order, damaged copies included. It has all that were there throughout the call.
+    pub fn entries(&self, group: GroupId, slice: u8) -> Vec<Entry> {
+        self.0.entries(group, group.slice(slice)).collect()
     }
 
-    /// The same for all of the group. It is no snapshot: the lock is taken for each first byte.
+    /// The same for all of the group.
     pub fn all_entries(&self, group: GroupId) -> impl Iterator<Item = Entry> {
-        (0..=u8::MAX).flat_map(move |first_byte| self.entries(group, first_byte))
+        self.0.entries(group, group.chunks())
     }
 
     pub fn damaged(&self) -> Vec<(GroupId, ChunkId)> {
-        self.0.inventory.lock().index().damaged().collect()
+        self.0.damaged(SegmentId(0)..=SegmentId(u64::MAX))
     }
 
     /// Those that keep the segment from going.
     pub fn damaged_in(&self, segment: SegmentId) -> Vec<(GroupId, ChunkId)> {
-        let inventory = self.0.inventory.lock();
-        let index = inventory.index();
-        let is_in =
-            |&(group, chunk): &_| index.get(group, chunk).is_some_and(|e| e.segment == segment);
-        index.damaged().filter(is_in).collect()
+        self.0.damaged(segment..=segment)
     }
 
     /// Whether repair has found that no other witness has a sound copy either.
     pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
-        self.0.inventory.lock().lost.contains(&(group, chunk))
+        self.0.inventory.lock().lost.contains(&(group.origin(), chunk))
     }
 
     pub fn set_lost(&self, copies: BTreeSet<(GroupId, ChunkId)>) {
+        let copies = copies.into_iter().map(|(group, chunk)| (group.origin(), chunk)).collect();
         let mut inventory = self.0.inventory.lock();
         inventory.lost = copies;
         inventory.judgements += 1;
@@ -95,6 +99,6 @@ impl Store {
     }
 
     pub fn segments(&self) -> Vec<SegmentId> {
-        self.0.inventory.lock().segments().map(|segment| segment.name.id).collect()
+        self.0.segments(None).map(|segment| segment.name.id).collect()
     }
 }

@@ -67,7 +67,7 @@ impl Shared {
     }
 
     pub(crate) fn announce_any_damage(&self) {
-        if self.inventory.lock().index().damaged().next().is_some() {
+        if self.inventory.lock().index().has_damage() {
             self.damage.notify_one();
         }
     }

@@ -37,6 +37,11 @@ impl Store {
         self.0.inventory.lock().unread().collect()
     }
 
+    /// Grows with each record that an unread segment adds to the index.
+    pub fn reloaded_copies(&self) -> u64 {
+        self.0.inventory.lock().reloaded_copies
+    }
+
     /// Tries again to load an unread segment. Does nothing while another call is at work on it.
     pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
         // Claimed within the job, so a caller that gives up leaves it unowned.
@@ -85,7 +90,7 @@ impl Shared {
             for &(group, rival) in slice {
                 match inventory.index().get(group, rival.chunk).map(|held| held.place()) {
                     _ if inventory.is_buried(rival.place()) => {}
-                    None => _ = inventory.install(group, rival),
+                    None => inventory.install_reloaded(group, rival),
                     Some(holder) if holder == rival.place() => {}
                     Some(holder) => contests.push(Contest { group, rival, holder }),
                 }
@@ -130,7 +135,7 @@ impl Shared {
         if winner == holder {
             inventory.bury(rival.place());
         } else {
-            inventory.install(group, rival);
+            inventory.install_reloaded(group, rival);
         }
         if !is_sound {
             inventory.mark(group, rival.chunk, winner, Some(Damage::ReadFailed));

@@ -204,7 +204,7 @@ impl Shared {
     }
 
     pub fn save_drops(&self) {
-        if let Err(error) = self.drop_log.save(&*self.disk, &self.inventory, &self.member.view()) {
+        if let Err(error) = self.drop_log.save(self) {
             tracing::warn!(%error, "cannot log dropped copies; a restart would drop them again");
         }
     }

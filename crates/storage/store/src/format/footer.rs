@@ -46,6 +46,11 @@ impl From<Digest> for ShortDigest {
 }
 
 impl Entry {
+    pub fn new(chunk: ChunkId, digest: ShortDigest, place: Place, record_len: usize) -> Self {
+        let Place { segment, offset } = place;
+        Self { chunk, digest, segment, offset, len_and_damage: record_len as u32 }
+    }
+
     pub fn place(&self) -> Place {
         Place { segment: self.segment, offset: self.offset }
     }
@@ -80,13 +85,7 @@ pub struct Listed {
 
 impl Listed {
     pub fn new(header: &RecordHeader, place: Place, record_len: usize) -> Self {
-        let entry = Entry {
-            chunk: header.chunk.id,
-            digest: header.chunk.digest.into(),
-            segment: place.segment,
-            offset: place.offset,
-            len_and_damage: record_len as u32,
-        };
+        let entry = Entry::new(header.chunk.id, header.chunk.digest.into(), place, record_len);
         Self { group: header.chunk.group, entry, wrapped_key: header.wrapped_key }
     }
 }

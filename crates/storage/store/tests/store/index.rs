@@ -49,6 +49,37 @@ proptest! {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lists_and_drops_that_go_in_many_pages_lose_and_revive_nothing() {
+    let mut node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let numbers = Vec::from_iter(0..90_000);
+    for numbers in numbers.chunks(1000) {
+        let put = |number: &u32| node.store.admit(record(*number, 1, 1), WRITE);
+        futures::future::try_join_all(numbers.iter().map(put)).await.unwrap();
+    }
+    let [first_half, second_half] = GROUP.halves().unwrap();
+    let [kept, last_quarter] = second_half.halves().unwrap();
+    let mut expected = BTreeSet::from_iter(numbers.into_iter().map(id));
+    expected.retain(|chunk| kept.chunks().contains(chunk));
+    let summary = node.store.summary(kept);
+    node.store.drop_group(first_half).await;
+    node.store.drop_group(last_quarter).await;
+    // The second start reads the log that the first has written afresh.
+    for _ in 0..3 {
+        assert!(node.store.all_entries(GROUP).map(|it| it.chunk).eq(expected.iter().copied()));
+        assert!(node.store.has_any(second_half) && !node.store.has_any(last_quarter));
+        assert_eq!(node.store.summary(kept), summary);
+        node = Node::start(node.disk.crash(), view(1)).await;
+    }
+    for entry in node.store.all_entries(kept).take(3000) {
+        node.store.mark_unopenable(kept, entry.chunk, entry.place());
+    }
+    let damaged = Vec::from_iter(expected.iter().take(3000).map(|chunk| (GROUP, *chunk)));
+    assert_eq!(node.store.damaged(), damaged);
+    let by_segment = node.store.segments().into_iter().flat_map(|it| node.store.damaged_in(it));
+    assert_eq!(by_segment.count(), damaged.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn thousands_of_tenants_write_through_a_bounded_number_of_descriptors() {
     let mut many = view(1);
     let tenant = many.tenants[&TENANT].clone();
