@@ -832,6 +832,19 @@ components:
         certificate: { type: [integer, "null"], description: The serial of the newest }
         nodes_unknown: { type: integer, description: Nodes whose share `bytes_left` lacks }
         deletion: { enum: [emptying, emptied, null], description: Once it is `emptied` the active version is 0 }
+    WorstWindow:
+      type: [object, "null"]
+      description: The ten seconds with the highest p99. Null if there was no such request
+      properties: { p99_us: { type: integer }, until: { $ref: "#/components/schemas/Time" } }
+    JobLatency:
+      type: object
+      description: Of all tenants' requests of up to 1 MiB, from the job's revocation to its proof
+      properties:
+        worst_read: { $ref: "#/components/schemas/WorstWindow" }
+        worst_write: { $ref: "#/components/schemas/WorstWindow" }
+        measured_s: { type: integer }
+        over_target_s: { type: integer, description: The time in which either p99 was over 50 ms }
+        unmeasured_s: { type: integer, description: The time for which the cluster has no figure }
     TenantStatus:
       type: object
       properties:
@@ -853,6 +866,7 @@ components:
         bytes_per_s: { type: integer, description: Of all nodes together }
         seconds_left: { type: [integer, "null"], description: For the slowest node }
         deadline_at_risk: { type: boolean }
+        latency: { $ref: "#/components/schemas/JobLatency" }
         foreground_p99_us: { type: integer, description: On the worst node }
         nodes_clean: { type: integer }
         nodes_total: { type: integer }

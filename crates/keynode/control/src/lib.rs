@@ -14,6 +14,7 @@ pub mod overrides;
 pub mod planner;
 pub mod rebuilds;
 pub mod report;
+pub mod sampler;
 pub mod state;
 
 pub use driver::{

@@ -60,6 +60,8 @@ pub enum Administration {
     WriteOff(crate::write_off::FruitlessSearch),
     #[serde(with = "keyfall_types::only_v5")]
     DestroyedDisk(super::DestroyedDisk),
+    #[serde(with = "keyfall_types::only_v5")]
+    Webhook(super::WebhookChange),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

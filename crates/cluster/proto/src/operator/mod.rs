@@ -12,6 +12,8 @@ mod nodes;
 mod rebuild;
 mod status;
 mod tenants;
+mod timeline;
+mod webhook;
 
 pub use abandon::*;
 pub use addenda::*;
@@ -25,6 +27,8 @@ pub use rebuild::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 pub use tenants::*;
+pub use timeline::*;
+pub use webhook::*;
 
 /// The most tenants that one call may name.
 pub const MAX_TENANTS_PER_CALL: usize = 10_000;
@@ -85,6 +89,11 @@ pub struct Blocker {
 impl Blocker {
     pub fn new(kind: &str, advice: impl Into<String>) -> Self {
         Self { kind: kind.into(), node: None, object: None, advice: advice.into() }
+    }
+
+    /// Whether it only says that a job is not finished.
+    pub fn is_routine(&self) -> bool {
+        matches!(&*self.kind, "sweeping" | "surveying")
     }
 
     #[must_use]

@@ -66,6 +66,8 @@ pub struct TenantStatus {
     pub nodes_unknown: u32,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub deletion: Option<Deletion>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub latency: super::JobLatency,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -119,6 +119,9 @@ impl Service {
             repeat("own limp", || self.hand_over_if_limping()),
             repeat("searches", || self.search_for_lacking_chunks()),
             repeat("pace", || self.keep_pace()),
+            repeat("samples", || self.sample_jobs()),
+            repeat("notices", || self.once_current(self.watch_jobs())),
+            repeat("phases", || self.log_phases()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),
             repeat("voter list", || self.keep_voter_list()),
@@ -148,7 +151,9 @@ impl Service {
                 .cloned()
                 .collect();
         let recorded = recorded + actions.len() as u64;
-        self.ask_audit(RecordActions { actions }).await?;
+        self.ask_audit(RecordActions { actions: actions.clone() }).await?;
+        let state = self.replica.state();
+        actions.iter().for_each(|action| super::job_log::log_action(&state, action));
         self.commit(Command::Recorded(recorded)).await
     }
 

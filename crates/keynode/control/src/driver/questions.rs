@@ -63,11 +63,16 @@ impl Service {
         });
         self.handle(|service, _, GetTenantStatus { tenant }| async move {
             let reporter = service.fresh_reporter().await?;
-            Ok(reporter.tenant_status(reporter.state.tenant_named(&tenant)?))
+            Ok(service.status_with_latency(&reporter, reporter.state.tenant_named(&tenant)?))
         });
         self.handle(|service, _, GetMeantStatus { order, tenant }| async move {
             let reporter = service.fresh_reporter().await?;
-            Ok(reporter.tenant_status(reporter.state.tenant_meant(&order, &tenant)?))
+            Ok(service
+                .status_with_latency(&reporter, reporter.state.tenant_meant(&order, &tenant)?))
+        });
+        self.handle(|service, _, GetTimeline { tenant }| async move {
+            let state = service.read().await?;
+            Ok(service.timeline(&state, state.tenant_named(&tenant)?))
         });
         self.handle(|service, _, ListTenants| async move {
             Ok(service.fresh_reporter().await?.tenants())
@@ -78,6 +83,7 @@ impl Service {
         self.handle(|service, _, GetClusterStatus| async move {
             let mut status = service.fresh_reporter().await?.cluster_status();
             status.warnings.extend(service.unstored_orders().await);
+            status.warnings.extend(service.replica.with(|state| state.failing_webhook()));
             Ok(status)
         });
         self.handle(|service, _, FindUnstoredOrders| async move {

@@ -55,6 +55,7 @@ pub(super) struct Service {
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
     pub searches: Mutex<Searches>,
     pub pacing: Mutex<super::pacing::Pacing>,
+    pub sampler: Mutex<crate::sampler::Sampler>,
     /// Since each tenant was last counted.
     pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
     pub placements: Mutex<Placements>,
@@ -183,6 +184,7 @@ impl Service {
             loads,
             searches: Mutex::default(),
             pacing: Mutex::default(),
+            sampler: Mutex::default(),
             activity: Mutex::default(),
             placements,
             making_keys,
@@ -196,6 +198,7 @@ impl Service {
         service.serve_key_nodes();
         service.serve_voter_list();
         service.serve_questions();
+        service.serve_events();
         service.serve_peers();
         service.serve_overrides();
         service.spawn(service.replica.clone().mend_checkpoint());

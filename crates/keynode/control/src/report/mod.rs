@@ -8,9 +8,11 @@ mod lacking;
 mod limping;
 mod lost_keys;
 mod nodes;
+mod notices;
 mod problems;
 mod repairs;
 mod tenants;
+mod timeline;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,9 @@ use keyfall_types::{Incarnation, NodeId, TenantId, Timestamp};
 pub use certificate::{certificate, certificate_summaries};
 pub use lacking::{Hope, Searches};
 pub use lost_keys::find_key;
+pub use notices::JobWatch;
 pub use tenants::{access_keys, key_change, keys};
+pub use timeline::timeline;
 
 use crate::client_waits::RecentWaits;
 use crate::state::State;

@@ -12,7 +12,7 @@ use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
 use super::certificate::{name_to_ask_by, sum_totals};
 use super::{Reporter, count};
-use crate::state::{Destroyed, DiskReport, Stage, State, Without};
+use crate::state::{DiskReport, Stage, State, Without};
 
 type Reports = Vec<(NodeId, DiskReport)>;
 type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
@@ -57,13 +57,9 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
     }
 }
 
-fn last_destruction(state: &State, id: TenantId) -> Option<&Destroyed> {
-    Some(&state.destructions[state.tenants[&id].destructions.last()?])
-}
-
-fn latest_job(state: &State, id: TenantId) -> Option<(JobId, Timestamp)> {
+pub(super) fn latest_job(state: &State, id: TenantId) -> Option<(JobId, Timestamp)> {
     let open = state.jobs.get(&id).map(|job| (job.id, job.started_at));
-    open.or_else(|| last_destruction(state, id).map(|facts| (facts.job, facts.started_at)))
+    open.or_else(|| state.last_destruction(id).map(|facts| (facts.job, facts.started_at)))
 }
 
 fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
@@ -75,7 +71,7 @@ fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
 }
 
 fn phase(state: &State, id: TenantId) -> Phase {
-    match (state.jobs.get(&id).map(|job| job.stage), last_destruction(state, id)) {
+    match (state.jobs.get(&id).map(|job| job.stage), state.last_destruction(id)) {
         (Some(Stage::Sweeping), _) => Phase::Sweeping,
         (Some(Stage::Proven(_)), _) if state.is_safe(Without::RevokedKeys(id)) => Phase::Proven,
         (Some(_), _) => Phase::Verifying,
@@ -146,6 +142,10 @@ impl Reporter {
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
         let phase = phase(state, id);
         let never_ends = phase == Phase::Sweeping && tenant.steering.paused;
+        // A new leader has yet to hear what the nodes have done.
+        let lacks_nodes = nodes.iter().any(|node| node.unknown);
+        let timeline = job.filter(|_| lacks_nodes).and_then(|job| state.timeline(id, job));
+        let least_done: u64 = timeline.iter().flat_map(|it| &it.samples).map(|it| it.bytes).sum();
         TenantStatus {
             tenant: name_to_ask_by(state, id),
             phase,
@@ -159,7 +159,7 @@ impl Reporter {
             destroy_at: revoked.filter_map(|key| key.destroy_at).min(),
             bytes_left: sum(|progress| progress.bytes_left),
             copies_left: sum(|progress| progress.copies_left),
-            bytes_done: finished.bytes + sum(|progress| progress.bytes_done),
+            bytes_done: least_done.max(finished.bytes + sum(|progress| progress.bytes_done)),
             copies_done: finished.copies + sum(|progress| progress.copies_done),
             key_calls: finished.key_calls + sum(|progress| progress.key_calls),
             bytes_per_s: nodes.iter().filter(|node| !node.clean).map(|node| node.bytes_per_s).sum(),
@@ -174,13 +174,14 @@ impl Reporter {
             nodes,
             blockers: self.destruction_blockers(id),
             certificate: newest_certificate(state, id),
+            latency: Default::default(),
         }
     }
 
     /// The nodes that have reported a clean disk, and those that have not.
     fn disks(&self, id: TenantId) -> (Reports, Sweeps) {
         let Some(job) = self.state.jobs.get(&id) else {
-            let reports = last_destruction(&self.state, id).map(|facts| facts.reports.clone());
+            let reports = self.state.last_destruction(id).map(|facts| facts.reports.clone());
             return (reports.unwrap_or_default(), Vec::new());
         };
         let progress = |node| (node, self.progress(node, id).cloned());

@@ -87,6 +87,7 @@ impl State {
             Administration::DestroyedDisk(word) => {
                 return self.record_destroyed_disk(&order.actor, &word);
             }
+            Administration::Webhook(change) => return self.change_webhook(&order.actor, change),
             Administration::SkipRecovery(name) => ("skip-recovery".into(), name),
             Administration::Note { action, detail } => (action, detail),
         };

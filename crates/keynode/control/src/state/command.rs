@@ -126,6 +126,10 @@ pub enum Command {
     /// Gateways have accepted these access keys.
     #[serde(with = "keyfall_types::only_v5")]
     KeysUsed(Vec<String>),
+    #[serde(with = "keyfall_types::only_v5")]
+    Samples(Vec<super::JobSample>),
+    #[serde(with = "keyfall_types::only_v5")]
+    Notices(Vec<super::Notice>),
 }
 
 /// For a shared or a mutable reference alike.

@@ -75,6 +75,10 @@ pub struct Issued {
 }
 
 impl State {
+    pub fn last_destruction(&self, id: TenantId) -> Option<&Destroyed> {
+        Some(&self.destructions[self.tenants[&id].destructions.last()?])
+    }
+
     fn complete_proof(&self, tenant: TenantId) -> Option<Proof> {
         match self.jobs.get(&tenant)?.stage {
             Stage::Proven(proof) if self.is_safe(Without::RevokedKeys(tenant)) => Some(proof),
@@ -311,6 +315,7 @@ impl State {
         }
         let mut serials = serials.to_vec();
         serials.retain(|serial| self.uncertified.remove(serial).is_some());
+        serials.iter().for_each(|serial| self.announce_certificate(*serial));
         let mut heads = Arc::new(heads);
         let shared =
             serials.first().copied().filter(|_| self.format() >= keyfall_types::FormatVersion::V2);

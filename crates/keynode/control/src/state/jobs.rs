@@ -8,6 +8,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::control::{IsAllRewritten, SurveyCounts, SweepTotals};
 use keyfall_proto::exposure::{Exposure, ExposureList};
 use keyfall_proto::lease::CleanReport;
+use keyfall_proto::operator::EventKind;
 use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
 use keyfall_types::{
     FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp,
@@ -230,8 +231,10 @@ impl State {
         for tenant in tenants {
             if let Some(job) =
                 self.jobs.get_mut(tenant).filter(|job| job.revoked_revision <= revision)
+                && job.fenced_at.is_none()
             {
-                job.fenced_at.get_or_insert(self.now);
+                job.fenced_at = Some(self.now);
+                self.announce_of_open_job(EventKind::Revoked, *tenant);
             }
         }
         if self.format() >= FormatVersion::V4 {

@@ -13,6 +13,7 @@ mod departures;
 mod destruction;
 mod directory;
 mod disks;
+mod events;
 mod exposure_lists;
 mod format;
 mod further_disks;
@@ -38,6 +39,7 @@ mod restore;
 mod safety;
 mod surveys;
 mod tenants;
+mod timelines;
 mod tokens;
 mod write_offs;
 
@@ -64,6 +66,7 @@ pub use deletion::DeletionStep;
 pub use departures::{Departure, DepartureStage, Reason};
 pub use destruction::{Destroyed, Issued};
 pub use directory::Directory;
+pub use events::{EVENTS_KEPT, Notice};
 pub use format::RaiseFormat;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
@@ -76,6 +79,7 @@ pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{DestroyOrder, TenantRecord, VersionRecord};
+pub use timelines::{JobSample, SAMPLES_PER_JOB, SAMPLES_SHARED, Timeline};
 
 use orders_of_format_4::{KeysUsed, Obeyed};
 
@@ -158,6 +162,10 @@ pub struct State {
     pub key_uses: OrdMap<String, Timestamp>,
     #[serde(default, with = "keyfall_types::since_v5")]
     addenda: addenda::Addenda,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    timelines: OrdMap<TenantId, Arc<Timeline>>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    events: events::Events,
 }
 
 impl State {
@@ -264,6 +272,8 @@ impl State {
             Command::Recall(piece) => self.recall_from(piece)?,
             Command::ShowRevision(revision) => self.recall_if_forgotten(revision),
             Command::KeysUsed(ids) => self.note_key_uses(ids),
+            Command::Samples(samples) => self.add_samples(samples),
+            Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)
