@@ -1,10 +1,11 @@
-//! The key voters that a node has heard of, for voters that may have forgotten some (rule 11).
+//! The key voters that a node has heard of, and whether they may go on without a silent one. It is
+//! for voters that may have forgotten either (rule 11).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_net::requests;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct RolledVoter {
 pub struct VoterRoll {
     pub voters: BTreeMap<NodeId, RolledVoter>,
     left: BTreeSet<NodeId>,
+    /// The setting, in the newest of the views. `None` from a node that has no view.
+    trust_syncs: Option<(Revision, bool)>,
 }
 
 impl VoterRoll {
@@ -25,10 +28,16 @@ impl VoterRoll {
         let voter =
             |(id, address)| (id, RolledVoter { name: view.nodes[&id].name.clone(), address });
         let voters = view.voter_addresses().map(voter).collect();
-        Self { voters, left: view.former_key_nodes().collect() }
+        let trust_syncs = Some((view.revision, view.settings.trust_syncs));
+        Self { voters, left: view.former_key_nodes().collect(), trust_syncs }
+    }
+
+    pub fn trusts_syncs(&self) -> Option<bool> {
+        self.trust_syncs.map(|(_, trusts)| trusts)
     }
 
     pub fn merge(&mut self, other: Self) {
+        self.trust_syncs = self.trust_syncs.max(other.trust_syncs);
         self.left.extend(other.left);
         for (id, voter) in other.voters {
             self.voters.entry(id).or_insert(voter);

@@ -26,6 +26,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::service::Service;
+use super::voter_roll::RollCall;
+use crate::losses;
 use crate::overrides::{self, Poll, VoterState, skip_record, too_few_voters};
 use crate::state::{CLUSTER_ACTOR, Command, State};
 
@@ -50,6 +52,7 @@ struct JudgeAbandonment {
     running: BTreeSet<NodeId>,
     silent_voters: BTreeSet<NodeId>,
     roll: VoterRoll,
+    unheard: BTreeSet<NodeId>,
 }
 
 /// The voter obeys this order until control has committed it.
@@ -78,7 +81,7 @@ pub(super) struct Overrides {
     views: watch::Receiver<Arc<ClusterView>>,
     /// Obeyed, and not yet known to be committed.
     held: Mutex<Vec<Administer>>,
-    /// `trust_syncs` is on, and this voter has waited for a lease's length.
+    /// The storage nodes confirm `trust_syncs`, and this voter has waited for a lease's length.
     excuses_absences: AtomicBool,
     /// The state at the end of the log, with that place.
     logged: tokio::sync::Mutex<Option<((u64, u64), State)>>,
@@ -134,7 +137,10 @@ impl Service {
         self.handle(|service, _, it: JudgeAbandonment| async move {
             let logged = service.logged_state().await?;
             overrides::check_no_voter_is_forgotten(&logged, &it.roll, &it.running)?;
-            overrides::judge_abandonment(&logged, &it.request, &it.running, &it.silent_voters)
+            let (order, mut report) =
+                overrides::judge_abandonment(&logged, &it.request, &it.running, &it.silent_voters)?;
+            report.may_be_lost.push(losses::second_control(&logged, &it.unheard));
+            Ok((order, report))
         });
         self.handle(|service, _, GetVoterRoll| async move {
             service.logged_state().await.map(|it| VoterRoll::of(&it.view)).unwrap_or_default()
@@ -228,12 +234,17 @@ impl Service {
             let settings = &logged.view.settings;
             let has_waited =
                 waits_since.get_or_insert_with(Instant::now).elapsed() >= settings.lease;
-            let excuses = settings.trust_syncs && has_waited;
-            self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
+            let may_excuse = settings.trust_syncs && has_waited;
             let is_abandoned = |id| self.overrides.absence(id) == Absence::Abandoned;
-            if self.awaited_voters().into_iter().any(is_abandoned) {
-                let roll = self.gather_voter_roll().await.ok();
-                *self.overrides.roll.lock() = roll;
+            let searches = self.awaited_voters().into_iter().any(is_abandoned);
+            let call = match may_excuse || searches {
+                true => self.gather_voter_roll().await.ok(),
+                false => None,
+            };
+            let excuses = may_excuse && call.as_ref().is_some_and(|it| it.confirms_trust);
+            self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
+            if searches {
+                *self.overrides.roll.lock() = call.map(|it| it.roll);
             }
         }
     }
@@ -281,13 +292,13 @@ impl Service {
     ) -> Judgement<Abandonment> {
         let _turn = self.overrides.turn.lock().await;
         // A voter on an empty disk has no roll, and the others gather theirs before they go on.
-        let roll = self.gather_voter_roll().await.unwrap_or_default();
+        let RollCall { roll, unheard, .. } = self.gather_voter_roll().await.unwrap_or_default();
         let (poll, dry_run) = (self.poll_voters(&roll).await, request.dry_run);
         poll.judge()?;
         let (running, mut silent_voters) =
             (poll.0.keys().copied().collect(), poll.silent_voters()?);
         silent_voters.extend(roll.voters.keys().filter(|id| !poll.0.contains_key(id)));
-        let question = JudgeAbandonment { request, running, silent_voters, roll };
+        let question = JudgeAbandonment { request, running, silent_voters, roll, unheard };
         let (order, report) = self.ask_judge(&poll, question).await?;
         if let Some(order) = order.filter(|_| !dry_run) {
             self.have_all_hold(&poll, order).await;

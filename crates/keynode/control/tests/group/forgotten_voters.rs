@@ -5,10 +5,9 @@ use keyfall_proto::operator::*;
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, LEASE, order};
+use crate::cluster::{Cluster, LEASE, STORAGE, order};
 
-#[tokio::test(start_paused = true)]
-async fn voters_that_only_storage_nodes_remember_are_not_left_to_lead_a_second_control() {
+async fn with_two_forgotten_voters() -> Cluster {
     let mut cluster = Cluster::new().await;
     sleep(LEASE).await;
     let old_disk = cluster.disks[&2].image();
@@ -24,13 +23,35 @@ async fn voters_that_only_storage_nodes_remember_are_not_left_to_lead_a_second_c
     cluster.disks.insert(2, old_disk);
     [2, 3].into_iter().for_each(|id| cluster.start(id));
     sleep(LEASE * 2).await;
+    cluster
+}
 
+async fn abandon_the_first(cluster: &Cluster, dry_run: bool) -> Result<Abandonment, OverrideError> {
     let nodes = vec!["node-1".into()];
-    let abandon = Abandon { order: order(), nodes, zones: Vec::new(), dry_run: false };
-    let answer = cluster.nodes[&2].net.call(NodeId(2), AbandonWithoutLeader(abandon), LEASE).await;
+    let abandon = Abandon { order: order(), nodes, zones: Vec::new(), dry_run };
+    cluster.nodes[&2].net.call(NodeId(2), AbandonWithoutLeader(abandon), LEASE).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_warns_of_a_second_control_and_names_the_nodes_that_it_could_not_ask() {
+    let mut cluster = with_two_forgotten_voters().await;
+    for id in STORAGE {
+        cluster.crash(id).await;
+    }
+    let said = abandon_the_first(&cluster, true).await.unwrap().may_be_lost.concat();
+    assert!(
+        said.contains("second control") && said.contains("node-11, node-12, node-13"),
+        "{said}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_only_storage_nodes_remember_are_not_left_to_lead_a_second_control() {
+    let mut cluster = with_two_forgotten_voters().await;
+    let answer = abandon_the_first(&cluster, false).await;
     sleep(LEASE * 4).await;
     assert!(!cluster.has_joined(2) && !cluster.has_joined(3), "two of five voters have a leader");
-    let Ok(Err(OverrideError::Control(ControlError::Blocked(blockers)))) = answer else {
+    let Err(OverrideError::Control(ControlError::Blocked(blockers))) = answer else {
         panic!("{answer:?}");
     };
     let named: Vec<_> = blockers.iter().filter_map(|it| it.node.as_deref()).collect();

@@ -7,8 +7,8 @@ use keyfall_disk::Disk;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{
-    Abandon, AbandonWithoutLeader, Abandonment, Administer, Administration, ListNodes, NodeChange,
-    Order, OverrideError, OverrideRecovery, SkipOwnRecovery,
+    Abandon, AbandonWithoutLeader, Abandonment, Administer, Administration, ListNodes, NoVote,
+    NodeChange, Order, OverrideError, OverrideRecovery, SkipOwnRecovery, WhyNoVote,
 };
 use keyfall_proto::settings::SettingsChange;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape};
@@ -181,6 +181,30 @@ fn a_voter_that_missed_the_end_of_trusted_syncs_elects_no_leader_by_them() {
         assert!(!scene.serves_within(LONG).await);
         scene.follow_the_advice(&[NodeId(1)]).await;
     });
+}
+
+#[test]
+fn a_majority_that_went_back_to_trusted_syncs_elects_no_leader_by_them() {
+    for storage_is_up in [true, false] {
+        simulate(async move {
+            let scene = Scene::with_an_object(3, 3).await;
+            let voters = [2, 3].map(|id| scene.cluster.node(NodeId(id)));
+            scene.trust_syncs(true).await;
+            scene.come_to_rest().await;
+            let images = voters.each_ref().map(|voter| voter.drive.lock().image());
+            scene.trust_syncs(false).await;
+            for (voter, image) in voters.iter().zip(images) {
+                voter.swap_drive(&scene.cluster, image.repaired());
+            }
+            let storage = scene.nodes.iter().map(|node| node.id).filter(|_| !storage_is_up);
+            scene.cut_power(&Vec::from_iter(storage.chain([NodeId(1)])));
+            sleep(LONG).await;
+            for voter in &voters {
+                let why = ask_itself(voter, WhyNoVote).await.flatten();
+                assert!(matches!(why, Some(NoVote::Awaits { .. })), "it went on without the first");
+            }
+        });
+    }
 }
 
 #[test]
