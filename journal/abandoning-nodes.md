@@ -31,7 +31,7 @@ Control cannot commit the order that gives it a leader. A restarted voter also k
 | **Replay the log into a copy of the state, on the voter with the longest log among most** | Chosen. That log has all that was committed, and nothing new is stored. One judgement covers the token, the names and repeats |
 
 Until the order is committed, every voter that answered holds it in memory and offers it to the next leader.
-Each voter reads `trust_syncs` from its own log. One that missed the setting's end is in a minority, so it elects nobody.
+Each voter reads `trust_syncs` from its own log. One that missed the setting's end is in a minority, so it elects nobody. A majority can forget that end, so [storage nodes confirm it](bugs/voters-go-back-to-trusted-syncs.md).
 
 ### The other orders
 

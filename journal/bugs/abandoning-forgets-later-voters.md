@@ -20,7 +20,7 @@ At first control did not wait so. Its list was a config and an old checkpoint, w
 |---|---|
 | Wait for every voter of the config | A config seldom names later voters, and may name one that never joined |
 | **Ask every node for the voters of its stored view or log, take away those that any has seen leave, and wait for the rest** | Chosen (`member/voter_roll.rs`). A second control can serve only through storage nodes, and each of those has stored its voters |
-| Also wait for most storage nodes to answer | It would close the case in which all that know are cut off. But the order must work with most key voters alone, and the same holds for no other order. Left as a stated limit |
+| Also wait for most storage nodes to answer | It would close the case in which all that know are cut off. But the order must work with most key voters alone, and the same holds for no other order. Left as a stated limit, of which the order warns, with the storage nodes that it could not ask |
 
 **The model** now writes off an entry only if no node but the abandoned holds it as a voter. It also fails if two leaders each have a quorum in no later term, and an aimed event changes the voters, forgets that and gives the order.
 Its random draws changed, so the six seeds could not be run again one by one. With the search 40,000 seeds pass, of which a quarter abandon.

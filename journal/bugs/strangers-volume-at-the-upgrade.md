@@ -36,7 +36,7 @@ A peer's `audit/` is still taken, and that is no fault. It has copies of the sam
 **Left.**
 
 - A shared root key goes unnoticed until the format rises, and for good if the other node left or changed its root key before its own upgrade. The stamps must also be equal or one apart.
-  The volume is then in effect an exact copy, and from format 5 the certificate's sentence on exact copies names this case. A certificate of format 4 must keep the earlier release's words.
+  The volume is then in effect an exact copy, and from format 5 the certificate's sentence on exact copies names this case. A certificate of format 4 must keep the earlier release's words, so the commands that show or verify it add the sentence, marked as unsigned.
 - Another cluster's `audit/` passes if neither cluster has ever had a tenant and no other key node serves.
 - `backup restore` and `backup create --offline` do not judge such volumes.
 - A node's own volume can be refused: after two crashes within a stamp, or if only the data directory went back. The message says how to vouch for it.
