@@ -59,6 +59,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Change {
+    /// A node with all its disks, or one disk, such as storage-1/2
     name: String,
     /// Wait until it is finished
     #[arg(long)]
@@ -178,7 +179,8 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
         progress.show(&title, (at_first.saturating_sub(left).into(), left.into()), &lines, state);
         progress.pause().await;
         let nodes = patiently(async || list(&api).await).await?;
-        node = nodes.into_iter().find(|now| now.id == node.id).context("the node is gone")?;
+        let now = nodes.iter().flat_map(NodeInfo::with_disks).find(|now| now.name == node.name);
+        node = now.context("the node is gone")?.clone();
         ensure!(
             node.state != NodeState::Member,
             "{name} is a member again: it was resumed or came back"
@@ -208,7 +210,7 @@ fn table(nodes: &[NodeInfo]) -> String {
         let settling = n.up && n.state == NodeState::Member && !n.settled;
         [
             n.name.clone(),
-            output::word(&n.kind),
+            if n.name.contains('/') { "disk".into() } else { output::word(&n.kind) },
             n.address.clone(),
             n.zone.clone(),
             output::word(&n.state) + if settling { " (settling)" } else { "" },
@@ -229,8 +231,9 @@ fn table(nodes: &[NodeInfo]) -> String {
         ]
     };
     let head = ["NAME", "KIND", "ADDRESS", "ZONE", "STATE", "UP", "GROUPS", "STORED", "FREE"];
-    let blockers = nodes.iter().flat_map(|n| {
+    let entries = || nodes.iter().flat_map(NodeInfo::with_disks);
+    let blockers = entries().filter(|n| n.disks.is_empty()).flat_map(|n| {
         describe(&n.blockers).into_iter().map(|line| format!("\n{} waits: {line}", n.name))
     });
-    output::table(head, nodes.iter().map(row)) + &blockers.collect::<String>()
+    output::table(head, entries().map(row)) + &blockers.collect::<String>()
 }

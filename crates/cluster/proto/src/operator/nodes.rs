@@ -53,6 +53,15 @@ pub struct NodeInfo {
     /// That it knows of, and has not been able to fetch.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub copies_missing: u64,
+    /// If it has several. The fields above then sum them up.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub disks: Vec<Self>,
+}
+
+impl NodeInfo {
+    pub fn with_disks(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.disks)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

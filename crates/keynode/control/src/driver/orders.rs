@@ -427,6 +427,7 @@ impl Service {
     async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
+        let addressee = before.addressee(&node)?;
         let (node, leaves) = (before.node_named(&node)?, change != NodeChange::Resume);
         if leaves && !before.awaits_confirmation() {
             before.check_current()?;
@@ -442,7 +443,7 @@ impl Service {
             blockers.extend(self.reporter().would_stop_ranges(node));
         }
         let outcome = if !leaves || blockers.is_empty() && self.take_vote(node).await? {
-            self.commit(Command::ChangeNode { order, node, change }).await
+            self.commit(Command::ChangeNode { order, node: addressee, change }).await
         } else {
             // By the time of its commit the state might allow the order, and evict a node that votes.
             let name = self.replica.with(|state| state.view.nodes[&node].name.clone());
@@ -457,7 +458,7 @@ impl Service {
         self.await_audit().await;
         if let Err(ControlError::Blocked(_)) = outcome {
             return Err(ControlError::Blocked(
-                [reporter.departure_blockers(node), blockers].concat(),
+                [reporter.refusal_blockers(addressee), blockers].concat(),
             ));
         }
         outcome?;
@@ -472,11 +473,7 @@ impl Service {
             // So that a restore finds the order on the disks.
             self.await_spread().await;
         }
-        Ok(reporter
-            .nodes()
-            .into_iter()
-            .find(|info| info.id == node)
-            .expect("nodes are never forgotten"))
+        Ok(reporter.info_on(addressee))
     }
 
     async fn override_recovery(

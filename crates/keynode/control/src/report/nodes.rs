@@ -1,10 +1,12 @@
 //! The nodes, and the cluster as a whole.
 
+mod disks;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::operator::{Blocker, ClusterStatus, NodeInfo, NodeState};
-use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_proto::view::{Membership, NodeKind, count_nodes};
 use keyfall_types::NodeId;
 
 use super::{Reporter, count};
@@ -17,7 +19,8 @@ struct GroupCounts {
 }
 
 impl Reporter {
-    pub fn nodes(&self) -> Vec<NodeInfo> {
+    /// Each disk by itself.
+    fn members(&self) -> Vec<NodeInfo> {
         let mut counts = BTreeMap::<_, GroupCounts>::new();
         for group in self.state.view.groups.values() {
             for member in group.members {
@@ -80,6 +83,7 @@ impl Reporter {
             kind: node.kind,
             address: node.address,
             zone: node.zone,
+            disks: Vec::new(),
         }
     }
 
@@ -100,19 +104,20 @@ impl Reporter {
 
     pub fn cluster_status(&self) -> ClusterStatus {
         let (state, view) = (&self.state, &self.state.view);
-        let nodes = |storage: bool| {
-            let members = view.nodes.values().filter(|node| node.membership != Membership::Evicted);
-            members.filter(move |node| (node.kind == NodeKind::Storage) == storage)
+        let nodes = |storage: bool, must_be_up: bool| {
+            let members = view.nodes.keys().copied().filter(|id| !view.is_evicted(*id));
+            let alike = members.filter(|id| view.is_storage(*id) == storage);
+            count_nodes(alike.filter(|id| view.is_up(*id) || !must_be_up)) as u32
         };
         let deadlines =
             state.jobs.keys().filter_map(|id| view.tenants[id].job).map(|job| job.deadline);
         ClusterStatus {
             time: self.now,
             leader: self.name(self.leader).into(),
-            storage_nodes: count(nodes(true)),
-            storage_nodes_up: count(nodes(true).filter(|node| node.up)),
-            key_nodes: count(nodes(false)),
-            key_nodes_up: count(nodes(false).filter(|node| node.up)),
+            storage_nodes: nodes(true, false),
+            storage_nodes_up: nodes(true, true),
+            key_nodes: nodes(false, false),
+            key_nodes_up: nodes(false, true),
             groups: view.groups.len() as u32,
             groups_moving: count(view.groups.values().filter(|group| group.moving.is_some())),
             groups_degraded: count(view.degraded_groups()),
@@ -129,6 +134,7 @@ impl Reporter {
             problems: [
                 Vec::from_iter(self.lost_ranges()),
                 self.service_problems(),
+                self.disks_down(),
                 self.repair_problems(),
                 self.key_problems(),
             ]

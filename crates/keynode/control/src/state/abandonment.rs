@@ -23,8 +23,10 @@ impl State {
         if names.is_empty() && zones.is_empty() {
             return invalid("name a node or a zone");
         }
-        let mut meant: BTreeSet<_> =
-            names.iter().map(|name| self.node_named(name)).collect::<ControlResult<_>>()?;
+        let mut meant = BTreeSet::new();
+        for name in names {
+            meant.extend(self.members_meant_by(self.addressee(name)?));
+        }
         for zone in zones {
             let mut nodes =
                 self.view.nodes.iter().filter(|(_, node)| node.zone == *zone).peekable();

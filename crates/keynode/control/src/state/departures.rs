@@ -40,7 +40,7 @@ pub struct Departure {
 }
 
 impl State {
-    pub(super) fn change_node(
+    pub(super) fn change_member(
         &mut self,
         order: &Order,
         id: NodeId,

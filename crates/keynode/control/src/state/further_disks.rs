@@ -1,11 +1,106 @@
 //! Storage nodes with several disks. Groups are on disks and ranges on nodes, never twice on one node.
 
-use keyfall_proto::view::Node;
-use keyfall_types::NodeId;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::Register;
+use keyfall_proto::operator::{NodeChange, Order, quoted};
+use keyfall_proto::view::{MOST_DISKS, Node, NodeKind, disk_name};
+use keyfall_types::{FormatVersion, NodeId};
 
-use super::State;
+use super::{About, State, invalid};
+
+/// No disk has this number. In an order it stands for all that the node has as the order is applied,
+/// so none can join in between.
+const EVERY_DISK: u8 = u8::MAX;
 
 impl State {
+    /// Whom an order for `name` is for: one member, or every disk of a node.
+    pub fn addressee(&self, name: &str) -> ControlResult<NodeId> {
+        let id = self.node_named(name)?;
+        Ok(if self.view.nodes[&id].name == name { id } else { id.with_disk(EVERY_DISK) })
+    }
+
+    pub fn members_meant_by(&self, addressee: NodeId) -> Vec<NodeId> {
+        match addressee.disk() {
+            EVERY_DISK => self.view.disks_beside(addressee).collect(),
+            _ => vec![addressee],
+        }
+    }
+
+    /// An order for a node holds for all its disks or for none.
+    pub(super) fn change_node(
+        &mut self,
+        order: &Order,
+        addressee: NodeId,
+        change: NodeChange,
+    ) -> ControlResult<()> {
+        if addressee.disk() != EVERY_DISK {
+            return self.change_member(order, addressee, change);
+        }
+        let (before, disks) = (self.clone(), self.members_meant_by(addressee));
+        let (view, runs) = (&before.view, disks.iter().any(|id| self.is_up(*id)));
+        // A disk that has failed or was taken out keeps its own fate.
+        let mut meant = disks.iter().filter(|id| match change {
+            NodeChange::Drain => !view.condition(**id).barred || !id.is_further_disk(),
+            NodeChange::Resume => view.is_up(**id) || !runs || !before.nodes[*id].stays_out,
+            _ => true,
+        });
+        let outcome = meant.try_for_each(|id| self.change_member(order, *id, change));
+        if outcome.is_err() {
+            *self = before.clone();
+        }
+        if let Err(ControlError::Blocked(_)) = outcome {
+            let action = if change.evicts() { "evict-refused" } else { "drain-refused" };
+            self.audit(&order.actor, action, About::Cluster, view.nodes[&disks[0]].node_name());
+        }
+        outcome
+    }
+
+    /// A node's certificate speaks for any disk of it. So one that was sent away must not come back as a new disk.
+    pub(super) fn check_further_disk(&self, id: NodeId, request: &Register) -> ControlResult<()> {
+        if !id.is_further_disk() {
+            return Ok(());
+        } else if self.format() < FormatVersion::V5 {
+            return invalid("further disks need every node on this release; upgrade the rest");
+        }
+        let Some(node) = self.view.nodes.get(&id.node()) else {
+            return invalid("this disk can join once disk 0 of its node has");
+        };
+        let is_its_disk = (node.kind, request.kind) == (NodeKind::Storage, NodeKind::Storage)
+            && id.disk() < MOST_DISKS
+            && request.name == disk_name(node.node_name(), id.disk());
+        if !is_its_disk {
+            let name = node.node_name();
+            return invalid(format!("this certificate belongs to {name:?}; check the config"));
+        } else if self.nodes[&id.node()].stays_out && !self.nodes.contains_key(&id) {
+            let name = quoted(&node.name);
+            return invalid(format!(
+                "{name} was drained or evicted, so its node gets no new disk; see `keyfall node resume {name}`"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Once a node has further disks, its own name means them all, and so disk 0 needs another.
+    pub(super) fn name_first_disk(&mut self, beside: NodeId) {
+        let first = beside.node();
+        if self.view.disks_beside(first).count() > 1 && self.view.nodes.contains_key(&first) {
+            let name = disk_name(self.view.nodes[&first].node_name(), 0);
+            self.view.nodes[&first].name = name;
+        }
+    }
+
+    /// A node's disks are in one place, even those that are down.
+    pub(super) fn take_disks_along(&mut self, id: NodeId) {
+        let Node { address, zone, .. } = self.view.nodes[&id].clone();
+        for disk in Vec::from_iter(self.view.disks_beside(id)) {
+            let known = &self.view.nodes[&disk];
+            if (&known.address, &known.zone) != (&address, &zone) {
+                let known = &mut self.view.nodes[&disk];
+                (known.address, known.zone) = (address.clone(), zone.clone());
+            }
+        }
+    }
+
     /// The members that may be given groups.
     pub fn staying_disks(&self) -> impl Iterator<Item = (NodeId, &Node)> {
         self.staying_storage().filter(|(id, _)| !self.view.condition(*id).catalog_only)

@@ -93,7 +93,7 @@ pub struct NodeRecord {
 
 impl State {
     pub fn node_named(&self, name: &str) -> ControlResult<NodeId> {
-        let found = self.view.nodes.iter().find(|(_, node)| node.name == name);
+        let found = self.view.nodes.iter().find(|(_, node)| node.goes_by(name));
         found.map(|(id, _)| *id).ok_or_else(|| {
             ControlError::NotFound(format!("no node is named {name:?}; see `keyfall node list`"))
         })
@@ -130,6 +130,7 @@ impl State {
         let node = Node { name, kind, address, zone, incarnation, start, membership, up: false };
         self.view.nodes.insert(id, node);
         self.nodes.insert(id, NodeRecord::default());
+        self.name_first_disk(id);
     }
 
     pub(super) fn register(&mut self, id: NodeId, request: Register) -> ControlResult<Registered> {
@@ -183,7 +184,10 @@ impl State {
         }
         (record.registration, record.closed) = (Some((nonce, answer)), false);
         record.is_outdated = false;
-        self.pin(id, token);
+        if !id.is_further_disk() {
+            self.pin(id, token);
+        }
+        self.take_disks_along(id);
         if is_unconfirmed {
             self.bar_unconfirmed(id);
         }
@@ -201,12 +205,13 @@ impl State {
         }
         self.check_era(request)?;
         self.check_confirmed(id, request)?;
+        self.check_further_disk(id, request)?;
         let latest = self.view.nodes.get(&id).map(|node| node.start).unwrap_or_default();
         match self.view.nodes.get(&id) {
             None if self.node_named(&request.name).is_ok() => {
                 invalid(format!("another node is named {:?}; choose a new name", request.name))
             }
-            Some(node) if (&node.name, node.kind) != (&request.name, request.kind) => {
+            Some(node) if node.kind != request.kind || !node.goes_by(&request.name) => {
                 let Node { name, kind, .. } = node;
                 invalid(format!(
                     "this certificate belongs to {name:?} ({kind:?}); check the config"
@@ -227,7 +232,7 @@ impl State {
                 // It may have moved to this host after the backup that control was restored from.
                 let may_have_moved =
                     self.recall.is_some() && request.disk.is_some() && latest < self.least_start;
-                self.check_host(id, request.token, may_have_moved)?;
+                self.check_host(id.node(), request.token, may_have_moved)?;
                 self.check_returning_disk(id, request.disk)
             }
         }
