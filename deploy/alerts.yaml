@@ -122,6 +122,42 @@ groups:
         annotations:
           summary: No storage node has stored the latest orders, so a restore would undo them
           advice: Start a storage node, or free space on one, or update every backup.
+      - alert: KeyfallKeyLost
+        expr: max(keyfall_cluster_problems{kind="key-lost"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No key node that is up has a key that data needs
+          advice: "`keyfall status` names the key, and how to bring it back."
+      - alert: KeyfallRangeLost
+        expr: max(keyfall_cluster_problems{kind="range-lost"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Catalog ranges have lost most of their disks
+          advice: "`keyfall status` names the nodes to start, or else the command that rebuilds the ranges."
+      - alert: KeyfallWebhookFailing
+        expr: max(keyfall_cluster_problems{kind="webhook-failing"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Events about jobs wait, since the webhook's receiver does not accept them
+          advice: "`keyfall webhook show` says why."
+      # Every kind that has no alert of its own.
+      - alert: KeyfallOtherProblem
+        expr: max by (kind) (keyfall_cluster_problems{kind!~"audit-waits|eviction-waits|folder-waits|job-waits|key-lost|names-withheld|no-backup|no-quorum|node-limping|order-unstored|range-lost|repair-waits|webhook-failing|zones-shared"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster has a problem of the kind {{ $labels.kind }}"
+          advice: "`keyfall status` says what is wrong, and the next step."
+      - alert: KeyfallProblemsUnknown
+        expr: absent(keyfall_cluster_problems)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No key voter reports the cluster's problems, so their alerts cannot fire
+          advice: Check that the key voters are scraped, and that `keyfall status` answers within a second.
       - alert: KeyfallJobOverdue
         expr: max(keyfall_cluster_jobs_overdue) > 0
         labels: { severity: critical }
@@ -149,6 +185,13 @@ groups:
         annotations:
           summary: "p99 on {{ $labels.instance }} is over 50 ms"
           advice: Check its disk. During a job, `keyfall sweep limit TENANT RATE` caps the sweep.
+      - alert: KeyfallJobSlowsClients
+        expr: (max(keyfall_cluster_read_p99_seconds) > 0.05 or max(keyfall_cluster_write_p99_seconds) > 0.05) and max(keyfall_cluster_jobs_open) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Clients' p99 is over 50 ms during a job
+          advice: "`keyfall sweep limit TENANT RATE` caps the sweep."
       - alert: KeyfallDiskFilling
         expr: keyfall_free_bytes / (keyfall_free_bytes + keyfall_stored_bytes) < 0.1
         for: 10m

@@ -239,6 +239,35 @@ paths:
                           type: [array, "null"]
                           items: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/timeline:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: The sweep's rate and clients' p99 through the open job, or else the last
+      responses:
+        "200":
+          description: Up to about 360 samples. The cluster has no figure for a time that none covers
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  job: { type: [integer, "null"] }
+                  from: { $ref: "#/components/schemas/TimeOrNull" }
+                  until: { $ref: "#/components/schemas/TimeOrNull" }
+                  latency: { $ref: "#/components/schemas/JobLatency" }
+                  samples:
+                    type: array
+                    description: The oldest first. Each covers ten seconds, or more once samples are merged
+                    items:
+                      type: object
+                      properties:
+                        from: { $ref: "#/components/schemas/Time" }
+                        until: { $ref: "#/components/schemas/Time" }
+                        measured_ms: { type: integer }
+                        bytes: { type: integer, description: What all nodes rewrote for this job in the measured time }
+                        read_p99_us: { type: [integer, "null"], description: In the worst ten seconds. Null without reads }
+                        write_p99_us: { type: [integer, "null"] }
+        default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/usage:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     get:
@@ -607,6 +636,51 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       summary: Withdraw a token. Returns once no key node accepts it
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/webhook:
+    get:
+      summary: Where events are sent, and how that goes. Only for admins
+      responses:
+        "200":
+          description: The webhook, without its secret
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  url: { type: [string, "null"] }
+                  waiting: { type: integer }
+                  dropped: { type: integer, description: Events that were dropped since too many waited }
+                  failure: { type: [string, "null"], description: Why the last attempt failed }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Send events to this address from now on, under a new secret
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties: { url: { type: string }, ca_pem: { type: [string, "null"], description: The only CAs to trust } }
+      responses:
+        "200":
+          description: The secret, which is shown only now
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  url: { type: string }
+                  secret: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Send no more events, and drop those that wait
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/webhook/test:
+    post:
+      summary: Queue a test event
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/pki-steps:
     post:

@@ -96,6 +96,9 @@ enum Command {
     /// Show and change the cluster's settings
     #[command(subcommand)]
     Settings(operate::settings::Command),
+    /// Have the cluster tell a server of yours when a job is revoked, blocked, overdue or certified
+    #[command(subcommand)]
+    Webhook(operate::webhook::Command),
     /// Tell the whole story on a throwaway cluster, checking each step
     Demo(demo::Args),
     /// Run a cluster on this machine
@@ -162,6 +165,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Inspect { data_dir } => inspect::run(&data_dir, out),
         Command::Node(command) => wait(operate::node::run(command, session)),
         Command::Settings(command) => wait(operate::settings::run(command, session)),
+        Command::Webhook(command) => wait(operate::webhook::run(command, session)),
         Command::Demo(args) => wait_on_all_cores(demo::run(args, out)),
         Command::Dev(command) => wait(dev::run(command, out)),
         Command::Init(args) => setup::hosts::init(args, out),

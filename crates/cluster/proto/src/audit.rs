@@ -89,9 +89,14 @@ impl AuditFilter {
         let is_use = line.action.ends_with("-unwrap") || line.action == "refused";
         let has_text = |field: &&String| field.to_lowercase().contains(&self.text.to_lowercase());
         let purpose = line.purpose.map(|purpose| format!("{purpose:?}")).unwrap_or_default();
+        // As the status page shows them.
+        let time = line.time.to_string().replace('T', " ");
+        let version = line.version.map(|version| format!("version {version}")).unwrap_or_default();
         !(self.orders_only && is_use)
             && self.before.as_ref().is_none_or(|before| line.rank() < *before)
-            && [&line.actor, &line.action, &purpose, &line.detail].iter().any(has_text)
+            && [&time, &line.actor, &line.action, &version, &purpose, &line.detail]
+                .iter()
+                .any(has_text)
     }
 }
 

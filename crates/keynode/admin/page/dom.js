@@ -22,13 +22,31 @@ export function element(tag, properties, ...children) {
 }
 
 /**
- * Leaves unchanged content alone, so that focus and selected text outlast a refresh.
+ * Changes only what differs, so that focus and selected text outlast a refresh.
  * @param {string} id
  * @param {...Child} children
  */
-export function show(id, ...children) {
-  const [place, next] = [byId(id), element("div", {}, ...children)];
-  if (place.innerHTML !== next.innerHTML) place.replaceChildren(...next.childNodes);
+export const show = (id, ...children) => updateChildren(byId(id), element("div", {}, ...children));
+
+/** @type {(place: Element, model: Element) => void} */
+function updateChildren(place, model) {
+  const [present, wanted] = [[...place.childNodes], [...model.childNodes]];
+  for (const extra of present.slice(wanted.length)) extra.remove();
+  for (const [index, next] of wanted.entries()) {
+    const old = present[index];
+    if (!old) place.append(next);
+    else if (old.nodeName !== next.nodeName) old.replaceWith(next);
+    else if (old instanceof Element && next instanceof Element) update(old, next);
+    else if (old.nodeValue !== next.nodeValue) old.nodeValue = next.nodeValue;
+  }
+}
+
+/** @type {(old: Element, next: Element) => void} */
+function update(old, next) {
+  for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  if (old instanceof HTMLElement && next instanceof HTMLElement) old.onclick = next.onclick;
+  updateChildren(old, next);
 }
 
 /**
@@ -71,6 +89,12 @@ export function duration(seconds) {
   if (seconds < 120) return `${Math.round(seconds)} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
+
+/** @param {number} ms */
+export const milliseconds = (ms) => `${Number(ms.toFixed(ms < 100 ? 1 : 0))} ms`;
+
+/** @type {(count: number, noun: string) => string} */
+export const counted = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 /** @param {string} rfc3339 */
 export const time = (rfc3339) => rfc3339.slice(0, 19).replace("T", " ");

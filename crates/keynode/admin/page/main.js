@@ -1,23 +1,28 @@
 // Signs in, then asks the admin API for the state of the cluster every second. It changes nothing.
 
-import { WINDOW_MS, drawChart } from "./chart.js";
 import { byId, bytes, element, quoted, show, withCommands } from "./dom.js";
+import { showNodes } from "./nodes.js";
+import { showTimeline } from "./timeline.js";
 import * as views from "./views.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_TIMEOUT_MS = 20_000;
-const LATENCY_TARGET_MS = 50;
+const HEALTH_TIMEOUT_MS = 1500;
 const OLD_AFTER_MS = 4000;
 const MAX_EXPOSED = 500_000;
 const JOBS_SHOWN = 5;
 const AUDIT_ENTRIES = 15;
-/** A search for orders may read much of the audit. */
-const AUDIT_REFRESH_MS = 30_000;
+/** For what may be costly, such as a search for orders in the audit. */
+const SLOW_REFRESH_MS = 30_000;
 const NO_ANSWER = "This key node does not answer.";
+const NO_LEADER =
+  "This key node runs, but gets no answer from control, which needs most of the voting key nodes. " +
+  "Start those that are down. `keyfall status` names them.";
 const TOKEN = "keyfall-token";
 
 const tokenInput = /** @type {HTMLInputElement} */ (byId("token"));
 const filterInput = /** @type {HTMLInputElement} */ (byId("filter"));
+const nodeFilter = /** @type {HTMLInputElement} */ (byId("node-filter"));
 const auditKind = /** @type {HTMLSelectElement} */ (byId("audit-kind"));
 const auditText = /** @type {HTMLInputElement} */ (byId("audit-text"));
 const [newer, older] = /** @type {[HTMLButtonElement, HTMLButtonElement]} */ ([
@@ -31,8 +36,23 @@ let audit = { cursors: [] };
 let shown = { keyNodes: [] };
 /** @type {unknown} */
 let trouble;
-/** @type {{tenant?: string, job?: number | null, rate: Sample[], latency: Sample[]}} */
-let history = { rate: [], latency: [] };
+/** When the page last had fresh figures, or began to ask for its first. */
+let waitingSinceMs = Date.now();
+/**
+ * What this key node says of itself while the figures are late.
+ * @type {Health | undefined}
+ */
+let health;
+/** @type {{tenant?: string, job?: number | null}} */
+let current = {};
+/**
+ * The tenant that is shown while the address names none.
+ * @type {string | undefined}
+ */
+let defaultTenant;
+let tenantPage = 0;
+/** @type {{askedMs: number, answer: Promise<CertificateSummary[]>} | undefined} */
+let allCertificates;
 /**
  * Asking about every open job would be too much, so each refresh looks at a few more.
  * @type {{blocked: Set<string>, next: number}}
@@ -71,13 +91,27 @@ const ofCluster = async (path) => {
   }
 };
 
+/** Tells a key node that is gone from one that waits for the others. */
+async function checkHealth() {
+  const signal = AbortSignal.timeout(HEALTH_TIMEOUT_MS);
+  const isLate = sessionStorage.getItem(TOKEN) !== null && Date.now() - waitingSinceMs > OLD_AFTER_MS / 2;
+  const answer = isLate ? fetch("/healthz", { signal }).then((response) => response.json()) : undefined;
+  health = await answer?.catch(() => undefined);
+}
+
+function causeOfTrouble() {
+  const answer = trouble instanceof Error && trouble.cause !== undefined ? trouble : undefined;
+  if (answer && (answer.cause !== 503 || !health || health.ready)) return answer.message;
+  if (!health) return NO_ANSWER;
+  return health.trouble ? `${NO_LEADER} ${health.name} says: ${health.trouble}.` : NO_LEADER;
+}
+
 /** Also runs on a timer, since a frozen key node gives no error for a long time. */
 function showTrouble() {
   const signedIn = sessionStorage.getItem(TOKEN) !== null;
-  const isLate = shown.at !== undefined && Date.now() - shown.at.getTime() > OLD_AFTER_MS;
-  const isOld = signedIn && (isLate || trouble !== undefined);
-  const cause = trouble instanceof Error ? trouble.message : NO_ANSWER;
-  views.showTrouble(cause, isOld ? shown.at : undefined, isOld ? shown.keyNodes : []);
+  const isOld = signedIn && (Date.now() - waitingSinceMs > OLD_AFTER_MS || trouble !== undefined);
+  if (!shown.at) byId("updated").textContent = signedIn ? "Asking the cluster…" : "";
+  views.showTrouble(causeOfTrouble(), isOld ? shown.at : undefined, isOld ? shown.keyNodes : []);
   byId("trouble").hidden = !isOld && trouble === undefined;
   byId("status").classList.toggle("old", isOld);
   byId("sign-in").hidden = signedIn;
@@ -103,16 +137,17 @@ async function saveCertificate({ tenant, serial }, html) {
 async function saveExposure(tenant) {
   /** @type {ExposurePage["versions"]} */
   const versions = [];
+  let job;
   for (let /** @type {string | null} */ cursor = ""; cursor !== null;) {
     /** @type {ExposurePage} */
     const page = await get(`/tenants/${encodeURIComponent(tenant)}/exposure?${new URLSearchParams({ cursor })}`);
     if (versions.push(...page.versions) > MAX_EXPOSED) {
       return `The list is too long for a browser. Run \`keyfall exposure ${quoted(tenant)}\`.`;
     }
-    cursor = page.next;
+    [cursor, job] = [page.next, page.job];
   }
   const href = URL.createObjectURL(new Blob(versions.map((version) => `${JSON.stringify(version)}\n`)));
-  element("a", { href, download: "exposure.jsonl" }).click();
+  element("a", { href, download: `exposure-${tenant}-job-${job}.jsonl` }).click();
   const [size, held] = [versions.reduce((sum, one) => sum + one.size, 0), versions.filter((one) => one.held).length];
   return `${versions.length} object versions were exposed, with ${bytes(size)}. Of those, ${held} were held.`;
 }
@@ -122,39 +157,28 @@ async function saveExposure(tenant) {
  * @param {(tenant: string) => Promise<string>} question
  */
 async function askOnce(question) {
-  const { tenant, job } = history;
-  if (tenant === undefined) return;
+  const asked = current;
+  if (asked.tenant === undefined) return;
   show("data", "Asking the catalog…");
-  const answer = await question(tenant).catch((/** @type {Error} */ error) => error.message);
-  if (history.tenant === tenant && history.job === job) show("data", element("p", {}, ...withCommands(answer)));
+  byId("questions").toggleAttribute("disabled", true);
+  const answer = await question(asked.tenant).catch((/** @type {Error} */ error) => error.message);
+  byId("questions").toggleAttribute("disabled", false);
+  if (current === asked) show("data", element("p", {}, ...withCommands(answer)));
 }
 
-/** @param {TenantStatus} job */
-function chart(job) {
-  if (history.tenant !== job.tenant) {
-    history = { tenant: job.tenant, rate: [], latency: [] };
-    show("data");
+/**
+ * Clears what was shown of another tenant or job.
+ * @param {TenantStatus} status
+ */
+function turnTo({ tenant, job }) {
+  if (current.tenant === tenant && current.job === job) return;
+  if (current.tenant !== tenant) {
     show("audit", element("p", { className: "muted" }, "Reading the audit…"));
     audit.asked = undefined;
+    if (current.tenant !== undefined) byId("job").scrollIntoView({ block: "nearest" });
   }
-  if (history.job !== job.job) show("data");
-  history.job = job.job;
-  const timeMs = Date.now();
-  /** @type {(samples: Sample[], value: number) => Sample[]} */
-  const extend = (samples, value) => [...samples.filter((s) => timeMs - s.timeMs < WINDOW_MS), { timeMs, value }];
-  history.rate = extend(history.rate, job.phase === "sweeping" ? job.bytes_per_s : 0);
-  history.latency = extend(history.latency, job.foreground_p99_us / 1000);
-  drawChart("rate-chart", history.rate, {
-    title: "Sweep, all nodes",
-    format: (rate) => `${bytes(rate)}/s`,
-    leastTop: 1e6,
-  });
-  drawChart("latency-chart", history.latency, {
-    title: `Foreground p99, worst node (target ${LATENCY_TARGET_MS} ms)`,
-    format: (ms) => `${Number(ms.toFixed(1))} ms`,
-    leastTop: LATENCY_TARGET_MS + 1,
-    limit: LATENCY_TARGET_MS,
-  });
+  current = { tenant, job };
+  show("data");
 }
 
 /** @type {(tenant: string) => Promise<TenantStatus>} */
@@ -180,24 +204,32 @@ async function urgentJobs(open) {
 }
 
 /**
- * The list of tenants leaves out those that are deleted.
- * @type {(name: string, listed: TenantSummary[]) => Promise<TenantSummary[]>}
+ * The list of tenants leaves out those that are deleted, but each of those has a certificate.
+ * @type {(filter: string, listed: TenantSummary[]) => Promise<TenantSummary[]>}
  */
-async function unlisted(name, listed) {
-  if (name === "" || listed.some(({ tenant }) => tenant === name)) return [];
-  const found = await getJob(name).catch(() => undefined);
-  return found?.deletion ? [{ ...found, paused: false }] : [];
+async function deletedTenants(filter, listed) {
+  if (filter === "" || Date.now() - (allCertificates?.askedMs ?? 0) > SLOW_REFRESH_MS) allCertificates = undefined;
+  if (filter === "") return [];
+  allCertificates ??= { askedMs: Date.now(), answer: get("/certificates") };
+  const names = new Set((await allCertificates.answer.catch(() => [])).map(({ tenant }) => tenant));
+  for (const { tenant } of listed) names.delete(tenant);
+  return [...names].map((tenant) => ({ tenant, phase: "done", active_version: 0, paused: false, deletion: "emptied" }));
 }
 
 /**
  * Gives nothing if there is no such tenant.
  * @param {string} tenant
- * @returns {Promise<[TenantStatus, KeyInfo[], CertificateSummary[]] | undefined>}
+ * @returns {Promise<[TenantStatus, KeyInfo[], CertificateSummary[], Timeline] | undefined>}
  */
 async function askAbout(tenant) {
   const name = encodeURIComponent(tenant);
-  /** @type {[Promise<TenantStatus>, Promise<KeyInfo[]>, Promise<CertificateSummary[]>]} */
-  const answers = [getJob(tenant), get(`/tenants/${name}/keys`), get(`/certificates?tenant=${name}`)];
+  /** @type {[Promise<TenantStatus>, Promise<KeyInfo[]>, Promise<CertificateSummary[]>, Promise<Timeline>]} */
+  const answers = [
+    getJob(tenant),
+    get(`/tenants/${name}/keys`),
+    get(`/certificates?tenant=${name}`),
+    get(`/tenants/${name}/timeline`),
+  ];
   return Promise.all(answers).catch(unlessNotFound);
 }
 
@@ -217,7 +249,7 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
   const [text, cursor] = [auditText.value.trim(), audit.cursors.at(-1) ?? ""];
   const query = new URLSearchParams({ tenant, orders, text, cursor, limit: String(AUDIT_ENTRIES) });
   const asked = JSON.stringify([String(query), phase, active_version, steering]);
-  if (asked === audit.asked && Date.now() - (audit.askedMs ?? 0) < AUDIT_REFRESH_MS) return;
+  if (asked === audit.asked && Date.now() - (audit.askedMs ?? 0) < SLOW_REFRESH_MS) return;
   Object.assign(audit, { asked, askedMs: Date.now() });
   /** @type {[AuditPage | Error, unknown[]]} */
   const [page, archived] = await Promise.all([
@@ -228,7 +260,7 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
   if (page instanceof Error) return show("audit", element("p", { className: "alert" }, page.message));
   audit.next = page.next;
   [newer.disabled, older.disabled] = [audit.cursors.length === 0, page.next === null];
-  views.showAudit(page.entries, tenant, archived.length > 0);
+  views.showAudit(page.entries, tenant, archived.length > 0, text !== "");
 }
 
 /** @param {() => boolean} overtaken */
@@ -241,40 +273,43 @@ async function load(overtaken) {
   ]);
   tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
   const open = tenants.filter(views.isBusy);
-  const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant ?? tenants[0]?.tenant;
-  const fingerprint = filterInput.value.trim().match(/^[\da-f]{32}$/i)?.[0];
+  defaultTenant ??= tenants[0]?.tenant;
+  const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? defaultTenant;
+  const filter = filterInput.value.trim();
   const [jobs, details, foundKey, deleted] = await Promise.all([
     urgentJobs(open),
     chosen ? askAbout(chosen) : undefined,
-    fingerprint && get(`/keys/${fingerprint}`).catch(unlessNotFound),
-    unlisted(filterInput.value.trim(), tenants),
+    views.isFingerprint(filter) ? get(`/keys/${filter}`).catch(unlessNotFound) : undefined,
+    deletedTenants(filter, tenants),
   ]);
   if (overtaken()) return;
 
   views.showAttention(cluster, jobs, open.length);
   if (cluster) views.showCluster(cluster);
   byId("summary").hidden = byId("node-card").hidden = !cluster;
-  views.showTenants([...tenants, ...deleted], filterInput.value, chosen, Boolean(foundKey));
-  views.showFoundKey(foundKey || undefined);
-  views.showNodes(nodes, details?.[0]);
+  tenantPage = views.showTenants([...tenants, ...deleted], filter, chosen, tenantPage);
+  views.showFoundKey(foundKey, views.isFingerprint(filter));
+  showNodes(nodes, details?.[0], nodeFilter.value);
+  byId("tenant").hidden = !details;
   if (details) {
-    const [job, keys, certificates] = details;
+    const [job, keys, certificates, timeline] = details;
     views.showJob(
       job,
       cluster?.time ?? new Date().toISOString(),
       jobs.some(({ tenant }) => tenant === chosen),
     );
-    chart(job);
+    showTimeline(timeline);
     views.showKeys(keys);
     views.showCertificates(certificates, saveCertificate);
+    turnTo(job);
     loadAudit(job);
   }
   byId("no-such-tenant").textContent = `No tenant is named “${chosen}”.`;
   byId("no-such-tenant").hidden = !chosen || details !== undefined;
-  byId("tenant").hidden = !details;
   byId("status").hidden = false;
   const keyNodes = nodes.filter(({ kind, state }) => kind !== "storage" && state !== "evicted");
   shown = { at: new Date(), keyNodes };
+  waitingSinceMs = Date.now();
   const leader = cluster ? `Led by ${cluster.leader}. ` : "";
   byId("updated").textContent = `${leader}Updated ${new Date().toISOString().slice(11, 19)} UTC`;
 }
@@ -282,6 +317,12 @@ async function load(overtaken) {
 /** @param {string[]} cursors */
 function searchAudit(cursors) {
   audit = { cursors };
+  refresh();
+}
+
+/** @param {number} page */
+function turnTenantsTo(page) {
+  tenantPage = page;
   refresh();
 }
 
@@ -302,21 +343,27 @@ byId("sign-in").addEventListener("submit", (event) => {
   // No token has a character that a header cannot carry, but the server should be the one to say so.
   sessionStorage.setItem(TOKEN, tokenInput.value.trim().replace(/[^ -~]/g, "?"));
   tokenInput.value = "";
+  waitingSinceMs = Date.now();
   refresh();
 });
 byId("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN);
   location.reload();
 });
-filterInput.addEventListener("input", refresh);
+filterInput.addEventListener("input", () => turnTenantsTo(0));
+byId("tenants-previous").addEventListener("click", () => turnTenantsTo(tenantPage - 1));
+byId("tenants-next").addEventListener("click", () => turnTenantsTo(tenantPage + 1));
+nodeFilter.addEventListener("input", refresh);
 byId("count").addEventListener("click", () =>
   askOnce(async (tenant) => views.usageSentence(await get(`/tenants/${encodeURIComponent(tenant)}/usage`))),
 );
-byId("exposure").addEventListener("click", () => askOnce(saveExposure));
+// A short list is saved before the second click of a double click comes.
+byId("exposure").addEventListener("click", ({ detail: clicks }) => clicks < 2 && askOnce(saveExposure));
 auditKind.addEventListener("change", () => searchAudit([]));
 auditText.addEventListener("input", () => searchAudit([]));
 newer.addEventListener("click", () => searchAudit(audit.cursors.slice(0, -1)));
 older.addEventListener("click", () => audit.next && searchAudit([...audit.cursors, audit.next]));
 addEventListener("hashchange", () => searchAudit([]));
+setInterval(checkHealth, REFRESH_MS);
 setInterval(showTrouble, REFRESH_MS);
 refresh();

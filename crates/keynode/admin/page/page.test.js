@@ -107,16 +107,25 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
     stdio: "ignore",
   });
   t.after(() => load.kill());
-  keyfall("sweep limit acme 1MB");
+  keyfall("sweep limit acme 500kB");
   const page = await signIn();
   await page.locator("#tenants").getByRole("link", { name: "acme" }).click();
   await page.locator("#job").getByText("Version 2 is active").waitFor();
   keyfall("reprotect acme --again --no-wait --yes");
   await page.locator("#job").getByText("Rewriting the data under version 2").waitFor();
-  await page.locator("#rate-chart figcaption").getByText("MB/s").waitFor();
+  await page
+    .locator("#job")
+    .getByText(/Slowest: storage-\d/)
+    .waitFor();
+  const sample = page.locator("#rate-chart .sample", { hasText: /rate [\d.]+ MB\/s/ });
+  await sample.first().waitFor();
 
   keyfall("dev stop storage-7 --kill --dir .");
-  await page.locator("#attention .job code").getByText("keyfall node evict storage-7").waitFor();
+  await page.locator("#attention .job code").getByText("keyfall node evict storage-7").selectText();
+  const progress = await page.locator("#attention .job p").first().innerText();
+  await page.locator("#attention").getByText(progress).waitFor({ state: "detached" });
+  assert.equal(await page.evaluate(() => String(getSelection())), "keyfall node evict storage-7");
+  assert.match(progress, /to go on the nodes that are sweeping/);
   assert.match(await page.locator(".node.bad").innerText(), /storage-7\s+down/);
   await page.getByLabel("Kind of entry").selectOption("all");
   await page.locator("#audit").getByText("custodian-unwrap").first().waitFor();
@@ -137,6 +146,20 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
     page.getByRole("button", { name: "Print" }).first().click(),
   ]);
   await printable.getByText("Key version 2 of tenant acme is destroyed").waitFor();
+});
+
+test("a page that is opened after a job has its charts", async () => {
+  keyfall("sweep pause acme");
+  const page = await signIn();
+  await page
+    .locator("#latency")
+    .getByText(/worst ten seconds: reads \d/)
+    .waitFor();
+  await page
+    .locator("#latency-chart .sample", { hasText: /reads [\d.]+ ms, writes/ })
+    .first()
+    .waitFor();
+  assert.equal(await page.locator("#job .badge").innerText(), "done");
 });
 
 test("a cluster whose keys are in no backup is warned of that", async () => {
@@ -174,6 +197,15 @@ test("on a phone, who revoked a key and when is found behind any number of newer
   await page.getByLabel("Find entries").fill("REVOKE");
   await audit.getByText("sweep-resume").first().waitFor({ state: "detached" });
   assert.match(await audit.innerText(), /admin\s+revoke\s+version 2.*admin\s+revoke\s+version 1/s);
+  await page.getByLabel("Find entries").fill("version 1");
+  await audit.getByText("version 2").first().waitFor({ state: "detached" });
+  assert.match(await audit.innerText(), /revoke\s+version 1/);
+  await page.getByLabel("Find entries").fill(revokedAt);
+  await audit.getByText("version 2").first().waitFor();
+
+  await page.locator("#tenants").getByRole("link", { name: "initech" }).click();
+  const top = (await page.locator("#job h2", { hasText: "initech" }).boundingBox())?.y ?? -1;
+  assert.ok(top >= 0 && top < 740);
 });
 
 test("a key's fingerprint leads to its tenant, its usage and what was exposed", async () => {
@@ -182,9 +214,11 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   await page.locator("#found-key", { hasText: "version 2 of acme" }).getByRole("link").click();
   await page.getByRole("button", { name: "Count its objects" }).click();
   await page.locator("#data").getByText("Quota: none").waitFor();
+  let downloads = 0;
+  page.on("download", () => downloads++);
   const [download] = await Promise.all([
     page.waitForEvent("download"),
-    page.getByRole("button", { name: "exposed objects" }).click(),
+    page.getByRole("button", { name: "exposed objects" }).dblclick(),
   ]);
   /** @param {string} lines */
   const keys = (lines) =>
@@ -195,6 +229,9 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   const saved = keys(readFileSync(await download.path(), "utf8"));
   assert.ok(saved.length >= 600);
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
+  await page.getByLabel("Find a tenant").fill("0".repeat(32));
+  await page.getByText("has that fingerprint").waitFor();
+  assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-job-2.jsonl"]);
 });
 
 test("on a phone a blocked job comes first, and a name finds its own tenant", async () => {
@@ -236,6 +273,34 @@ test("a deleted tenant keeps its own audit when its name is used again", async (
   await page.getByText("This tenant is deleted").waitFor();
   await page.locator("#audit code").getByText("keyfall audit list 'globex (deleted").waitFor();
   assert.match(await page.locator("#audit").innerText(), /delete-tenant/);
+  await page.getByLabel("Find a tenant").fill("globex");
+  await page.locator("#tenants").getByRole("link", { name: "globex (deleted" }).waitFor();
+  await page.goBack();
+  await page.getByText("This tenant is deleted").waitFor({ state: "detached" });
+});
+
+test("tenants come in pages, and a long name hides no column", async () => {
+  keyfall(`tenant create ${"z".repeat(120)}`);
+  const page = await signIn();
+  await page.getByRole("button", { name: "Next" }).click();
+  await page.locator("#tenants").getByText("zzz").waitFor();
+  assert.ok(await page.locator("#tenants").evaluate((list) => list.scrollWidth <= list.clientWidth));
+});
+
+test("of a thousand nodes, those come first that need a look", async () => {
+  const page = await signIn();
+  await page.route("**/v1/nodes", async (route) => {
+    const healthy = { ...(await (await route.fetch()).json()).at(-1), foreground_p99_us: 0, groups_unfilled: 0 };
+    const json = Array.from({ length: 997 }, (_, index) => ({ ...healthy, name: `node-${index}` }));
+    json.push({ ...healthy, name: "stalling", foreground_p99_us: 1_800_000 });
+    json.push({ ...healthy, name: "frozen", silent_s: 4, settled: false }, { ...healthy, name: "dead", up: false });
+    await route.fulfill({ json });
+  });
+  await page.getByText("Not shown: 991 up").waitFor();
+  assert.match(await page.locator("#nodes").innerText(), /^frozen\s+silent 4 s\s+dead\s+down.*stalling\s+p99 1800 ms/s);
+  await page.getByLabel("Find a node").fill("node-996");
+  await page.locator("#nodes").getByText("node-996").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("the figures of a frozen key node are marked as old, wherever the page is scrolled", async (t) => {
@@ -260,6 +325,7 @@ test("so are those of a key node that has no leader, or is dead", async () => {
   keyfall("dev stop key-3 --kill --dir .");
   const warning = page.getByText("These figures are old");
   await warning.waitFor();
+  for (const each of [page, await signIn()]) await each.getByText("Start those that are down").waitFor();
   keyfall("dev start key-2 --no-wait --dir .");
   keyfall("dev start key-3 --dir .");
   await warning.waitFor({ state: "hidden" });

@@ -50,13 +50,21 @@ interface TenantStatus {
   bytes_done: number;
   bytes_per_s: number;
   seconds_left: number | null;
-  foreground_p99_us: number;
   nodes_clean: number;
   nodes_total: number;
   nodes_unknown: number;
   deletion: Deletion;
-  nodes: { node: string; clean: boolean; unknown: boolean; bytes_left: number }[];
+  nodes: NodeSweep[];
   blockers: Blocker[];
+}
+
+interface NodeSweep {
+  node: string;
+  clean: boolean;
+  unknown: boolean;
+  bytes_left: number;
+  bytes_per_s: number;
+  seconds_left: number | null;
 }
 
 interface NodeInfo {
@@ -66,15 +74,19 @@ interface NodeInfo {
   zone: string;
   state: string;
   up: boolean;
+  settled: boolean;
   silent_s: number;
   groups_unfilled: number;
   stored_bytes: number;
+  foreground_p99_us: number;
+  troubles: Record<string, string>;
   blockers: Blocker[];
 }
 
 interface KeyInfo {
   version: number;
   state: "active" | "retired" | "revoked" | "destroyed";
+  fingerprint: string;
   created_at: string;
   revoked_at: string | null;
   revoked_by: string | null;
@@ -105,8 +117,39 @@ interface AuditPage {
 }
 
 interface Sample {
-  timeMs: number;
-  value: number;
+  from: string;
+  until: string;
+  measured_ms: number;
+  bytes: number;
+  read_p99_us: number | null;
+  write_p99_us: number | null;
+}
+
+interface WorstWindow {
+  p99_us: number;
+  until: string;
+}
+
+interface JobLatency {
+  worst_read: WorstWindow | null;
+  worst_write: WorstWindow | null;
+  measured_s: number;
+  over_target_s: number;
+  unmeasured_s: number;
+}
+
+interface Timeline {
+  job: number | null;
+  from: string | null;
+  until: string | null;
+  latency: JobLatency;
+  samples: Sample[];
+}
+
+interface Health {
+  name: string;
+  ready: boolean;
+  trouble: string | null;
 }
 
 interface Usage {
@@ -124,4 +167,19 @@ interface ExposurePage {
 interface FoundKey {
   tenant: string;
   key: KeyInfo;
+}
+
+// What the page's charts are drawn from.
+
+interface Scale {
+  ticks: number[];
+  share: (value: number) => number;
+}
+
+interface Chart {
+  title: string;
+  format: (value: number) => string;
+  scale: (most: number) => Scale;
+  series: { name: string; tone: Tone; value: (sample: Sample) => number | null }[];
+  limit?: number;
 }

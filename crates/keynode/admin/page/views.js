@@ -1,8 +1,11 @@
 // Each function shows one answer of the API.
 
-import { badge, bytes, duration, element, quoted, show, table, time, withCommands } from "./dom.js";
+import { badge, bytes, byId, counted, duration, element, quoted, show, table, time, withCommands } from "./dom.js";
 
 const TENANTS_SHOWN = 15;
+const SLOWEST_SHOWN = 3;
+const ALERTS_OF_A_KIND = 3;
+const SUBJECTS_SHOWN = 10;
 /** These only say that the job is not finished. */
 const ROUTINE_BLOCKERS = ["sweeping", "surveying"];
 /** @type {Record<Phase, Tone>} */
@@ -17,6 +20,9 @@ const PHASE_TONES = {
 /** @type {Record<KeyInfo["state"], Tone>} */
 const KEY_TONES = { active: "good", retired: "muted", revoked: "bad", destroyed: "muted" };
 
+/** @param {string} text */
+export const isFingerprint = (text) => /^[\da-f]{32}$/i.test(text);
+
 /** @param {Phase} phase */
 export const isOpen = (phase) => phase !== "idle" && phase !== "done";
 
@@ -29,7 +35,9 @@ export const isBlocked = ({ blockers }) => blockers.some(({ kind }) => !ROUTINE_
 /** @type {(tenant: {phase: Phase, deletion: Deletion}, paused: boolean) => HTMLElement} */
 function phaseBadge(tenant, paused) {
   if (tenant.deletion) return isBusy(tenant) ? badge("being deleted", "bad") : badge("deleted", "muted");
-  return paused ? badge("paused", "warn") : badge(tenant.phase, PHASE_TONES[tenant.phase]);
+  return paused && tenant.phase === "sweeping"
+    ? badge("paused", "warn")
+    : badge(tenant.phase, PHASE_TONES[tenant.phase]);
 }
 
 /** @type {(tenant: string, chosen?: string) => HTMLElement} */
@@ -39,22 +47,33 @@ const tenantLink = (tenant, chosen) =>
 /** @type {(known: number, nodesUnknown: number) => string} */
 function amountLeft(known, nodesUnknown) {
   if (nodesUnknown === 0) return bytes(known);
-  return `${known ? `${bytes(known)}, and ` : ""}unknown on ${nodesUnknown} node${nodesUnknown === 1 ? "" : "s"}`;
+  return `${known ? `${bytes(known)}, and ` : ""}unknown on ${counted(nodesUnknown, "node")}`;
+}
+
+/** @param {Blocker[]} blockers */
+function subjectsOf(blockers) {
+  const all = [...new Set(blockers.flatMap(({ node, object }) => node ?? object ?? []))];
+  const more = all.length > SUBJECTS_SHOWN ? ` and ${all.length - SUBJECTS_SHOWN} more` : "";
+  return all.slice(0, SUBJECTS_SHOWN).join(", ") + more;
+}
+
+/** @type {(alike: Blocker[], advice: string) => HTMLElement} */
+function alertFor(alike, advice) {
+  const label = element("strong", {}, [alike[0]?.kind, subjectsOf(alike)].filter(Boolean).join(": "));
+  return element("p", { className: "alert" }, label, element("br", {}), ...withCommands(advice));
 }
 
 /**
- * One alert for each piece of advice, naming every node or object that it concerns.
+ * One alert for each piece of advice, but only a few of each kind, since a whole zone may be down.
  * @param {Blocker[]} blockers
  */
-function alerts(blockers) {
-  const groups = Map.groupBy(
-    blockers.filter(({ kind }) => !ROUTINE_BLOCKERS.includes(kind)),
-    ({ advice }) => advice,
-  );
-  return [...groups].map(([advice, alike]) => {
-    const subjects = alike.flatMap(({ node, object }) => node ?? object ?? []).join(", ");
-    const label = element("strong", {}, [alike[0]?.kind, subjects].filter(Boolean).join(": "));
-    return element("p", { className: "alert" }, label, element("br", {}), ...withCommands(advice));
+export function alerts(blockers) {
+  const unusual = blockers.filter(({ kind }) => !ROUTINE_BLOCKERS.includes(kind));
+  return [...Map.groupBy(unusual, ({ kind }) => kind).values()].flatMap((ofKind) => {
+    const groups = [...Map.groupBy(ofKind, ({ advice }) => advice)];
+    const rest = groups.length > ALERTS_OF_A_KIND ? groups.splice(1).flatMap(([, alike]) => alike) : [];
+    if (rest.length) groups.push(["`keyfall status` and `keyfall node list` have the advice for each.", rest]);
+    return groups.map(([advice, alike]) => alertFor(alike, advice));
   });
 }
 
@@ -75,7 +94,7 @@ export function showAttention(cluster, jobs, openJobs) {
         ...alerts,
       ),
     );
-  const more = openJobs > jobs.length ? `and ${openJobs - jobs.length} more open jobs` : "";
+  const more = openJobs > jobs.length ? `and ${counted(openJobs - jobs.length, "more open job")}` : "";
   const card = element("div", { className: "card" }, ...parts, element("span", { className: "muted" }, more));
   const problems = cluster ? [...cluster.problems, ...cluster.warnings] : [];
   show("attention", ...(parts.length ? [card] : []), ...alerts(problems));
@@ -118,46 +137,42 @@ export function showCluster(s) {
   );
 }
 
-/** @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined, isKeyFound: boolean) => void} */
-export function showTenants(tenants, filter, chosen, isKeyFound) {
+/**
+ * Returns the page that it shows, which is the last if there are too few.
+ * @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined, page: number) => number}
+ */
+export function showTenants(tenants, filter, chosen, page) {
   const wanted = filter.trim().toLowerCase();
   const isExact = (/** @type {TenantSummary} */ { tenant }) => Number(tenant.toLowerCase() === wanted);
   const found = tenants
     .filter(({ tenant }) => tenant.toLowerCase().includes(wanted))
     .sort((a, b) => isExact(b) - isExact(a));
-  if (isKeyFound && found.length === 0) return show("tenants");
+  const first = Math.max(0, Math.min(page, Math.ceil(found.length / TENANTS_SHOWN) - 1)) * TENANTS_SHOWN;
   const rows = found
-    .slice(0, TENANTS_SHOWN)
+    .slice(first, first + TENANTS_SHOWN)
     .map((one) => [tenantLink(one.tenant, chosen), String(one.active_version || ""), phaseBadge(one, one.paused)]);
   const none = tenants.length ? "No tenant has such a name." : "None yet. Run keyfall tenant create NAME.";
-  const more = found.length > rows.length ? `and ${found.length - rows.length} more` : "";
-  show("tenants", table(["Name", "Active key", "Job"], rows, none), element("span", { className: "muted" }, more));
+  show("tenants", table(["Name", "Active key", "Job"], rows, isFingerprint(wanted) ? "" : none));
+  show("tenants-shown", `${first + 1} to ${first + rows.length} of ${found.length}`);
+  byId("tenant-pages").hidden = found.length <= TENANTS_SHOWN;
+  byId("tenants-previous").toggleAttribute("disabled", first === 0);
+  byId("tenants-next").toggleAttribute("disabled", first + rows.length === found.length);
+  return first / TENANTS_SHOWN;
 }
 
-/** @type {(node: NodeInfo, sweep: TenantStatus["nodes"][0] | undefined) => [string, Tone]} */
-function nodeState(node, sweep) {
-  if (node.state === "evicted") return ["evicted", "muted"];
-  if (!node.up) return [`down ${duration(node.silent_s)}`, "bad"];
-  if (node.state !== "member") return [node.state, "warn"];
-  if (node.groups_unfilled) return ["refilling", "warn"];
-  if (node.kind !== "storage") return [node.kind === "key-voter" ? "voter" : "learner", "good"];
-  if (sweep?.unknown) return ["unknown", "warn"];
-  if (sweep) return sweep.clean ? ["clean", "good"] : [`${bytes(sweep.bytes_left)} left`, "busy"];
-  return [bytes(node.stored_bytes), "good"];
+/** @param {TenantStatus} s */
+function timeLeft(s) {
+  if (s.seconds_left !== null) return `, about ${duration(s.seconds_left)} to go`;
+  const longest = Math.max(0, ...s.nodes.map((node) => node.seconds_left ?? 0));
+  return longest ? `, about ${duration(longest)} to go on the nodes that are sweeping` : "";
 }
 
-/** @type {(nodes: NodeInfo[], job: TenantStatus | undefined) => void} */
-export function showNodes(nodes, job) {
-  const sweeps = new Map(job && isOpen(job.phase) ? job.nodes.map((sweep) => [sweep.node, sweep]) : []);
-  show(
-    "nodes",
-    ...nodes.map((node) => {
-      const [state, tone] = nodeState(node, sweeps.get(node.name));
-      const title = `${node.address}, zone ${node.zone}`;
-      return element("div", { className: `node ${tone}`, title }, element("strong", {}, node.name), state);
-    }),
-  );
-  show("node-blockers", ...alerts(nodes.flatMap((node) => node.blockers)));
+/** @param {TenantStatus} status */
+function slowestSentence({ nodes, blockers }) {
+  const down = new Set(blockers.filter(({ kind }) => kind === "node-down").map(({ node }) => node));
+  const slowest = nodes.filter((it) => it.bytes_left > 0 && !down.has(it.node)).slice(0, SLOWEST_SHOWN);
+  const paces = slowest.map((it) => `${it.node} (${bytes(it.bytes_left)} at ${bytes(it.bytes_per_s)}/s)`);
+  return paces.length ? `Slowest: ${paces.join(", ")}.` : "";
 }
 
 /** @param {TenantStatus} s */
@@ -167,7 +182,6 @@ function jobSentence(s) {
   if (s.deletion && s.phase === "sweeping") return `Its data is being removed from the disks. Left: ${left}.`;
   if (s.deletion && s.phase === "done") return "This tenant is deleted, and all its keys are destroyed.";
   const revoked = `version${s.revoked_versions.length === 1 ? "" : "s"} ${s.revoked_versions.join(", ")}`;
-  const toGo = s.seconds_left === null ? "" : `, about ${duration(s.seconds_left)} to go`;
   const onlyWaits = s.blockers.length > 0 && s.blockers.every(({ kind }) => kind === "node-down");
   const doing = onlyWaits ? "Waiting for nodes that are down, which may hold" : "Rewriting";
   const destruction =
@@ -178,7 +192,7 @@ function jobSentence(s) {
     idle: `No key has been revoked. After a leak: \`keyfall reprotect ${name}\``,
     sweeping:
       `${s.steering.paused ? "Paused in rewriting" : doing} the data under ${revoked}. ` +
-      `Done: ${bytes(s.bytes_done)}. Left: ${left}${toGo}. ` +
+      `Done: ${bytes(s.bytes_done)}. Left: ${left}${timeLeft(s)}. ` +
       `${s.nodes_clean} of ${s.nodes_total} nodes are clean.`,
     verifying: "The disks are clean. The catalog is confirming every chunk.",
     proven:
@@ -205,7 +219,11 @@ export function showJob(s, now, isShownAbove) {
     parts.push(
       element("progress", { max: Math.max(1, whole), value: s.bytes_done }),
       element("p", { className: s.deadline_at_risk ? "bad" : "muted" }, deadline + limited),
+      element("p", {}, s.steering.paused ? "" : slowestSentence(s)),
     );
+  } else if (s.steering.paused && !s.deletion) {
+    const advice = `Its next sweep would be paused. To allow it: \`keyfall sweep resume ${quoted(s.tenant)}\``;
+    parts.push(element("p", { className: "warn" }, ...withCommands(advice)));
   }
   show("job", ...parts);
   // Those of the first open jobs are at the top of the page already.
@@ -218,12 +236,13 @@ export function showKeys(keys) {
     .map((key, index) => [
       String(key.version),
       badge(key.state, KEY_TONES[key.state]),
+      element("code", { className: "fingerprint" }, key.fingerprint),
       // A version retires when the next is made.
       time(key.destroyed_at ?? key.revoked_at ?? (keys[index + 1] ?? key).created_at),
       key.revoked_at ? [time(key.revoked_at), key.revoked_by ?? []].flat().join(" by ") : "",
     ])
     .toReversed();
-  show("keys", table(["Version", "State", "Since (UTC)", "Revoked (UTC)"], rows, "None."));
+  show("keys", table(["Version", "State", "Fingerprint", "Since (UTC)", "Revoked (UTC)"], rows, "None."));
 }
 
 /** @type {(all: CertificateSummary[], save: (certificate: CertificateSummary, html: boolean) => void) => void} */
@@ -236,7 +255,9 @@ export function showCertificates(all, save) {
       {},
       time(certificate.destroyed_at),
       " ",
-      certificate.disks_outstanding ? badge(`${certificate.disks_outstanding} disks outstanding`, "warn") : "",
+      certificate.disks_outstanding
+        ? badge(`${counted(certificate.disks_outstanding, "disk")} outstanding`, "warn")
+        : "",
     ),
     element(
       "span",
@@ -248,8 +269,8 @@ export function showCertificates(all, save) {
   show("certificates", table(["No.", "Versions", "Destroyed (UTC)", "Save"], rows, "No key has been destroyed."));
 }
 
-/** @type {(newest: AuditEntry[], tenant: string, hasArchive: boolean) => void} */
-export function showAudit(newest, tenant, hasArchive) {
+/** @type {(newest: AuditEntry[], tenant: string, hasArchive: boolean, isSearch: boolean) => void} */
+export function showAudit(newest, tenant, hasArchive, isSearch) {
   const command = `keyfall audit list ${quoted(tenant)}`;
   const advice = hasArchive
     ? `For all that the cluster has: \`${command}\`. Older entries are in the archive: add \`--archive DIR\``
@@ -264,14 +285,18 @@ export function showAudit(newest, tenant, hasArchive) {
   ]);
   show(
     "audit",
-    table(["Time (UTC)", "Actor", "Action", "Key", "", "Detail"], rows, "No entries in the cluster."),
+    table(
+      ["Time (UTC)", "Actor", "Action", "Key", "", "Detail"],
+      rows,
+      isSearch ? "No entry matches." : "No entries in the cluster.",
+    ),
     element("p", { className: "muted" }, ...withCommands(advice)),
   );
 }
 
-/** @param {FoundKey | undefined} found */
-export function showFoundKey(found) {
-  if (!found) return show("found-key");
+/** @type {(found: FoundKey | undefined, wasSought: boolean) => void} */
+export function showFoundKey(found, wasSought) {
+  if (!found) return show("found-key", wasSought ? "No key that this token may see has that fingerprint." : "");
   const { version, state } = found.key;
   show("found-key", element("p", {}, `That is version ${version} of `, tenantLink(found.tenant), `. It is ${state}.`));
 }

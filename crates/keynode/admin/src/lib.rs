@@ -3,6 +3,7 @@
 //! Every node serves `/healthz`, `/readyz` and `/metrics`. A key node also serves the status page
 //! and, to holders of an admin token, the API under `/v1`, which `openapi.yaml` describes. The API
 //! decides nothing: it passes each request to control's leader, the key service or the audit.
+//! The voter that leads control also sends its events to the webhook.
 
 mod api;
 mod disks;
@@ -12,6 +13,7 @@ mod page;
 pub mod printable;
 mod probes;
 mod tokens;
+mod webhook;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +31,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use api::bodies;
+pub use api::webhook::{NewWebhook, WebhookCredentials, WebhookInfo};
 pub use metrics::LOG_LINES_DROPPED;
 pub use probes::{Health, trust_fingerprint};
 pub use tokens::Admins;
@@ -67,6 +70,7 @@ pub struct Admin {
     node: Arc<Node>,
     _serving: AbortOnDropHandle<()>,
     keeping_tokens: OnceLock<AbortOnDropHandle<()>>,
+    delivering_events: OnceLock<AbortOnDropHandle<()>>,
 }
 
 impl Admin {
@@ -99,6 +103,7 @@ impl Admin {
             node,
             _serving: AbortOnDropHandle::new(serving),
             keeping_tokens: OnceLock::new(),
+            delivering_events: OnceLock::new(),
         })
     }
 
@@ -127,6 +132,10 @@ impl Admin {
         if let Some(path) = self.node.tokens.clone() {
             let keeping = tokens::keep_file_current(path, member.clone());
             self.keeping_tokens.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(keeping)));
+        }
+        if member.is_key_voter() {
+            let delivering = webhook::keep_delivering(self.node.net.clone(), member.clone());
+            self.delivering_events.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(delivering)));
         }
         self.node.member.get_or_init(|| member);
     }

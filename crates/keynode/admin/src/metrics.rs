@@ -24,8 +24,13 @@ use crate::Node;
 /// Set by whoever starts the log, of which a process has only one.
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
-/// Alerts use these, so they have a series even while the status has none of them.
-const ALERTED_PROBLEMS: [&str; 10] = [
+/// Each has an alert of its own, and so a series even while the status lacks it. One further alert
+/// covers every other kind.
+const ALERTED_PROBLEMS: &[&str] = &[
+    "key-lost",
+    "range-lost",
+    "folder-waits",
+    "webhook-failing",
     "node-limping",
     "no-quorum",
     "names-withheld",
@@ -152,7 +157,7 @@ async fn describe_problems(registry: &mut Registry, member: &Member) {
     }
     let family = Family::<[(&str, String); 1], Gauge>::default();
     for kind in ALERTED_PROBLEMS {
-        family.get_or_create(&[("kind", kind.into())]).set(0);
+        family.get_or_create(&[("kind", kind.to_string())]).set(0);
     }
     for problem in status.problems.into_iter().chain(status.warnings) {
         family.get_or_create(&[("kind", problem.kind)]).inc();
@@ -184,4 +189,24 @@ fn describe_cluster(registry: &mut Registry, view: &ClusterView) {
         deadlines.len(),
     );
     gauge(registry, "cluster_jobs_overdue", "Open jobs that are past their deadline", overdue);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The kinds that the alerts compare with by this operator.
+    fn kinds(operator: &str) -> BTreeSet<&'static str> {
+        let start = format!("keyfall_cluster_problems{{kind{operator}\"");
+        let rests = include_str!("../../../../deploy/alerts.yaml").split(&start).skip(1);
+        rests.flat_map(|rest| rest.split_once('"').unwrap().0.split('|')).collect()
+    }
+
+    #[test]
+    fn every_kind_of_problem_has_its_own_alert_or_the_one_for_all_others() {
+        assert_eq!(kinds("="), ALERTED_PROBLEMS.iter().copied().collect());
+        assert_eq!(kinds("!~"), kinds("="), "KeyfallOtherProblem must leave out exactly these");
+    }
 }

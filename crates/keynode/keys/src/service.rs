@@ -21,6 +21,7 @@ use keyfall_proto::keys::{
     MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, Purpose, RotateRootKey,
     Secret, ShareKeys, Sharers, SharesReply, Unwrap, UnwrapPath, UnwrapReply,
 };
+use keyfall_proto::operator::WebhookSecret;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::{KeyVersion, Revision, TenantId};
@@ -114,6 +115,7 @@ impl KeyService {
         });
         self.on(net, async |keys, caller, asked: ShareKeys| keys.share(caller, asked).await);
         self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
+        self.on(net, async |keys, _, asked: WebhookSecret| keys.webhook_secret(asked).await);
         // An evicted node needs it too, until it has offered its copies and erased its disk.
         let keys = self.clone();
         net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
@@ -313,13 +315,27 @@ impl KeyService {
         let view = self.leased_view()?;
         let access_key =
             view.access_keys.get(&asked.access_key).ok_or(KeyError::NoSuchAccessKey)?;
-        let (tenant, first) = CREDENTIAL_KEY;
-        let version = access_key.credential_version.unwrap_or(first);
-        let fingerprint = view.cluster_key((tenant, version)).ok_or(KeyError::NoSuchAccessKey)?;
-        let held = self.key(KeyName { tenant, version, fingerprint }).await?;
+        let version = access_key.credential_version.unwrap_or(CREDENTIAL_KEY.1);
+        let held = self.credential_key(&view, version).await?;
         // Reading the key may have taken a while.
         self.leased_view()?.access_keys.get(&asked.access_key).ok_or(KeyError::NoSuchAccessKey)?;
         Ok(Secret(derive_secret(&held.material, &asked.access_key, &access_key.salt)))
+    }
+
+    async fn webhook_secret(&self, asked: WebhookSecret) -> Result<Secret, KeyError> {
+        let held = self.credential_key(&*self.leased_view()?, asked.credential_version).await?;
+        // No access key has this name.
+        Ok(Secret(derive_secret(&held.material, "the webhook", &asked.salt)))
+    }
+
+    async fn credential_key(
+        &self,
+        view: &ClusterView,
+        version: keyfall_types::KeyVersion,
+    ) -> Result<Arc<HeldKey>, KeyError> {
+        let tenant = CREDENTIAL_KEY.0;
+        let fingerprint = view.cluster_key((tenant, version)).ok_or(KeyError::NoSuchAccessKey)?;
+        self.key(KeyName { tenant, version, fingerprint }).await
     }
 
     fn leased_view(&self) -> Result<Arc<ClusterView>, KeyError> {

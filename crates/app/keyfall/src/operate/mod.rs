@@ -14,6 +14,7 @@ pub mod exposure;
 mod find_key;
 pub mod import;
 pub mod key;
+mod latency;
 pub mod node;
 mod progress;
 mod prune;
@@ -24,6 +25,7 @@ pub mod status;
 pub mod sweep;
 pub mod tenant;
 mod tenants_arg;
+pub mod webhook;
 mod write_off;
 
 use std::path::PathBuf;

@@ -10,7 +10,7 @@ use keyfall_types::Timestamp;
 
 use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
-use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
+use super::{Session, TenantsArg, certificate, dry_run, key, latency, patiently, status, versions};
 use crate::client::Api;
 use crate::exit;
 use crate::output::{self, Output, bytes};
@@ -186,7 +186,9 @@ pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<(
     ensure!(done.certificate.is_some(), "{tenant} is deleted. {}", status::CERTIFICATE_LOST);
     let signed =
         patiently(async || certificate::fetch(api, tenant, done.certificate).await).await?;
-    certificate::report(&signed, out)
+    certificate::report(&signed, out)?;
+    eprintln!("{}", latency::lines(&done.latency).join("\n"));
+    Ok(())
 }
 
 /// Someone cancelled the destruction, or scheduled it for later.
@@ -215,7 +217,7 @@ fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
 
 async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
     let ours: BTreeSet<_> = changes.iter().map(|change| &change.tenant).collect();
-    let mut progress = ProgressDisplay::new();
+    let (mut progress, mut last_to_end) = (ProgressDisplay::new(), None);
     let finished = loop {
         let mut tenants: Vec<TenantSummary> = patiently(async || api.get("/tenants").await).await?;
         tenants.retain(|summary| ours.contains(&summary.tenant));
@@ -233,6 +235,7 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
         let lines = [vec![status::headline(&slowest)], status::details(&slowest)].concat();
         let state = status::obstacles(&slowest).count().to_string();
         progress.show(&title, (done as u64, open.len() as u64), &lines, state);
+        last_to_end = Some(slowest.tenant);
         progress.pause().await;
     };
     drop(progress);
@@ -242,6 +245,12 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
     out.report(&finished, || {
         output::table(["TENANT", "ACTIVE", "CERTIFICATE"], finished.iter().map(row))
     })?;
+    // p99 is of all tenants' clients, so the longest job speaks for all.
+    if let Some(tenant) = last_to_end
+        && let Ok(status) = status::of(api, &tenant).await
+    {
+        eprintln!("{}", latency::lines(&status.latency).join("\n"));
+    }
     eprintln!("For the evidence: keyfall certificate show TENANT");
     Ok(())
 }

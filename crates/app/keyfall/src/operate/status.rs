@@ -12,6 +12,7 @@ use keyfall_types::Timestamp;
 use serde_json::json;
 
 use super::blockers::describe;
+use super::latency::{self, milliseconds};
 use super::{Session, tenant, versions};
 use crate::client::{Api, Refused, tenant_path};
 use crate::output::{self, Output, bytes, duration};
@@ -112,10 +113,6 @@ fn cluster(s: &ClusterStatus) -> String {
     lines.join("\n")
 }
 
-fn milliseconds(microseconds: u32) -> String {
-    format!("{:.1} ms", f64::from(microseconds) / 1000.0)
-}
-
 pub const CERTIFICATE_LOST: &str =
     "Its certificate is newer than the backup that control was restored from, and is gone.";
 
@@ -145,7 +142,7 @@ fn only_waits_for_nodes(status: &TenantStatus) -> bool {
 
 /// The blockers that need an operator. The others only say that the job is not finished.
 pub fn obstacles(status: &TenantStatus) -> impl Iterator<Item = &Blocker> {
-    status.blockers.iter().filter(|blocker| !matches!(&*blocker.kind, "sweeping" | "surveying"))
+    status.blockers.iter().filter(|blocker| !blocker.is_routine())
 }
 
 pub fn details(s: &TenantStatus) -> Vec<String> {
@@ -179,6 +176,9 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
             vec![format!("{} copies rewritten, {}", s.copies_done, bytes(s.bytes_done))]
         }
     };
+    if s.latency.measured_s > 0 {
+        lines.extend(latency::lines(&s.latency));
+    }
     if s.steering.paused && s.phase != Phase::Sweeping {
         lines.push(format!("Sweeps are paused. To allow them: keyfall sweep resume {tenant}"));
     }

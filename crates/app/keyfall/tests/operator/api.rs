@@ -161,6 +161,18 @@ fn path_for(route: &str) -> String {
         .replace("{name}", "dana")
 }
 
+fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
+    check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
+    check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
+    check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
+    check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check("POST", "/v1/webhook/test", Value::Null, 400);
+    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", receiver.local_addr().unwrap());
+    check("POST", "/v1/webhook", json!({ "url": url }), 200);
+    check("DELETE", "/v1/webhook", Value::Null, 200);
+}
+
 #[tokio::test]
 async fn answers_match_the_description() {
     let cluster = Cluster::up(3);
@@ -240,10 +252,7 @@ async fn answers_match_the_description() {
     check("POST", "/v1/revoke", json!({ "tenants": "acme" }), 422);
     check("POST", "/v1/revoke", json!({ "tenants": ["acne"] }), 404);
     check("DELETE", "/v1/tenants/{tenant}/access-keys/{access_key}", Value::Null, 404);
-    check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
-    check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
-    check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
-    check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check_administration(&mut check);
     check("GET", "/v1/s3-endpoints", Value::Null, 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
     check("POST", "/v1/backup", Value::Null, 200);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::api::Http;
@@ -83,4 +84,43 @@ async fn status_says_why_requests_fail() {
         (said.contains("[no-quorum]") && said.contains("[requests-failing storage-1]"))
             .then_some(())
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalls_that_delay_no_renewal_are_in_the_summary_after_a_change_of_leader() {
+    let (cluster, client) = with_objects(1).await;
+    cluster.run("sweep pause acme");
+    cluster.run("reprotect acme --no-wait --yes");
+    let has_spike = |node| {
+        let (_, answer) =
+            Http::to(&cluster, node, true).send("GET", "/v1/tenants/acme/timeline", "");
+        let timeline: Value = serde_json::from_str(&answer).unwrap();
+        // The last sample is not stored yet.
+        let mut stored = timeline["samples"].as_array().unwrap().iter().rev().skip(1);
+        stored.any(|sample| sample["read_p99_us"].as_u64() > Some(150_000))
+    };
+    // No request is under way during a stall, so the node times none as slow.
+    for round in 0.. {
+        for _ in 0..20 {
+            client.get("data", "0", None).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        cluster.signal("storage-1", Signal::STOP);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.signal("storage-1", Signal::CONT);
+        if has_spike("key-1") {
+            break;
+        }
+        assert!(round < 100, "no stall was recorded");
+    }
+    let leader = cluster.json("status")["leader"].as_str().unwrap().to_owned();
+    cluster.dev(&format!("stop {leader} --kill"));
+    let is_named = || number(&cluster.json("status acme")["latency"], "unmeasured_s") > 0;
+    eventually("the gap", || is_named().then_some(()));
+    cluster.dev(&format!("start {leader}"));
+    cluster.run("sweep resume acme");
+    let said =
+        ["worst ten seconds: reads", "no writes", "over the target of 50ms", "no figure for"];
+    assert_says(cluster.try_run("reprotect acme --attach"), 0, &said);
+    assert!(number(&cluster.json("status acme")["latency"]["worst_read"], "p99_us") > 150_000);
 }

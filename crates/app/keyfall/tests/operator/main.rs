@@ -23,6 +23,7 @@ mod roles;
 mod saved_files;
 mod troubles;
 mod volumes;
+mod webhook;
 
 use keyfall_s3_client::Client;
 

@@ -13,6 +13,7 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}",
     "GET /tenants/{tenant}/access-keys",
     "GET /tenants/{tenant}/keys",
+    "GET /tenants/{tenant}/timeline",
     "GET /tenants/{tenant}/usage",
     "GET /tenants/{tenant}/dry-run",
     "GET /tenants/{tenant}/exposure",

@@ -15,6 +15,7 @@ mod keys;
 mod nodes;
 mod rights;
 mod tenants;
+pub mod webhook;
 mod withdrawals;
 mod write_off;
 
@@ -40,6 +41,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         )
         .route("/tenants/{tenant}/access-keys/{access_key}", delete(tenants::revoke_access_key))
         .route("/access-keys/confirm", post(tenants::confirm_access_keys))
+        .route("/tenants/{tenant}/timeline", get(tenants::timeline))
         .route("/tenants/{tenant}/usage", get(tenants::usage))
         .route("/tenants/{tenant}/quota", post(tenants::set_quota))
         .route("/tenants/{tenant}/keys", get(keys::list))
@@ -84,6 +86,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
             "/admin-tokens/{name}",
             get(administration::admin).delete(administration::remove_admin),
         )
+        .route("/webhook", get(webhook::show).post(webhook::set).delete(webhook::remove))
+        .route("/webhook/test", post(webhook::test))
         .route("/pki-steps", post(administration::record_pki_step))
         .fallback(error::no_such_route)
         .layer(middleware::from_fn(withdrawals::warn_if_unstored))

@@ -39,7 +39,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         // Only `attach` is for viewers.
         ("GET", ["tenants" | "certificates" | "audit"] | ["audit", "newest"] | ["keys", _])
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
-        ("GET", ["tenants", _])
+        ("GET", ["tenants", _] | ["tenants", _, "timeline"])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])
         | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)

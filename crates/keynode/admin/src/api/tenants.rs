@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
     AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
-    GetMeantStatus, GetTenantStatus, ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus,
-    TenantSummary,
+    GetMeantStatus, GetTenantStatus, GetTimeline, JobTimeline, ListAccessKeys, ListTenants,
+    RevokeAccessKey, TenantStatus, TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
@@ -105,4 +105,12 @@ pub async fn set_quota(
         caller.refuse_before(keyfall_types::FormatVersion::V5)?;
     }
     caller.administer(Administration::SetQuota { tenant, quota }).await
+}
+
+/// Empty during an upgrade from format 4, whose control keeps none.
+pub async fn timeline(caller: Caller, Path(tenant): Path<String>) -> Answer<JobTimeline> {
+    if caller.member()?.view().format < keyfall_types::FormatVersion::V5 {
+        return Ok(Json(JobTimeline::default()));
+    }
+    caller.control(GetTimeline { tenant }).await
 }

@@ -1,0 +1,34 @@
+//! What clients have waited during a job, in words.
+
+use std::time::Duration;
+
+use keyfall_proto::operator::{JobLatency, WorstWindow};
+use keyfall_proto::waits::P99_TARGET;
+
+use crate::output::duration;
+
+pub fn milliseconds(microseconds: u32) -> String {
+    format!("{:.1} ms", f64::from(microseconds) / 1000.0)
+}
+
+pub fn lines(latency: &JobLatency) -> Vec<String> {
+    let JobLatency { worst_read, worst_write, measured_s, over_target_s, unmeasured_s } = *latency;
+    if measured_s == 0 {
+        return vec!["The cluster has no figure for clients' p99 during this job.".into()];
+    }
+    let time = |seconds| duration(Duration::from_secs(seconds));
+    let worst = |kind, window: Option<WorstWindow>| match window {
+        Some(it) => format!("{kind} {} (until {})", milliseconds(it.p99_us), it.until),
+        None => format!("no {kind}"),
+    };
+    let (reads, writes) = (worst("reads", worst_read), worst("writes", worst_write));
+    let mut lines = vec![format!("Clients' p99 in the worst ten seconds: {reads}, {writes}.")];
+    if over_target_s > 0 {
+        let (over, all) = (time(over_target_s), time(measured_s));
+        lines.push(format!("It was over the target of {P99_TARGET:?} for {over} of {all}."));
+    }
+    if unmeasured_s > 0 {
+        lines.push(format!("The cluster has no figure for {} of the job.", time(unmeasured_s)));
+    }
+    lines
+}
