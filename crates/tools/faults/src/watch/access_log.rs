@@ -113,9 +113,12 @@ fn compare(
     is_in_gap: impl Fn(&Gap, &Exchange, SystemTime) -> bool,
 ) -> Compared {
     let (mut found, mut records, mut gaps) = (Compared::default(), HashMap::new(), Vec::new());
+    let mut rest = Vec::new();
     for line in log {
         match line {
             Line::Gap { gap } => gaps.push(gap),
+            // A request gets its id with its answer.
+            Line::Record(record) if record.request_id.is_empty() => rest.push(record),
             Line::Record(record) => {
                 let twin = records.insert(record.request_id.clone(), record);
                 found.faults.extend(twin.map(|twin| format!("has {twin:?} twice")));
@@ -140,7 +143,7 @@ fn compare(
         }
     }
     // Those with a name choose first, since any request may explain one without.
-    let mut rest = Vec::from_iter(records.into_values());
+    rest.extend(records.into_values());
     rest.sort_by_key(|record| record.bucket.is_none());
     for record in rest {
         let take = |left: &mut Vec<&Exchange>| {
@@ -183,7 +186,7 @@ mod tests {
         let record = |id, key, status| json!({ "request_id": id, "operation": "GetObject", "bucket": "b", "key": key, "status": status });
         let time = "2030-01-01T00:00:00.000Z";
         let gap = |node| json!({ "gap": { "node": node, "from": time, "to": time } });
-        let (right, lost) = (record("1", "answered", 200), record("2", "lost", 499));
+        let (right, lost) = (record("1", "answered", 200), record("", "lost", 499));
         for sound in [json!([right]), json!([right, lost]), json!([gap("a")])] {
             assert_eq!(faults(sound), "");
         }
@@ -192,6 +195,7 @@ mod tests {
             (json!([record("1", "answered", 403)]), "} for "),
             (json!([record("1", "lost", 200)]), "} for "),
             (json!([right, right]), "twice"),
+            (json!([right, lost, lost]), "nobody sent"),
             (json!([right, record("2", "answered", 200)]), "nobody sent"),
             (json!([right, lost, record("3", "lost", 200)]), "nobody sent"),
         ] {
