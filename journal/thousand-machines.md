@@ -4,3 +4,5 @@
 Do 995 real machines carry the whole reference load from a young bucket, with garbage collection, through a job in which five nodes and control's leader are killed? The collapse did not show on 300 machines, so no smaller cluster can tell.
 
 Thirty one-core machines rehearse the scripts first, since relays begin at 25 nodes.
+
+**Only 500 machines were to be had.** So the question became: on 495 one-core machines, does 8b37ca8 fail under the whole reference load, and does today's code serve it on the same set?
