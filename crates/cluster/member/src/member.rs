@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     pub outbox: Mutex<Outbox>,
     pub reports: Mutex<Reports>,
     pub observer: Mutex<Observer>,
+    pub most_at_work: Mutex<Option<u32>>,
     pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
     pub acknowledge_now: Notify,
@@ -96,6 +97,7 @@ impl Shared {
             outbox: Mutex::default(),
             reports: Mutex::default(),
             observer: Mutex::default(),
+            most_at_work: Mutex::default(),
             attends_since: watch::Sender::default(),
             renew_now: Notify::new(),
             acknowledge_now: Notify::new(),
@@ -320,6 +322,11 @@ impl Member {
     /// For all of the node's background work.
     pub fn scheduler(&self) -> &Scheduler {
         &self.shared.scheduler
+    }
+
+    /// Control's limit on the gateway's requests, while the cluster is congested.
+    pub fn most_at_work(&self) -> Option<u32> {
+        *self.shared.most_at_work.lock()
     }
 
     /// The node's one registry. Names get the prefix `keyfall_`.

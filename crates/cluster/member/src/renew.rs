@@ -138,7 +138,16 @@ impl Shared {
             return Ok(());
         }
         match reply?.map_err(io::Error::other)? {
-            Grant::Lease { revision, time, steady, common_time, least_time, sweep_bytes_per_s } => {
+            Grant::Lease {
+                revision,
+                time,
+                steady,
+                common_time,
+                least_time,
+                sweep_bytes_per_s,
+                most_at_work,
+            } => {
+                *self.most_at_work.lock() = most_at_work;
                 self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
                 let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
@@ -210,6 +219,7 @@ impl Shared {
         load.foreground_p90_us = self.foreground.recent(window).percentile_us(90);
         load.foreground_p99_us = keyfall_proto::waits::micros(self.foreground.p99_over(window));
         (load.waits, load.stalls) = self.foreground.take_unreported();
+        load.queueing_ms = self.queueing_ms();
         load.observations = self.observations(load.sweep_bytes_per_s);
         load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
         load

@@ -322,6 +322,9 @@ pub struct NodeLoad {
     pub stalls: crate::waits::Histogram,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub meter: SweepMeter,
+    /// How much longer than it must the median probe of its peers took, in the last second.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub queueing_ms: Option<u32>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub backup: Option<crate::operator::KeptBackup>,
 }

@@ -176,6 +176,9 @@ pub enum Grant {
         /// The most that the node may sweep beside clients, until its next lease.
         #[serde(default, with = "keyfall_types::since_v5")]
         sweep_bytes_per_s: Option<u64>,
+        /// The most requests that its gateway may work on, while the cluster is congested.
+        #[serde(default, with = "keyfall_types::since_v5")]
+        most_at_work: Option<u32>,
     },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,

@@ -8,6 +8,7 @@
 //! The first three have no sockets and no clock.
 
 pub mod client_waits;
+mod congestion;
 mod driver;
 mod losses;
 pub mod overrides;

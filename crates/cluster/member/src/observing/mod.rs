@@ -116,6 +116,10 @@ impl Shared {
         outcome
     }
 
+    pub fn queueing_ms(&self) -> Option<u32> {
+        self.observer.lock().waits.queueing().map(|wait| wait.as_millis() as u32)
+    }
+
     pub fn observations(&self, sweep_bytes_per_s: u64) -> Observations {
         let (net, view) = (self.finder().net(), self.view.load());
         let mut observer = self.observer.lock();

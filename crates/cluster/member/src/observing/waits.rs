@@ -21,7 +21,11 @@ pub type Watched = (NodeId, Start);
 pub type Round = BTreeMap<Watched, Option<Duration>>;
 
 #[derive(Default)]
-pub struct Waits(BTreeMap<Watched, Record>);
+pub struct Waits {
+    peers: BTreeMap<Watched, Record>,
+    /// Of the probes that were answered in each of the last second's rounds, with this node's own stalls.
+    answered: VecDeque<Vec<Duration>>,
+}
 
 #[derive(Default)]
 struct Record {
@@ -35,16 +39,18 @@ struct Record {
 
 impl Waits {
     pub fn note(&mut self, mut round: Round) {
-        self.0.retain(|peer, _| round.contains_key(peer));
+        self.peers.retain(|peer, _| round.contains_key(peer));
         for (peer, trip) in &mut round {
-            let record = self.0.entry(*peer).or_default();
+            let record = self.peers.entry(*peer).or_default();
             if let Some(trip) = trip {
                 *trip -= *record.quickest.insert(record.quickest.unwrap_or(*trip).min(*trip));
             }
         }
+        self.answered.push_front(round.values().flatten().copied().collect());
+        self.answered.truncate(ROUNDS_PER_SECOND);
         // What all peers share is this node's own stall.
         let own = round.values().map(|wait| wait.unwrap_or(PROBE_TIMEOUT)).min();
-        for (record, wait) in self.0.values_mut().zip(round.into_values()) {
+        for (record, wait) in self.peers.values_mut().zip(round.into_values()) {
             let wait = wait.zip(own).map(|(wait, own)| wait - own);
             let has_stalled = wait.is_none_or(|wait| wait >= SHORTEST_STALL);
             record.stalled_share +=
@@ -54,8 +60,15 @@ impl Waits {
         }
     }
 
+    /// The median wait of the last second. A peer that is dead or cut off says nothing about queues.
+    pub fn queueing(&self) -> Option<Duration> {
+        let mut waits = Vec::from_iter(self.answered.iter().flatten().copied());
+        waits.sort_unstable();
+        waits.get(waits.len() / 2).copied()
+    }
+
     pub fn report(&self) -> BTreeMap<NodeId, PeerWaits> {
-        self.0.iter().map(|((id, _), record)| (*id, record.report())).collect()
+        self.peers.iter().map(|((id, _), record)| (*id, record.report())).collect()
     }
 }
 
@@ -107,6 +120,21 @@ mod tests {
         }
         let stalled = Vec::from_iter(waits.report().values().map(|peer| peer.stalled_per_mille));
         assert!(matches!(stalled[..], [0, 47..=53]), "{stalled:?}");
+    }
+
+    #[test]
+    fn queueing_is_what_most_probes_wait_beyond_their_distance() {
+        let mut waits = Waits::default();
+        let mut after_a_second_of = |trips: [Option<u64>; 3]| {
+            let peers = (0..).map(|id| (NodeId(id), Start(1)));
+            let round: Round = peers.zip(trips.map(|ms| ms.map(Duration::from_millis))).collect();
+            (0..ROUNDS_PER_SECOND).for_each(|_| waits.note(round.clone()));
+            waits.queueing().map(|wait| wait.as_millis())
+        };
+        assert_eq!(after_a_second_of([Some(1), Some(80), Some(80)]), Some(0));
+        assert_eq!(after_a_second_of([Some(900), Some(80), Some(80)]), Some(0));
+        assert_eq!(after_a_second_of([Some(61), Some(140), Some(140)]), Some(60));
+        assert_eq!(after_a_second_of([Some(1), None, None]), Some(0));
     }
 
     #[test]

@@ -235,6 +235,7 @@ impl Service {
             });
             let common_time = clocks.common_time(&serving, &voters);
             let least_time = self.replica.with(State::least_time);
+            let most_at_work = self.pacing.lock().congestion.most_at_work();
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
                     Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
@@ -245,6 +246,7 @@ impl Service {
                             common_time,
                             least_time,
                             sweep_bytes_per_s: self.sweep_allowance(nodes[index]),
+                            most_at_work,
                         })
                     }
                     Ok(_) => Ok(Grant::Superseded),

@@ -1,4 +1,4 @@
-//! Feeds the leader's record of what clients wait, and the finish line that follows from it.
+//! Feeds the leader's record of what clients wait, and the limits on sweeps and requests.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::service::Service;
 use crate::client_waits::WaitLog;
+use crate::congestion::Congestion;
 use crate::planner::{FinishLine, slow_share};
 use crate::state::{Command, Step};
 
@@ -17,18 +18,21 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub(super) struct Pacing {
     began: Instant,
     pub waits: WaitLog,
+    pub congestion: Congestion,
     line: FinishLine,
 }
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { began: Instant::now(), waits: WaitLog::default(), line: FinishLine::default() }
+        let (waits, congestion, line) = Default::default();
+        Self { began: Instant::now(), waits, congestion, line }
     }
 }
 
 impl Pacing {
     pub fn note(&mut self, node: NodeId, load: &NodeLoad) {
         self.waits.note(node, &load.waits, self.began.elapsed());
+        load.queueing_ms.inspect(|wait_ms| self.congestion.note(node, *wait_ms));
     }
 }
 
@@ -37,9 +41,16 @@ impl Service {
         sleep(LOOK_EVERY).await;
         let state = self.replica.state();
         let (mut line, slow_share, now) = {
-            let Pacing { began, waits, line } = &mut *self.pacing.lock();
+            let Pacing { began, waits, congestion, line } = &mut *self.pacing.lock();
             if !waits.advance(&state.view, began.elapsed()) {
                 return Ok(());
+            }
+            let before = congestion.most_at_work();
+            congestion.advance();
+            match (before, congestion.most_at_work()) {
+                (None, Some(_)) => tracing::warn!("the cluster is overloaded, so it admits less"),
+                (Some(_), None) => tracing::info!("the cluster is no longer overloaded"),
+                _ => {}
             }
             (line.clone(), slow_share(waits.timed()), began.elapsed())
         };
