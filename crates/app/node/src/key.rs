@@ -40,6 +40,7 @@ pub struct KeyParts {
     /// Voters only.
     pub(crate) control: Option<Control>,
     pub(crate) member: Member,
+    pub(crate) ring: KeyRing,
     keys: KeyService,
     _reserve: AbortOnDropHandle<()>,
 }
@@ -101,9 +102,9 @@ impl KeyParts {
         };
         let reserve = reserve.keep_for(member.clone());
         let audit = Audit::start(net.clone(), member.clone(), data, host.memory).await?;
-        let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
+        let keys = KeyService::start(net.clone(), member.clone(), ring.clone(), audit);
         member.start_renewing();
-        Ok(Self { control, member, keys, _reserve: reserve })
+        Ok(Self { control, member, ring, keys, _reserve: reserve })
     }
 
     pub(crate) async fn stop(&self) {

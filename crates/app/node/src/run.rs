@@ -97,6 +97,7 @@ pub(crate) async fn serve(
         net.handle(move |_, AskS3Listener| std::future::ready(answer));
     }
     let member = node.member();
+    let backup = crate::backup::keep_current(&config, &node)?;
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
@@ -118,6 +119,7 @@ pub(crate) async fn serve(
         }
         listener.stop().await;
     }
+    drop(backup);
     node.stop().await;
     tracing::info!("stopped");
     Ok(Exit::Stopped)
@@ -125,7 +127,7 @@ pub(crate) async fn serve(
 
 fn host(start: &Start, pins: &mut Pins, proof: Option<&ProofFolder>) -> Result<Host> {
     let Start { config, identities, net, disks } = *start;
-    let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
+    let root_key = config.root_key.as_ref().map(|key| find_root_key(key, config));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), &[]));
     let folders: &[_] = match config.kind {
         NodeKind::Storage if net.me().is_further_disk() => &[],
@@ -146,16 +148,17 @@ fn host(start: &Start, pins: &mut Pins, proof: Option<&ProofFolder>) -> Result<H
     })
 }
 
-fn find_root_key(path: &Path, data_dir: &Path) -> Result<RootKeyLookup> {
-    if !data_dir.join("keys").try_exists()? {
+fn find_root_key(path: &Path, config: &NodeConfig) -> Result<RootKeyLookup> {
+    let (file, data_dir, kms) = (path.to_owned(), config.data_dir.clone(), config.kms.clone());
+    let find = move || Ok(RootKeyFile::outside(&file, &data_dir)?.with_kms(kms));
+    if !config.data_dir.join("keys").try_exists()? {
         // `keyfall init` makes none, so that none lies in the operator's folder without need.
         if !path.exists() {
             keyfall_keys::create_root_key(path)?;
         }
-        return Ok(Box::pin(std::future::ready(Ok(RootKeyFile::outside(path, data_dir)?))));
+        return Ok(Box::pin(std::future::ready(Ok(find()?))));
     }
-    let (path, data_dir) = (path.to_owned(), data_dir.to_owned());
-    let lookup = tokio::task::spawn_blocking(move || RootKeyFile::outside(&path, &data_dir));
+    let lookup = tokio::task::spawn_blocking(find);
     Ok(Box::pin(async { lookup.await? }))
 }
 

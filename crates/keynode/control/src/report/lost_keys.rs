@@ -1,8 +1,10 @@
 //! Keys that no key node has or that control has forgotten, and keys that turn up elsewhere.
 
+mod backups;
+
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
-use keyfall_proto::operator::{BackupInfo, Blocker, FoundKey, quoted};
+use keyfall_proto::operator::{Blocker, FoundKey, quoted};
 use keyfall_proto::view::LiveKey;
 use keyfall_types::{Fingerprint, NodeId, TenantId};
 
@@ -55,19 +57,7 @@ impl Reporter {
                  `keyfall key destroy {name} --cancel`."
             ))
         }));
-        for backup in state.backup_infos() {
-            let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
-                (true, true) => "holds a destroyed key, and lacks a live one",
-                (true, false) => "holds a destroyed key",
-                (false, true) => "lacks a live key",
-                (false, false) => continue,
-            };
-            let place = quoted(&backup.place);
-            problems.push(Blocker::new("backup-stale", format!(
-                "The backup at {place} {fault}. Run `keyfall backup create` on it again, or if it \
-                 is destroyed, `keyfall backup forget {place}`."
-            )));
-        }
+        problems.extend(self.backup_problems());
         for (id, _) in view.key_nodes().filter(|(_, node)| node.up) {
             let is_low = |load: &&std::sync::Arc<NodeLoad>| {
                 load.stored_bytes > 0 && load.free_bytes < LOW_BYTES.min(load.stored_bytes / 9)
@@ -81,22 +71,6 @@ impl Reporter {
             }
         }
         problems
-    }
-
-    pub(super) fn missing_backup(&self) -> Option<Blocker> {
-        let backups = self.state.backup_infos();
-        let (fault, folder) = match backups.iter().max_by_key(|it| it.finished_at) {
-            Some(BackupInfo { place, finished_at: Some(_), .. }) => {
-                ("No backup has the newest keys", format!("To update {}, run", quoted(place)))
-            }
-            _ => ("The keys have no backup", "Run".into()),
-        };
-        let advice = format!(
-            "{fault}, so the data under them is lost if the key nodes' disks or root keys are. \
-             {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voting \
-             key node's host."
-        );
-        self.state.has_keys_without_backup().then(|| Blocker::new("no-backup", advice))
     }
 
     pub fn unheard_keys(&self, nodes: &[NodeId]) -> Vec<Blocker> {

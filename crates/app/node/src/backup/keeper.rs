@@ -1,0 +1,163 @@
+//! A voter keeps its backup current. It only follows control, so no order ever waits for it.
+
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use keyfall_control::state::Backup;
+use keyfall_disk::{Format, Threads};
+use keyfall_keys::{BackupKey, KeyRing, KeySource, PublicKey};
+use keyfall_member::Member;
+use keyfall_proto::operator::{
+    BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, Order, RecordBackup,
+};
+use keyfall_types::FormatVersion;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::schedule::Schedule;
+use super::{AuditPass, Folder, Updated, belongs_to_a_node, place};
+use crate::{Node, NodeConfig};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const SLOW_AFTER: Duration = Duration::from_secs(30);
+/// Not that of the data directory, so a backup that hangs does not make the node sick.
+const BACKUP_DISK: u8 = 1;
+/// Each renewal of the lease carries it.
+const MAX_CAUSE_CHARS: usize = 1000;
+
+/// `None` unless the node is a voter with a `[backup]` table.
+pub(crate) fn keep_current(
+    config: &NodeConfig,
+    node: &Node,
+) -> Result<Option<AbortOnDropHandle<()>>> {
+    let (Some(backup), Node::Key(parts), Some(control)) = (&config.backup, node, node.control())
+    else {
+        return Ok(None);
+    };
+    // Voters may share a volume whose locks do not reach from one host to another.
+    let dir = backup.dir.join(&config.name);
+    let keeper = Keeper {
+        place: place(config, &dir),
+        dir,
+        node: Arc::new(config.clone()),
+        public_key: backup.public_key,
+        member: parts.member.clone(),
+        ring: parts.ring.clone(),
+        thread: Threads::new("backup", 1, || keyfall_disk::work_for_disk(BACKUP_DISK))?,
+    };
+    Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
+}
+
+struct Keeper {
+    node: Arc<NodeConfig>,
+    dir: PathBuf,
+    place: String,
+    public_key: PublicKey,
+    member: Member,
+    ring: KeyRing,
+    thread: Threads,
+}
+
+impl Keeper {
+    async fn run(self, changes: impl Fn() -> Changes) {
+        // An upgrade can be undone until then, and the earlier release could not read this backup.
+        _ = self.member.watch().wait_for(|view| view.format >= FormatVersion::V5).await;
+        self.report(BackupHealth::Working);
+        let mut schedule = Schedule::new(Instant::now());
+        loop {
+            let (changes, began) = (changes(), Instant::now());
+            if let Some(pass) = schedule.due(changes, began) {
+                let mut update = pin!(self.update(pass));
+                let outcome = match timeout(SLOW_AFTER, &mut update).await {
+                    Ok(outcome) => outcome,
+                    Err(_) => {
+                        if schedule.failures < 2 {
+                            self.report(BackupHealth::Slow);
+                        }
+                        update.await
+                    }
+                };
+                let now = Instant::now();
+                let outcome = outcome.inspect(|_| schedule.note_pass(pass, now));
+                match outcome.and_then(|updated| updated.check_whole()) {
+                    Ok(()) => {
+                        schedule.note_success(changes, began, now);
+                        self.report(BackupHealth::Working);
+                    }
+                    Err(error) => {
+                        schedule.note_failure(now);
+                        self.report_failure(&error, schedule.failures);
+                    }
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn report_failure(&self, error: &anyhow::Error, failures: u32) {
+        let cause = String::from_iter(format!("{error:#}").chars().take(MAX_CAUSE_CHARS));
+        tracing::warn!(place = self.place, cause, "cannot update the backup");
+        // One try may fail only because a new key is still on its way to this node.
+        if failures > 1 {
+            self.report(BackupHealth::Failing(cause));
+        }
+    }
+
+    fn report(&self, health: BackupHealth) {
+        let backup = KeptBackup { place: self.place.clone(), health };
+        self.member.update_load(|load| load.backup = Some(backup));
+    }
+
+    async fn update(&self, pass: AuditPass) -> Result<Updated> {
+        // A restored control may have yet to learn of keys that the folder has.
+        let is_current = self.member.call_control(CheckCurrent).await;
+        is_current.context("control is not ready")?;
+        let (began, node, dir) = (Instant::now(), self.node.clone(), self.dir.clone());
+        let folder = self.apart(async move || lock(&node, dir)).await?;
+        self.record(BackupStep::Begin).await?;
+        let state = self.member.read_control_state().await?;
+        let (ring, key) = (self.ring.clone(), BackupKey::Public(self.public_key));
+        let update = async move || {
+            let backup = Backup::decode(&state)?;
+            Ok((folder.update(backup, KeySource::Ring(&ring), key, pass).await?, folder))
+        };
+        let (updated, _locked) = self.apart(update).await?;
+        if let Some(revision) = updated.revision {
+            self.record(BackupStep::Finish(revision)).await?;
+        }
+        let Updated { keys, erased_keys, .. } = updated;
+        let took_ms = began.elapsed().as_millis() as u64;
+        tracing::info!(place = self.place, keys, erased_keys, took_ms, "updated the backup");
+        Ok(updated)
+    }
+
+    async fn record(&self, step: BackupStep) -> Result<()> {
+        let order = Order::by(format!("key:{}", self.node.name));
+        Ok(self
+            .member
+            .call_control(RecordBackup { order, place: self.place.clone(), step })
+            .await?)
+    }
+
+    /// The folder may hang, and must then hold no thread that the node needs.
+    async fn apart<T: Send + 'static>(
+        &self,
+        work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let run = || {
+            tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(work())
+        };
+        self.thread.handle().spawn_blocking(run).await?
+    }
+}
+
+fn lock(node: &NodeConfig, dir: PathBuf) -> Result<Folder> {
+    // To make it would hide that its volume is not mounted.
+    let parent = dir.parent().expect("the node's name was added");
+    ensure!(parent.is_dir(), "there is no folder {}; mount or make it", parent.display());
+    ensure!(!belongs_to_a_node(&dir, node)?, "keep `backup.dir` apart from data directories");
+    Folder::lock(node, &dir)
+}

@@ -1,0 +1,88 @@
+//! What the operator must know of backups.
+
+use keyfall_proto::operator::{BackupHealth, BackupInfo, Blocker, KeptBackup, quoted};
+use keyfall_types::NodeId;
+
+use super::Reporter;
+
+fn fault(backup: &BackupInfo) -> Option<&'static str> {
+    match (backup.holds_destroyed_keys, backup.lacks_keys) {
+        (true, true) => Some("holds a destroyed key, and lacks a live one"),
+        (true, false) => Some("holds a destroyed key"),
+        (false, true) => Some("lacks a live key"),
+        (false, false) => None,
+    }
+}
+
+impl Reporter {
+    /// Those of the voters that are up.
+    fn kept_backups(&self) -> impl Iterator<Item = (NodeId, &KeptBackup)> {
+        let up = self.state.view.key_nodes().filter(|(_, node)| node.up);
+        up.filter_map(|(id, _)| Some((id, self.loads.get(&id)?.backup.as_ref()?)))
+    }
+
+    /// The voter that will bring this backup up to date unasked.
+    fn working_keeper(&self, backup: &BackupInfo) -> Option<NodeId> {
+        let works =
+            |it: &KeptBackup| it.place == backup.place && it.health == BackupHealth::Working;
+        self.kept_backups().find_map(|(id, kept)| works(kept).then_some(id))
+    }
+
+    pub(super) fn backup_problems(&self) -> Vec<Blocker> {
+        let failing = self.kept_backups().filter_map(|(id, kept)| {
+            let why = match &kept.health {
+                BackupHealth::Working => return None,
+                BackupHealth::Slow => "its update takes too long; check that its volume answers",
+                BackupHealth::Failing(cause) => cause.trim_end_matches('.'),
+            };
+            let place = quoted(&kept.place);
+            let advice = format!(
+                "The backup at {place} is not kept current: {why}. The node goes on trying."
+            );
+            Some(self.on_node(id, "backup-failing", advice))
+        });
+        let stale = self.state.backup_infos().into_iter().filter_map(|backup| {
+            let fault = fault(&backup).filter(|_| self.working_keeper(&backup).is_none())?;
+            let place = quoted(&backup.place);
+            Some(Blocker::new(
+                "backup-stale",
+                format!(
+                    "The backup at {place} {fault}. If a voter keeps it, see to that node and its \
+                 folder. Otherwise run `keyfall backup create` on it again, or if it is destroyed, \
+                 `keyfall backup forget {place}`."
+                ),
+            ))
+        });
+        failing.chain(stale).collect()
+    }
+
+    /// The warnings.
+    pub(in crate::report) fn missing_backup(&self) -> Vec<Blocker> {
+        let backups = self.state.backup_infos();
+        let behind = backups.iter().filter_map(|backup| {
+            let (place, fault) = (quoted(&backup.place), fault(backup)?);
+            let advice = format!("The backup at {place} {fault}. The node is updating it.");
+            Some(self.on_node(self.working_keeper(backup)?, "backup-behind", advice))
+        });
+        self.keys_in_no_backup(&backups).into_iter().chain(behind).collect()
+    }
+
+    fn keys_in_no_backup(&self, backups: &[BackupInfo]) -> Option<Blocker> {
+        let (fault, folder) = match backups.iter().max_by_key(|it| it.finished_at) {
+            Some(BackupInfo { place, finished_at: Some(_), .. }) => {
+                ("No backup has the newest keys", format!("To update {}, run", quoted(place)))
+            }
+            _ => ("The keys have no backup", "Run".into()),
+        };
+        let mut advice = format!(
+            "{fault}, so the data under them is lost if the key nodes' disks or root keys are."
+        );
+        if self.kept_backups().next().is_none() {
+            advice += &format!(
+                " {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voting \
+                 key node's host. A voter with a [backup] table in its config does that by itself."
+            );
+        }
+        self.state.has_keys_without_backup().then(|| Blocker::new("no-backup", advice))
+    }
+}
