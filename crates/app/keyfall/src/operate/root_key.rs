@@ -1,6 +1,6 @@
 //! `keyfall root-key`: the keys that seal each key node's key files.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use keyfall_admin::bodies::RootKeyRotation;
 
 use super::Session;
@@ -20,9 +20,13 @@ pub async fn run(Command::Rotate: Command, session: &Session) -> Result<()> {
     };
     let head = ["NODE", "NEW ROOT KEY'S FINGERPRINT", "KEY FILES"];
     session.out.report(&rotations, || output::table(head, rotations.iter().map(row)))?;
-    ensure!(
-        rotations.iter().all(|rotation| rotation.rotated.is_some()),
-        "some key nodes may still have their old root key; run this again once they are back"
-    );
+    if let Some(failed) = rotations.iter().find(|rotation| rotation.rotated.is_none()) {
+        bail!(
+            "some key nodes may still have their old root key; run this again once the cause is \
+             mended. {}: {}",
+            failed.node,
+            output::list(&failed.error)
+        );
+    }
     Ok(())
 }
