@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get};
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::exposure::{
     ExposedPage, ExposedVersion, Exposure, FindExposureList, ListExposed,
@@ -28,19 +27,15 @@ const LISTS_CACHED: usize = 1024;
 /// Which versions each certificate's list has, so that not every page asks control.
 type Cache = Mutex<HashMap<(TenantId, u64), Exposure>>;
 
-pub fn route() -> MethodRouter {
-    get(page).with_state(Arc::default())
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Asked {
+pub struct Asked {
     serial: Option<u64>,
     #[serde(default)]
     cursor: String,
 }
 
-async fn page(
+pub async fn page(
     caller: Caller,
     State(cache): State<Arc<Cache>>,
     Path(name): Path<String>,

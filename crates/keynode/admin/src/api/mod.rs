@@ -61,7 +61,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/certificates", get(evidence::certificates))
         .route("/audit", get(evidence::audit))
         .route("/audit/newest", get(evidence::newest_audit))
-        .route("/tenants/{tenant}/exposure", exposure::route())
+        .route("/tenants/{tenant}/exposure", get(exposure::page).with_state(Arc::default()))
         .route("/tenants/{tenant}/access-log", get(access_log::of_tenant))
         .route("/access-log", get(access_log::of_strangers))
         .route("/evidence/receipts", post(evidence::receipt))
