@@ -138,25 +138,29 @@ impl Load {
         self.sum(|tick| tick.arrived) as f32 > self.usual_arrivals * UNUSUAL_FROM_TIMES
     }
 
+    fn working(&self) -> u64 {
+        self.sum(|tick| tick.working)
+    }
+
     fn demand(&self) -> u64 {
-        self.sum(|tick| tick.working) + self.waiting
+        self.working() + self.waiting
     }
 
     fn is_crowded(&self) -> bool {
-        self.demand() > ALWAYS_AT_WORK + self.allowed_by_rate()
+        self.demand() > ALWAYS_AT_WORK + self.allowed_by_rate(TARGET)
     }
 
-    fn allowed_by_rate(&self) -> u64 {
-        (self.sum(|tick| tick.admitted) as f32 * TARGET.div_duration_f32(WINDOW)) as u64
+    fn allowed_by_rate(&self, target: Duration) -> u64 {
+        (self.sum(|tick| tick.admitted) as f32 * target.div_duration_f32(WINDOW)) as u64
     }
 
     fn not_working(&self) -> u64 {
-        self.held - self.sum(|tick| tick.working)
+        self.held - self.working()
     }
 
     fn most_held(&self) -> u64 {
         let usual = if self.has_unusual_arrivals() { 0 } else { self.usual_arrivals as u64 };
-        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate() + self.not_working()
+        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate(TARGET) + self.not_working()
     }
 
     fn end_work(&mut self, since_tick: Option<u64>) {
@@ -224,8 +228,7 @@ impl Gate {
         change(its);
         work.inspect(|work| curb.note_work(*work));
         let cap = curb.most_held(its, has_company);
-        if curb.is_on_trial(now) {
-            // Its backlog is no sign of an overload.
+        if curb.explains_backlog(now) {
             loads.all.ticks_of_work = 0.0;
         }
         drop(loads);

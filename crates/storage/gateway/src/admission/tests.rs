@@ -140,8 +140,8 @@ struct Site {
     began: Instant,
     /// What a request takes besides, however few there are, by the second in which it comes.
     delay: fn(u64) -> Duration,
-    /// Whether the cores take from one to three times as long, as beside other programs.
-    is_restless: bool,
+    /// The milliseconds that the cores take in each spell of 300, as beside other programs.
+    spells: [u64; 5],
     /// Whether a client takes any gateway for each request, as behind a load balancer.
     is_balanced: bool,
 }
@@ -156,7 +156,7 @@ impl Site {
             cores: tokio::sync::Semaphore::new(CORES),
             began: Instant::now(),
             delay,
-            is_restless: false,
+            spells: [1; 5],
             is_balanced: false,
         }
     }
@@ -167,7 +167,7 @@ impl Site {
         let _pass = self.gates[nth as usize % self.gates.len()].admit(tenant).await.unwrap();
         let core = self.cores.acquire().await;
         let spell = self.began.elapsed().as_millis() as usize / 300;
-        sleep(ms(if self.is_restless { [2, 1, 3, 2, 3][spell % 5] } else { 1 })).await;
+        sleep(ms(self.spells[spell % 5])).await;
         drop(core);
         sleep((self.delay)(self.began.elapsed().as_secs())).await;
         sent.elapsed()
@@ -212,6 +212,23 @@ async fn a_tenant_that_saturates_the_cluster_keeps_its_rate_and_leaves_a_quiet_o
     }
 }
 
+/// On real cores the p99 is about three times the median, and it is judged over ten seconds.
+#[tokio::test(start_paused = true)]
+async fn a_surge_slows_others_only_until_its_first_requests_have_drained() {
+    for (work_ms, is_balanced) in [(1, false), (1, true), (2, false), (2, true)] {
+        let site = Site { spells: [work_ms; 5], is_balanced, ..Site::new(12, |_| ms(2)) };
+        let surge = async {
+            sleep(ms(1000)).await;
+            site.rate_of_clients(512, 11).await
+        };
+        let (_, mut quiet) = tokio::join!(surge, site.steady(QUIET, 100, 11));
+        quiet.sort();
+        let (median, slow) =
+            (quiet[quiet.len() / 2], quiet.iter().filter(|it| **it > ms(50)).count());
+        assert!(median < ms(17) && slow <= 11, "{slow} slow ones, and a median of {median:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_tenant_whose_requests_are_slow_by_themselves_keeps_over_half_its_rate_beside_another() {
     for delay in [|_| ms(30), |_| ms(100), |_| ms(400)] {
@@ -239,7 +256,7 @@ async fn a_slow_spell_holds_none_of_the_usual_load_back() {
 
 #[tokio::test(start_paused = true)]
 async fn a_curb_holds_on_a_cluster_whose_speed_varies() {
-    let site = Site { is_restless: true, is_balanced: true, ..Site::new(12, |_| ms(2)) };
+    let site = Site { spells: [2, 1, 3, 2, 3], is_balanced: true, ..Site::new(12, |_| ms(2)) };
     let (_, mut quiet) = tokio::join!(site.rate_of_clients(512, 30), site.steady(QUIET, 100, 30));
     quiet.sort();
     let median = quiet[quiet.len() / 2];
