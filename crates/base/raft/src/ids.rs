@@ -45,7 +45,7 @@ impl ReplicaId {
         self.serial / SERIALS_PER_REBUILD
     }
 
-    pub(crate) fn is_founder(self) -> bool {
+    pub fn is_founder(self) -> bool {
         self.serial == 0
     }
 }

@@ -7,6 +7,10 @@ use keyfall_net::requests;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::view::ClusterView;
+
+const NODES_PER_CULPRIT: usize = 4;
+
 /// Comes back as it was sent. It needs no disk and no third node, so a wait is the peer's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe(pub Bytes);
@@ -52,6 +56,26 @@ pub struct Limp {
     pub symptom: Symptom,
     /// It has lasted, and neither load nor the network explains it.
     pub is_sickness: bool,
+}
+
+/// Whether the suspects are too many to have a fault each.
+pub fn have_common_cause(suspects: usize, nodes: usize) -> bool {
+    suspects > (nodes / NODES_PER_CULPRIT).max(1)
+}
+
+impl ClusterView {
+    /// Of the storage nodes that are up: how many limp, and how many there are.
+    pub fn limping_storage(&self) -> (usize, usize) {
+        let up = || self.nodes.keys().filter(|id| self.is_storage(**id) && self.is_up(**id));
+        (up().filter(|id| self.condition(**id).limp.is_some()).count(), up().count())
+    }
+
+    /// Why clients should go to another node. Once most limp, the rest could not take them all.
+    pub fn limp_to_avoid(&self, node: NodeId) -> Option<Limp> {
+        let limp = self.condition(node).limp?;
+        let (limping, all) = self.limping_storage();
+        (!self.is_storage(node) || limping * 2 <= all).then_some(limp)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

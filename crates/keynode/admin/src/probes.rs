@@ -131,7 +131,7 @@ impl Node {
             Err("no lease: control cannot be reached".into())
         } else if member.is_denied_keys() {
             Err("evicted: see `keyfall node list`".into())
-        } else if let Some(limp) = member.view().condition(member.me()).limp {
+        } else if let Some(limp) = member.view().limp_to_avoid(member.me()) {
             Err(format!("limping: {}", limp.symptom.cause()))
         } else {
             Ok(())

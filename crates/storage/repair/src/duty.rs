@@ -61,6 +61,8 @@ pub struct Sources {
     pub restarted: BTreeSet<NodeId>,
     /// The group is moving off a lost member, and does not wait for others that are down.
     pub are_all_that_is_left: bool,
+    /// The fill has got nowhere for [`keyfall_proto::view::Move::PATIENCE`].
+    pub is_overdue: bool,
 }
 
 impl Sources {
@@ -77,8 +79,8 @@ impl Sources {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fill {
     Complete,
-    /// A chunk may be missing, but no node that is up has it. To wait for one that is down would
-    /// keep the group closed, and all its other chunks short of a copy.
+    /// A chunk may be missing, but no node supplies it. To wait for one that is down or failing
+    /// would keep the group closed, and all its other chunks short of a copy.
     InDoubt,
     Unfinished,
 }
@@ -91,6 +93,7 @@ pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     {
         Fill::Complete
     } else if covers_every_write(group, &sources.exhausted)
+        || may_pass_over_one(group, sources)
         || (covers_every_write(group, &sources.copied) || sources.are_all_that_is_left)
             && sources.copied == sources.asked
     {
@@ -98,6 +101,15 @@ pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     } else {
         Fill::Unfinished
     }
+}
+
+/// A member may be up, and yet out of reach or unable to read. Beside a lost member it cannot
+/// acknowledge a write without the third, which has learnt of the move as it was copied from.
+fn may_pass_over_one(group: &Group, sources: &Sources) -> bool {
+    sources.are_all_that_is_left
+        && sources.is_overdue
+        && sources.asked.difference(&sources.copied).count() == 1
+        && group.witnesses().any(|node| sources.copied.contains(&node))
 }
 
 /// Whether a fill goes on asking a source that has unread segments, which may hold a last copy.
@@ -196,6 +208,20 @@ mod tests {
         };
         assert_eq!(judge(nodes([1])), Fill::InDoubt);
         assert_eq!(judge(nodes([])), Fill::Unfinished);
+    }
+
+    #[test]
+    fn rule_10_a_failing_source_is_passed_over_only_beside_a_lost_member_and_after_a_wait() {
+        let judge = |asked, are_all_that_is_left, is_overdue| {
+            let (copied, exhausted, restarted) = (nodes([1]), nodes([1]), nodes([]));
+            let sources =
+                Sources { asked, copied, exhausted, restarted, are_all_that_is_left, is_overdue };
+            judge_fill(&group([true; 3]), &sources)
+        };
+        assert_eq!(judge(nodes([1, 2]), true, true), Fill::InDoubt);
+        assert_eq!(judge(nodes([1, 2]), true, false), Fill::Unfinished);
+        assert_eq!(judge(nodes([1, 2]), false, true), Fill::Unfinished);
+        assert_eq!(judge(nodes([0, 1, 2]), true, true), Fill::Unfinished);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
-use keyfall_proto::view::{ClusterView, Group, Membership};
+use keyfall_proto::view::{ClusterView, Group, Membership, Move};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId};
@@ -40,6 +40,8 @@ struct GroupTask {
     was_due_back: bool,
     until_comparison: Duration,
     is_due: bool,
+    /// Since when the fill of this epoch has got nowhere.
+    stuck: Option<(GroupEpoch, Instant)>,
     attendance: watch::Receiver<Option<Instant>>,
 }
 
@@ -74,8 +76,11 @@ impl Task for GroupTask {
                 // Its first comparison comes soon, or else the next fill, if control missed this one.
                 (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
                 let before = repair.store.summary(id);
-                let filled = repair.fill(id, group).await;
+                let stuck = self.stuck.filter(|(epoch, _)| *epoch == group.epoch);
+                let began = Instant::now();
+                let filled = repair.fill(id, group, stuck.map(|(_, since)| since)).await;
                 let failure = filled.as_ref().err().filter(|_| repair.store.summary(id) == before);
+                self.stuck = failure.map(|_| stuck.unwrap_or((group.epoch, began)));
                 repair.member.report_fill_failure(id, failure.map(|error| error.to_string()));
                 filled?;
             }
@@ -176,13 +181,19 @@ impl Repair {
             was_due_back: false,
             until_comparison,
             is_due: false,
+            stuck: None,
             attendance,
         };
         scheduler.run(task).await;
         id
     }
 
-    async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+    async fn fill(
+        &self,
+        id: GroupId,
+        group: &Group,
+        stuck_since: Option<Instant>,
+    ) -> Result<(), RepairError> {
         // Every member that answers is a source, since a witness's copy may be damaged. Only
         // witnesses count.
         let mut sources = Sources::of(self.net.me(), group, &self.member.view());
@@ -227,6 +238,7 @@ impl Repair {
                 .filter(|(_, chunks)| chunks.iter().all(|it| self.store.has(id, *it)));
             sources.exhausted = given.map(|(peer, _)| *peer).collect();
         }
+        sources.is_overdue = stuck_since.is_some_and(|since| since.elapsed() >= Move::PATIENCE);
         let in_doubt = match judge_fill(group, &sources) {
             Fill::Unfinished => return Err(failure),
             fill => fill == Fill::InDoubt,

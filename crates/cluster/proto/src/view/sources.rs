@@ -1,8 +1,15 @@
 //! Whom a move copies from, and when a group may move without a majority of its members (rule 10).
 
+use std::time::Duration;
+
 use keyfall_types::NodeId;
 
-use super::{ClusterView, Group};
+use super::{ClusterView, Group, Move};
+
+impl Move {
+    /// For how long a move off a lost member waits for a source that is up, and supplies nothing.
+    pub const PATIENCE: Duration = Duration::from_secs(10);
+}
 
 impl ClusterView {
     /// Whether a fill should take the bulk of its copies from this node, if it has the choice.

@@ -1,14 +1,29 @@
-//! Telling the operator of a node that limps.
+//! Telling the operator of a node that limps, or a link that is cut.
 
+use keyfall_proto::limping::{Symptom, have_common_cause};
 use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_types::NodeId;
 
 use super::Reporter;
 
+const MOST_CUTS_LISTED: usize = 10;
+
 impl Reporter {
     pub(super) fn limping(&self, node: NodeId) -> Option<Blocker> {
         let view = &self.state.view;
         let limp = view.condition(node).limp.filter(|_| view.is_up(node))?;
+        let (limping, all) = view.limping_storage();
+        let step = if view.is_storage(node) && have_common_cause(limping, all) {
+            format!(
+                "{limping} of {all} storage nodes limp, so look for a common cause, and evict none. \
+                 Only if it cannot be mended, stop the node."
+            )
+        } else if view.is_storage(node) && limp.symptom == Symptom::NoAnswers {
+            // An eviction would have to fetch its copies.
+            "Mend that, or stop the node, so that the cluster does without it.".into()
+        } else {
+            format!("Mend that, or run `keyfall node evict {}`.", quoted(self.name(node)))
+        };
         let outlook = match (limp.is_sickness, view.is_storage(node)) {
             (false, _) => "Other nodes take its work meanwhile.",
             (true, false) => "It counts as sick.",
@@ -16,12 +31,26 @@ impl Reporter {
                 "It counts as sick, so the cluster evicts it after `evict_after` if it can."
             }
         };
-        let advice = format!(
-            "It limps: {}. Check {}. Mend that, or run `keyfall node evict {}`. {outlook}",
-            limp.symptom.cause(),
-            limp.symptom.suspects(),
-            quoted(self.name(node)),
-        );
+        let (cause, suspects) = (limp.symptom.cause(), limp.symptom.suspects());
+        let advice = format!("It limps: {cause}. Check {suspects}. {step} {outlook}");
         Some(self.on_node(node, "node-limping", advice))
+    }
+
+    /// The broken links that count against neither end. Beside a dead node, one can hold up a range.
+    pub(super) fn cut_links(&self) -> Vec<Blocker> {
+        let view = &self.state.view;
+        let is_sound = |id: NodeId| {
+            view.is_fit(id) && !self.seems_down(id) && view.condition(id).limp.is_none()
+        };
+        let cuts = self.loads.iter().filter(|(id, _)| is_sound(**id)).filter_map(|(id, load)| {
+            let silent = load.observations.silent.iter().filter(|other| is_sound(**other));
+            let names = Vec::from_iter(silent.map(|other| self.name(*other))).join(", ");
+            let advice = format!(
+                "It gets no answer from {names}, though both ends are up. Repair and jobs may wait \
+                 for that link. Check the routes and firewalls between them."
+            );
+            (!names.is_empty()).then(|| self.on_node(*id, "link-cut", advice))
+        });
+        cuts.take(MOST_CUTS_LISTED).collect()
     }
 }

@@ -1,5 +1,7 @@
 //! What makes clients' requests fail, for the cluster's status.
 
+mod quorums;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -35,6 +37,7 @@ impl Reporter {
             .into_iter()
             .chain(self.too_few_key_voters())
             .chain(self.waiting_audits())
+            .chain(self.needed_full_voters())
             .chain(self.needed_returners())
             .chain(self.waiting_voters())
             .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
@@ -45,37 +48,6 @@ impl Reporter {
             .chain(clocks)
             .chain(failures)
             .collect()
-    }
-
-    /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
-    pub(super) fn ranges_without_quorum(&self) -> Option<Blocker> {
-        let (state, view) = (&self.state, &self.state.view);
-        let is_up = |node: &&NodeId| state.is_up(**node);
-        let ranges = state.directory.onward_from(&Position::default());
-        let lacking: Vec<_> = ranges
-            .filter(|range| range.voters.iter().filter(is_up).count() * 2 <= range.voters.len())
-            .collect();
-        let is_missed = |node: &NodeId| {
-            view.nodes.contains_key(node) && !state.is_up(*node) && !view.is_abandoned(*node)
-        };
-        let standings = state.nodes.values().filter_map(|record| record.standing.as_ref());
-        let awaited = standings.flat_map(|standing| &standing.awaited);
-        let voters = lacking.iter().flat_map(|range| &range.voters);
-        let missed: BTreeSet<_> = awaited.chain(voters).copied().filter(is_missed).collect();
-        let names = Vec::from_iter(missed.iter().map(|node| self.name(*node)));
-        let why = match lacking.len() {
-            _ if missed.is_empty() => return None,
-            0 => "Restarted nodes cannot vote in some catalog ranges before they hear from all others".into(),
-            count => format!("{count} catalog range(s) have no majority of their nodes"),
-        };
-        let mut advice = format!(
-            "{why}, so requests for their objects fail. Start {}, on an empty disk where its own is gone.",
-            names.join(", ")
-        );
-        if state.format() >= FormatVersion::V5 {
-            advice += &format!(" If that cannot be done, run `{}`.", abandon_command(names));
-        }
-        Some(Blocker::new("no-quorum", advice))
     }
 
     /// Nodes that were given up and run again, while too few others are left to take writes.

@@ -45,6 +45,7 @@ impl Reporter {
         problems.extend(self.chunks_left_behind());
         problems.extend(self.waiting_evictions(&outages));
         problems.extend(self.waiting_jobs());
+        problems.extend(self.cut_links());
         problems.extend(self.shared_zones());
         problems
     }

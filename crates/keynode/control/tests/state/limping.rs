@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyfall_control::planner::LimpJudge;
 use keyfall_control::state::Command;
 use keyfall_proto::control::NodeLoad;
-use keyfall_proto::limping::{Observations, PeerWaits};
+use keyfall_proto::limping::{Observations, PeerWaits, Symptom};
 use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, NodeId, Timestamp};
 
@@ -186,4 +186,38 @@ fn a_grade_follows_a_nodes_stalls_but_not_their_noise_or_one_watcher() {
 fn no_node_is_marked_before_every_node_can_read_the_mark() {
     let world = World::in_format(NODES, 3, FormatVersion::V4);
     assert_eq!(Watch { world, ..Watch::in_zones(3) }.after(60, one_waited_for(900)), []);
+}
+
+#[test]
+fn nodes_that_answer_nobody_limp_however_many_they_are_and_most_are_not_avoided() {
+    for count in [5, 7, 12, 15] {
+        let (mut watch, deaf) = (Watch::in_zones(3), 11..11 + count);
+        let waits = probing(|_, id| if deaf.contains(&id) { PeerWaits::UNANSWERED } else { 1 });
+        assert_eq!(watch.after(60, waits), Vec::from_iter(deaf.map(|id| (id, false))));
+        assert_eq!(watch.world.state.view.limp_to_avoid(NodeId(11)).is_some(), count < 8);
+        let problems = watch.world.reporter().cluster_status().problems;
+        assert!(!problems.iter().any(|it| it.advice.contains("node evict")), "{problems:?}");
+    }
+}
+
+#[test]
+fn a_mark_takes_on_a_symptom_that_lasts() {
+    let mut watch = Watch::in_zones(3);
+    let mut symptom_after = |seconds, wait_ms| {
+        watch.after(seconds, one_waited_for(wait_ms));
+        watch.world.state.view.condition(NodeId(BAD)).limp.unwrap().symptom
+    };
+    assert_eq!(symptom_after(3, 60), Symptom::LateAnswers);
+    assert_eq!(symptom_after(5, PeerWaits::UNANSWERED), Symptom::LateAnswers);
+    assert_eq!(symptom_after(5, PeerWaits::UNANSWERED), Symptom::NoAnswers);
+}
+
+#[test]
+fn status_names_a_single_cut_link() {
+    let mut reporter = World::new(4).reporter();
+    let observations = Observations { silent: [NodeId(12)].into(), ..Observations::default() };
+    reporter.loads.insert(NodeId(11), NodeLoad { observations, ..NodeLoad::default() }.into());
+    let problems = reporter.cluster_status().problems;
+    let cut = problems.iter().find(|it| it.kind == "link-cut").unwrap();
+    assert!(cut.node.as_deref() == Some("node-11") && cut.advice.contains("node-12"), "{cut:?}");
 }

@@ -376,3 +376,35 @@ fn a_node_keeps_no_copies_for_groups_that_it_cannot_get_back() {
 fn no_group_is_due_back_while_the_cluster_can_go_back_to_the_last_release() {
     assert_eq!(groups_due_back(&rebuilt_early(FormatVersion::V4), 11), [].into());
 }
+
+#[test]
+fn the_order_that_status_advises_has_every_dead_node_but_none_that_has_just_gone_down() {
+    let mut world = World::new(30);
+    let voters = world.ranges().remove(0).voters;
+    let mut ranges = world.ranges();
+    ranges.retain(|range| voters[..3].iter().filter(|id| range.voters.contains(id)).count() > 1);
+    let mut others =
+        (11..41).filter(|id| ranges.iter().all(|it| !it.voters.contains(&NodeId(*id))));
+    let (dead, rebooting) = (others.next().unwrap(), others.next().unwrap());
+    voters[..3].iter().map(|id| id.0).chain([dead]).for_each(|id| world.kill(id));
+    world.pass(MINUTE * 3);
+    world.kill(rebooting);
+    let advice = problems(&world, "no-quorum").remove(0).advice;
+    let [_, command, rest] = advice.split('`').collect::<Vec<_>>()[..] else { panic!("{advice}") };
+    let names = |text: &str, id| text.contains(&format!("node-{id}"));
+    assert!(
+        names(command, dead) && !names(command, rebooting) && names(rest, rebooting),
+        "{advice}"
+    );
+}
+
+#[test]
+fn status_says_when_a_range_has_a_majority_only_with_a_full_voter() {
+    let mut world = World::new(3);
+    let troubles = [(Work::Space, "its disk is full".into())].into();
+    world.stand(13, Standing { troubles, ..Standing::default() });
+    assert_eq!(problems(&world, "full-voter-needed"), []);
+    world.kill(12);
+    let advice = &problems(&world, "full-voter-needed")[0].advice;
+    assert!(advice.contains("Start node-12, or give node-13 more disk space"), "{advice}");
+}

@@ -31,6 +31,8 @@ impl Server {
     pub fn awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut groups = self.host.groups();
         groups.retain(|group| self.hosted(RangeId(group.key().0)).is_none_or(|it| !it.is_stray()));
+        // No range counts on a new learner that has yet to get an entry.
+        groups.retain(|group| group.id().is_founder() || !group.status().voters.is_empty());
         groups.iter().flat_map(|group| group.status().waiting_for).map(|voter| voter.node).collect()
     }
 }

@@ -93,7 +93,7 @@ async fn a_fill_notices_the_restart_of_its_source() {
             }
         });
     }
-    let filled = repair.fill(GROUP, &group(1, [1, 2, 3])).await;
+    let filled = repair.fill(GROUP, &group(1, [1, 2, 3]), None).await;
     assert!(matches!(filled, Err(RepairError::Restarted(_))), "{filled:?}");
 }
 

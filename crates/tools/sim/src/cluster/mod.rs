@@ -82,9 +82,11 @@ pub struct Cluster {
     /// The nodes whose reads were made to fail. A group may then have had to move without a chunk.
     pub failed_readers: Mutex<BTreeSet<NodeId>>,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
-    /// Groups that were moving while fewer than two members were up, or one had gone back by a
-    /// moment, and so may have left a chunk. Each is listed until it neither moves nor is in doubt.
+    /// Groups that were moving while fewer than two members were up or supplied copies, or one had
+    /// gone back by a moment. Each may have left a chunk, until it neither moves nor is in doubt.
     pub moved_from_few: Mutex<BTreeSet<GroupId>>,
+    /// When each running move began, in the story's time.
+    pub moves_begun: Mutex<BTreeMap<GroupId, Duration>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
     genesis: Genesis,
@@ -132,6 +134,7 @@ impl Cluster {
             failed_readers,
             left_behind: Mutex::default(),
             moved_from_few: Mutex::default(),
+            moves_begun: Mutex::default(),
             other_drives: OnceLock::new(),
             zones: shape.zones,
             genesis: Genesis { settings: shape.settings, nodes },

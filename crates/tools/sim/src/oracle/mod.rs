@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use keyfall_control::state::{State, SurveyPurpose};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
+use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, Move, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
@@ -158,6 +158,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
             cluster.trace.note("move-from-few", id);
         }
     }
+    note_overdue_moves(cluster, old, new);
     let has_other_members =
         |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
     if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
@@ -170,6 +171,20 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
     let state = cluster.state();
     let is_moving = |id| [new, &state.view].iter().any(|view| view.groups[&id].moving.is_some());
     cluster.moved_from_few.lock().retain(|id| is_moving(*id) || is_in_doubt(&state, *id));
+}
+
+/// A move off a member that is down passes over a source that has failed it for long.
+fn note_overdue_moves(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
+    let (now, mut begun) = (crate::world::elapsed(), cluster.moves_begun.lock());
+    let step = |view: &ClusterView, id: &GroupId| view.groups.get(id)?.moving;
+    let overdue = begun.iter().filter(|(id, began)| {
+        now - **began >= Move::PATIENCE && step(old, id).is_some_and(|it| !old.is_up(it.from))
+    });
+    cluster.moved_from_few.lock().extend(overdue.map(|(id, _)| *id));
+    begun.retain(|id, _| step(old, id) == step(new, id));
+    for id in new.groups.keys().filter(|id| step(new, id).is_some()) {
+        begun.entry(*id).or_insert(now);
+    }
 }
 
 /// P4.

@@ -1,5 +1,7 @@
 //! Nodes that half work, and say nothing of it themselves.
 
+mod networks;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;

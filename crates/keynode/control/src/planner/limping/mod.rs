@@ -37,11 +37,14 @@ struct Case {
     /// Grows while the node is to blame, and shrinks while it is not.
     blamed_for: Duration,
     well_for: Duration,
+    /// Since the symptom in the mark was last found.
+    symptom_age: Duration,
 }
 
 impl Case {
     fn new(limp: Limp) -> Self {
-        Self { limp, blamed_for: SICK_AFTER * limp.is_sickness.into(), well_for: Duration::ZERO }
+        let (well_for, symptom_age) = Default::default();
+        Self { limp, blamed_for: SICK_AFTER * limp.is_sickness.into(), well_for, symptom_age }
     }
 
     fn note(&mut self, finding: Option<&Finding>, elapsed: Duration) {
@@ -52,11 +55,15 @@ impl Case {
         };
         let needed = SICK_AFTER - RECOVERY * self.limp.is_sickness.into();
         let is_sickness = self.blamed_for >= needed;
+        let symptom = finding.map_or(self.limp.symptom, |finding| finding.symptom);
+        self.symptom_age = (self.symptom_age + elapsed) * (symptom != self.limp.symptom).into();
         // Each change goes to every node, so a symptom that wavers does not make one by itself.
         // Broken links are only the first to show of several faults.
-        if is_sickness != self.limp.is_sickness || self.limp.symptom == Symptom::BrokenLinks {
-            let symptom = finding.map_or(self.limp.symptom, |finding| finding.symptom);
-            self.limp = Limp { symptom, is_sickness };
+        if is_sickness != self.limp.is_sickness
+            || self.limp.symptom == Symptom::BrokenLinks
+            || self.symptom_age >= RECOVERY
+        {
+            (self.limp, self.symptom_age) = (Limp { symptom, is_sickness }, Duration::ZERO);
         }
     }
 }

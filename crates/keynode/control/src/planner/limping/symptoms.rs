@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_proto::limping::{Observations, PeerWaits, Symptom};
+use keyfall_proto::limping::{Observations, PeerWaits, Symptom, have_common_cause};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::NodeId;
 
@@ -14,8 +14,6 @@ const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80 };
 const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250 };
 /// The rest must carry what these shed. One zone of three may limp as a whole.
 const NODES_PER_SUSPECT: usize = 3;
-/// More suspects than that have a common cause.
-const NODES_PER_CULPRIT: usize = 4;
 
 pub type Reports<'a> = BTreeMap<NodeId, &'a Observations>;
 
@@ -72,6 +70,33 @@ fn testimony(reports: &Reports) -> BTreeMap<NodeId, Vec<(NodeId, u32)>> {
     testimony
 }
 
+/// The nodes that answer none of their watchers, or not most of those that can call out at all.
+///
+/// They limp however many they are. Otherwise their silence would count against their partners.
+fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
+    #[derive(Default)]
+    struct Watchers {
+        answered: usize,
+        unanswered: usize,
+        /// Those of the unanswered that another storage node answers.
+        credible: usize,
+    }
+    let mut all = BTreeMap::<_, Watchers>::new();
+    for report in reports.values() {
+        let peers = || report.peers.iter().filter(|(id, _)| view.is_storage(**id));
+        let can_call = peers().any(|(_, waits)| waits.wait_ms < PeerWaits::UNANSWERED);
+        for (id, waits) in peers() {
+            let (its, is_answered) =
+                (all.entry(*id).or_default(), waits.wait_ms < PeerWaits::UNANSWERED);
+            its.answered += usize::from(is_answered);
+            its.unanswered += usize::from(!is_answered);
+            its.credible += usize::from(!is_answered && can_call);
+        }
+    }
+    all.retain(|_, its| its.unanswered > 1 && (its.answered == 0 || its.credible > its.answered));
+    all.into_keys().filter(|id| reports.contains_key(id)).collect()
+}
+
 /// `reports` are of the nodes that still renew. One that has stopped is down, or soon will be.
 pub fn findings(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, Finding> {
     let testimony = testimony(reports);
@@ -106,12 +131,15 @@ fn findings_among(
         findings.entry(id).or_insert(finding).is_to_blame |= is_grave && !alike[&id].is_busy;
     }
     let most = alike.len().div_ceil(NODES_PER_SUSPECT);
+    let finding = Finding { symptom: Symptom::NoAnswers, is_to_blame: false };
+    let unreached = unreached(view, alike).into_iter().map(|id| (id, finding));
     if findings.len() > most {
-        return BTreeMap::new();
+        return unreached.collect();
     }
+    let mut findings = unreached.chain(findings).collect();
     excuse_common_causes(view, alike, &mut findings);
-    let cut_off =
-        ends_of_broken_links(alike, |id| findings.contains_key(id), most - findings.len());
+    let most_cut_off = most.saturating_sub(findings.len());
+    let cut_off = ends_of_broken_links(alike, |id| findings.contains_key(id), most_cut_off);
     let finding = Finding { symptom: Symptom::BrokenLinks, is_to_blame: false };
     findings.extend(cut_off.into_iter().map(|id| (id, finding)));
     findings
@@ -123,7 +151,7 @@ fn excuse_common_causes(
     alike: &Reports,
     findings: &mut BTreeMap<NodeId, Finding>,
 ) {
-    let are_few = findings.len() <= (alike.len() / NODES_PER_CULPRIT).max(1);
+    let are_few = !have_common_cause(findings.len(), alike.len());
     let mut zones = BTreeMap::<_, (usize, usize)>::new();
     for id in alike.keys() {
         let (suspects, all) = zones.entry(&view.nodes[id].zone).or_default();
