@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
+use super::triples::{Triple, Triples};
 use crate::state::{NodeRecord, State};
 
 /// The share of a node with the median capacity.
@@ -23,6 +24,7 @@ pub(super) struct Balance {
     in_cohort: BTreeMap<(usize, NodeId), u32>,
     total: BTreeMap<NodeId, u32>,
     shares: BTreeMap<NodeId, u64>,
+    pub triples: Triples,
 }
 
 /// Follows the disk's capacity.
@@ -51,6 +53,11 @@ pub(super) fn cohort_of(state: &State, group: GroupId) -> usize {
     state.cohorts.partition_point(|first| *first <= group)
 }
 
+pub(super) fn groups_of(state: &State, cohort: usize) -> impl Iterator<Item = (GroupId, &Group)> {
+    let onward = state.view.groups.range(state.cohorts[cohort - 1]..).map(|(id, it)| (*id, it));
+    onward.take_while(move |(id, _)| cohort_of(state, *id) == cohort)
+}
+
 fn future_members(group: &Group) -> impl Iterator<Item = NodeId> {
     group
         .nodes()
@@ -62,6 +69,7 @@ impl Balance {
         let mut balance = Self { shares: shares(state), ..Self::default() };
         for (id, group) in &state.view.groups {
             future_members(group).for_each(|node| balance.add(cohort_of(state, *id), node, 1));
+            balance.triples.add(Triple::of(future_members(group)), 1);
         }
         balance
     }
@@ -91,12 +99,23 @@ impl Balance {
         self.weight(cohort, node, 1)
     }
 
-    fn weight(&self, cohort: usize, node: NodeId, more: u32) -> Weight {
-        let (total, share) = (self.total.get(&node).copied().unwrap_or(0), self.share(node));
-        (cost(self.count(cohort, node) + more, share), cost(total + more, share))
+    /// Whether the last of so many groups that take `step` still does.
+    pub fn evens_out(&self, cohort: usize, step: Move, groups: u32) -> bool {
+        self.weight(cohort, step.from, 1 - groups as i32)
+            > self.weight(cohort, step.to, groups as i32)
     }
 
-    pub fn shift(&mut self, cohort: usize, step: Move) {
+    fn weight(&self, cohort: usize, node: NodeId, more: i32) -> Weight {
+        let (total, share) = (self.total.get(&node).copied().unwrap_or(0), self.share(node));
+        [self.count(cohort, node), total]
+            .map(|it| cost(it.saturating_add_signed(more), share))
+            .into()
+    }
+
+    pub fn shift(&mut self, state: &State, id: GroupId, step: Move) {
+        let (cohort, triple) = (cohort_of(state, id), Triple::of(state.view.groups[&id].nodes()));
+        self.triples.add(triple, -1);
+        self.triples.add(triple.after(step), 1);
         self.add(cohort, step.from, -1);
         self.add(cohort, step.to, 1);
     }

@@ -11,6 +11,7 @@ mod ranges;
 mod relief;
 mod retired;
 mod space;
+mod triples;
 mod zones;
 
 use std::collections::BTreeMap;

@@ -1,6 +1,8 @@
 //! Choosing moves: off leaving, lost and emptied nodes first, then back to those that have
 //! returned, then toward each node's share.
 
+mod evening;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -87,7 +89,7 @@ impl<'a> Mover<'a> {
 
     fn start(&mut self, id: GroupId, step: Move) {
         self.occupy(step);
-        self.balance.shift(cohort_of(self.state, id), step);
+        self.balance.shift(self.state, id, step);
         self.planned.insert(id, step);
     }
 
@@ -164,7 +166,13 @@ impl<'a> Mover<'a> {
             let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
             let best = best.min_by_key(|node| {
                 let has_copies = view.condition(*node).groups_due_back.contains_key(id);
-                (!has_copies, self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
+                let weight = self.balance.next_weight(cohort, *node);
+                (
+                    !has_copies,
+                    !is_of_use || !self.saves_a_triple(group, Move { from, to: *node }),
+                    weight,
+                    shuffle(*node, id.0),
+                )
             });
             if let Some(to) = best {
                 fitting.entry(to).and_modify(|count| *count = count.saturating_sub(1));
@@ -198,69 +206,9 @@ impl<'a> Mover<'a> {
                     self.start(id, step);
                 } else {
                     // Otherwise evening out would copy groups to fill a gap that is about to close.
-                    self.balance.shift(cohort_of(self.state, id), step);
+                    self.balance.shift(self.state, id, step);
                 }
             }
         }
-    }
-
-    fn even_out(&mut self, cohort: usize) {
-        let mut groups_on = BTreeMap::<_, Vec<_>>::new();
-        let groups = self.state.view.groups.range(self.state.cohorts[cohort - 1]..);
-        for (id, group) in groups.take_while(|(id, _)| cohort_of(self.state, **id) == cohort) {
-            group.nodes().for_each(|node| groups_on.entry(node).or_default().push((*id, group)));
-        }
-        let mut nodes = self.givers.clone();
-        let count: u64 = nodes.iter().map(|id| u64::from(self.balance.count(cohort, *id))).sum();
-        let shares: u64 = nodes.iter().map(|id| self.balance.share(*id)).sum();
-        for _ in 0..MAX_BALANCING_PER_NODE {
-            let mut targets = nodes.clone();
-            targets.retain(|node| {
-                can_fill(self.state, *node)
-                    && self.state.view.condition(*node).limp.is_none()
-                    && self.may_move(*node, MAX_BALANCING_PER_NODE)
-            });
-            targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
-            let is_full = |node| self.state.view.condition(node).full;
-            nodes.sort_by_key(|node| (is_full(*node), self.balance.last_weight(cohort, *node)));
-            for from in nodes.iter().rev() {
-                let groups = groups_on.get(from).map_or(&[][..], Vec::as_slice);
-                let due = count * self.balance.share(*from) / shares;
-                if let Some((id, to)) = self.find_move(cohort, due, *from, groups, &targets) {
-                    targets.retain(|node| *node != to);
-                    self.start(id, Move { from: *from, to });
-                }
-            }
-        }
-    }
-
-    /// `targets` come emptiest first.
-    fn find_move(
-        &self,
-        cohort: usize,
-        due: u64,
-        from: NodeId,
-        groups: &[(GroupId, &Group)],
-        targets: &[NodeId],
-    ) -> Option<(GroupId, NodeId)> {
-        if !self.may_move(from, MAX_BALANCING_PER_NODE) {
-            return None;
-        }
-        let weight = self.balance.last_weight(cohort, from);
-        let lighter =
-            targets.iter().take_while(|to| self.balance.next_weight(cohort, **to) < weight);
-        // A node below its due would only get back what it gives, unless no other can give.
-        let has_surplus = u64::from(self.balance.count(cohort, from)) > due;
-        let lighter = if has_surplus || self.busy.is_empty() { lighter.count() } else { 0 };
-        let mut idle = groups.iter().filter(|(id, group)| self.is_idle(*id, group, COPIES));
-        idle.find_map(|(id, group)| {
-            let staying = without(group.nodes(), from);
-            // Members share a zone only if the cluster once had too few zones.
-            let crowded = !self.zones.fits(&staying, from);
-            let candidates = if crowded { targets } else { &targets[..lighter] };
-            let to =
-                candidates.iter().find(|to| **to != from && self.zones.fits(&staying, **to))?;
-            Some((*id, *to))
-        })
     }
 }

@@ -1,17 +1,22 @@
-//! Adding placement groups as the cluster grows.
+//! Dealing out new groups: at the founding, as a cluster of format 4 grows, and after a restore.
+//!
+//! The founding is replayed from the log, so what a format deals must never change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::view::COPIES;
-use keyfall_types::{GroupId, NodeId};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use super::balance::{cost, shares};
-use super::zones::{Zones, shuffle};
+use super::triples::GROUPS_PER_TRIPLE;
+use super::zones::{Zones, shuffle, without};
 use crate::state::{State, Step};
 
 const GROUPS_PER_NODE: usize = 30;
-/// Groups are added in a few large cohorts, as a small one cannot be spread evenly.
-const FEWEST_GROUPS_PER_NODE: usize = 20;
+/// Below this, groups split. Format 4 adds a large cohort, as a small one cannot be spread evenly.
+pub(super) const FEWEST_GROUPS_PER_NODE: usize = 20;
+/// Of so many equally empty nodes, a triple takes the one that is new to most of its members.
+const CANDIDATES: usize = 8;
 
 /// A cohort on the staying nodes that `is_ready` accepts, if they have too few groups.
 pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<Step> {
@@ -33,21 +38,79 @@ pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
 }
 
 fn cohort(state: &State, nodes: &[NodeId], count: usize) -> Option<Step> {
-    let zones = Zones::new(state, COPIES);
-    let shares = shares(state);
-    let entry = |node, count| (cost(count + 1, shares[&node]), shuffle(node, count), node, count);
-    let mut emptiest: BTreeSet<_> = nodes.iter().map(|id| entry(*id, 0)).collect();
+    let (zones, (emptiest, counts, pairs)) = (Zones::new(state, COPIES), Default::default());
+    let mut deal = Deal { zones, shares: shares(state), emptiest, counts, pairs };
+    nodes.iter().for_each(|node| deal.give(*node, 0));
     let mut members = Vec::new();
-    for _ in 0..count {
-        let mut chosen = Vec::new();
-        for _ in 0..COPIES {
-            let best = *emptiest.iter().find(|(_, _, node, _)| zones.fits(&chosen, *node))?;
-            let (_, _, node, count) = best;
-            emptiest.remove(&best);
-            emptiest.insert(entry(node, count + 1));
-            chosen.push(node);
+    if state.format() < FormatVersion::V5 {
+        members = (0..count).map(|_| deal.next_triple(1, 1)).collect::<Option<_>>()?;
+    } else {
+        while members.len() < count {
+            let groups = (count - members.len()).min(GROUPS_PER_TRIPLE as usize);
+            members.extend(vec![deal.next_triple(groups as i32, CANDIDATES)?; groups]);
         }
-        members.push(chosen.try_into().ok()?);
+        // Groups move in the order of their ids, so neighbours should have different sources.
+        let step = GROUPS_PER_TRIPLE as usize;
+        members =
+            (0..step).flat_map(|nth| members.iter().skip(nth).step_by(step)).copied().collect();
+        while members.iter_mut().filter_map(|group| deal.even_out(group)).count() > 0 {}
     }
     Some(Step::AddGroups { first: state.next_group(), members })
+}
+
+/// The cost of a node's next group, and its turn among equals.
+type Turn = (u64, u64, NodeId);
+
+struct Deal<'a> {
+    zones: Zones<'a>,
+    shares: BTreeMap<NodeId, u64>,
+    emptiest: BTreeSet<Turn>,
+    counts: BTreeMap<NodeId, u32>,
+    /// The nodes that share a group, both ways round.
+    pairs: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl Deal<'_> {
+    /// A node's disks have their turns together, so that whole nodes are in few triples too.
+    fn turn(&self, node: NodeId, count: u32) -> Turn {
+        (cost(count + 1, self.shares[&node]), shuffle(node.node(), count), node)
+    }
+
+    fn give(&mut self, node: NodeId, groups: i32) {
+        let before = self.counts.get(&node).copied().unwrap_or(0);
+        let after = before.saturating_add_signed(groups);
+        self.counts.insert(node, after);
+        self.emptiest.remove(&self.turn(node, before));
+        self.emptiest.insert(self.turn(node, after));
+    }
+
+    fn next_triple(&mut self, groups: i32, candidates: usize) -> Option<[NodeId; COPIES]> {
+        let mut chosen = Vec::new();
+        for _ in 0..COPIES {
+            let fits = |(_, _, node): &&Turn| self.zones.fits(&chosen, *node);
+            let first = self.emptiest.iter().find(fits)?;
+            let equals = self.emptiest.range(first..).take_while(|turn| turn.0 == first.0);
+            let node =
+                equals.filter(fits).take(candidates).map(|turn| turn.2).min_by_key(|node| {
+                    chosen.iter().filter(|other| self.pairs.contains(&(*node, **other))).count()
+                })?;
+            self.give(node, groups);
+            self.pairs.extend(chosen.iter().flat_map(|other| [(node, *other), (*other, node)]));
+            chosen.push(node);
+        }
+        chosen.try_into().ok()
+    }
+
+    /// Replaces a member by an emptier node, if there is one. Zones seldom divide whole triples evenly.
+    fn even_out(&mut self, group: &mut [NodeId; COPIES]) -> Option<()> {
+        let (slot, to) = group.iter().enumerate().find_map(|(slot, from)| {
+            let (last, staying) =
+                (cost(self.counts[from], self.shares[from]), without(*group, *from));
+            let mut emptier = self.emptiest.iter().take_while(|turn| turn.0 < last);
+            emptier.find(|turn| self.zones.fits(&staying, turn.2)).map(|turn| (slot, turn.2))
+        })?;
+        self.give(std::mem::replace(&mut group[slot], to), -1);
+        self.give(to, 1);
+        Some(())
+    }
 }

@@ -4,7 +4,7 @@
 //! then drops its copies unread. But a move carries every tenant's data, at a rebuild's rate, so it
 //! pays only where the sweep would take longer still.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::view::{COPIES, Group, Move};
@@ -13,6 +13,7 @@ use keyfall_types::{GroupId, NodeId};
 
 use super::moves::{GROUPS_PER_MOVE, MAX_BALANCING_PER_NODE};
 use super::space::groups_that_fit;
+use super::triples::GROUPS_PER_TRIPLE;
 use super::zones::{Zones, shuffle, without};
 use super::{Loads, can_fill};
 use crate::state::State;
@@ -89,8 +90,11 @@ pub(super) fn plan(
                 helpers.can_carry(counts.iter().sum(), stretch).then_some((goal_s, counts))
             })
         })?;
-    for (straggler, count) in stragglers.iter().zip(counts).filter(|(it, _)| it.has_waited) {
-        (0..count).try_for_each(|_| helpers.take_a_group(straggler, seconds_left));
+    let relieved = stragglers.iter().zip(counts).filter(|(it, count)| it.has_waited && *count > 0);
+    let their_groups = relieved.clone().flat_map(|(straggler, _)| &straggler.groups);
+    let sources = their_groups.flat_map(|(_, group)| group.nodes()).collect();
+    for (straggler, count) in relieved {
+        (0..count).try_for_each(|_| helpers.take_a_group(straggler, &sources, seconds_left));
     }
     Some(Plan { moves: helpers.planned, ends_in: Duration::from_secs_f64(goal_s) })
 }
@@ -165,9 +169,11 @@ impl<'a> Helpers<'a> {
     }
 
     /// Chooses the group with the idlest sources, and the target with most time to spare.
+    /// Each of `sources` may yet have to send all the groups of a triple.
     fn take_a_group(
         &mut self,
         straggler: &Straggler,
+        sources: &BTreeSet<NodeId>,
         seconds_left: &BTreeMap<NodeId, f64>,
     ) -> Option<()> {
         let (view, from) = (&self.state.view, straggler.id);
@@ -194,7 +200,9 @@ impl<'a> Helpers<'a> {
             });
             let targets = targets.map(|(node, _)| *node);
             let to = targets.min_by_key(|node| {
-                let copying_s = f64::from(self.burden_of(*node)) / 2.0 * straggler.copy_s;
+                let reserved = if sources.contains(node) { 2 * GROUPS_PER_TRIPLE } else { 0 };
+                let copying_s =
+                    f64::from(self.burden_of(*node) + reserved) / 2.0 * straggler.copy_s;
                 let busy_s = copying_s + seconds_left.get(node).unwrap_or(&0.0);
                 ((busy_s * 1000.0) as u64, self.burden_of(*node), shuffle(*node, id.0))
             })?;

@@ -61,7 +61,7 @@ fn a_node_shares_its_groups_with_many_others_so_that_it_is_rebuilt_in_parallel()
     let world = World::new(60);
     let groups = world.state.groups_kept_on(NodeId(11));
     let partners: BTreeSet<_> = groups.flat_map(|(_, group)| group.nodes()).collect();
-    assert!(partners.len() > 25, "{}", partners.len());
+    assert_eq!(partners.len(), 21, "itself, and two others in each of its ten triples");
 }
 
 #[test]

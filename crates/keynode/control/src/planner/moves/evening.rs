@@ -1,0 +1,168 @@
+//! Moving groups toward each node's share, several of one triple at a time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use keyfall_proto::view::{COPIES, Group, Move};
+use keyfall_types::{GroupId, NodeId};
+
+use super::{MAX_BALANCING_PER_NODE, Mover};
+use crate::planner::balance::groups_of;
+use crate::planner::triples::{GROUPS_PER_TRIPLE, Triple};
+
+/// A node with more than this times its share gives groups away, however many triples that takes.
+const MOST_OF_A_SHARE: f64 = 1.08;
+/// A triple with over this part of a node's share would make that node's rebuild slow.
+const LARGEST_PART: f64 = 0.15;
+
+#[derive(Clone, Copy)]
+struct Giver {
+    id: NodeId,
+    cohort: usize,
+    /// Its share of the cohort, in groups.
+    due: f64,
+}
+
+/// Each list has the emptiest first.
+struct Targets {
+    able: Vec<NodeId>,
+    /// Those of them that are not too busy now.
+    free: Vec<NodeId>,
+}
+
+/// Groups of one triple that make the same move.
+struct Batch {
+    groups: Vec<GroupId>,
+    triple: Triple,
+    step: Move,
+}
+
+impl Mover<'_> {
+    pub(super) fn even_out(&mut self, cohort: usize) {
+        let mut groups_on = BTreeMap::<_, Vec<_>>::new();
+        for (id, group) in groups_of(self.state, cohort) {
+            group.nodes().for_each(|node| groups_on.entry(node).or_default().push((id, group)));
+        }
+        let mut nodes = self.givers.clone();
+        let count: u32 = nodes.iter().map(|id| self.balance.count(cohort, *id)).sum();
+        let shares: u64 = nodes.iter().map(|id| self.balance.share(*id)).sum();
+        for _ in 0..MAX_BALANCING_PER_NODE {
+            let mut able = Vec::from_iter(nodes.iter().copied().filter(|node| self.is_able(*node)));
+            able.sort_by_key(|node| self.balance.next_weight(cohort, *node));
+            let free = able.iter().copied().filter(|node| self.takes_more(*node)).collect();
+            let mut targets = Targets { able, free };
+            let is_full = |node| self.state.view.condition(node).full;
+            nodes.sort_by_key(|node| (is_full(*node), self.balance.last_weight(cohort, *node)));
+            for &id in nodes.iter().rev() {
+                let groups = groups_on.get(&id).map_or(&[][..], Vec::as_slice);
+                let due = (u64::from(count) * self.balance.share(id)) as f64 / shares as f64;
+                if let Some(batch) = self.find_batch(Giver { id, cohort, due }, groups, &targets) {
+                    targets.free.retain(|node| *node != batch.step.to);
+                    batch.groups.into_iter().for_each(|group| self.start(group, batch.step));
+                }
+            }
+        }
+    }
+
+    /// Whether triples are many, and this move would join one that has room.
+    pub(super) fn saves_a_triple(&self, group: &Group, step: Move) -> bool {
+        let (triples, joined) = (&self.balance.triples, Triple::of(group.nodes()).after(step));
+        triples.are_many_for(self.givers.len())
+            && (1..GROUPS_PER_TRIPLE).contains(&triples.groups_on(joined))
+    }
+
+    fn is_able(&self, node: NodeId) -> bool {
+        self.ready.binary_search(&node).is_ok() && self.state.view.condition(node).limp.is_none()
+    }
+
+    fn takes_more(&self, node: NodeId) -> bool {
+        self.is_able(node) && self.may_move(node, MAX_BALANCING_PER_NODE)
+    }
+
+    fn find_batch(
+        &self,
+        giver: Giver,
+        groups: &[(GroupId, &Group)],
+        targets: &Targets,
+    ) -> Option<Batch> {
+        let Giver { id: from, cohort, .. } = giver;
+        if !self.may_move(from, MAX_BALANCING_PER_NODE) {
+            return None;
+        }
+        let mut idle = BTreeMap::<_, Vec<_>>::new();
+        for (id, group) in groups.iter().filter(|(id, group)| self.is_idle(*id, group, COPIES)) {
+            idle.entry(Triple::of(group.nodes())).or_default().push(*id);
+        }
+        let weight = self.balance.last_weight(cohort, from);
+        let is_lighter = |to: &NodeId| self.balance.next_weight(cohort, *to) < weight;
+        let [able, free] =
+            [&targets.able, &targets.free].map(|nodes| &nodes[..nodes.partition_point(is_lighter)]);
+        let fits = |triple: Triple, to| to != from && self.zones.fits(&triple.without(from), to);
+        let emptiest = able.iter().copied().find(|to| idle.keys().any(|it| fits(*it, *to)));
+        let batches = idle.iter().flat_map(|(&triple, ids)| {
+            let (staying, fits) = (triple.without(from), move |to: &NodeId| fits(triple, *to));
+            // Members share a zone only if the cluster once had too few zones.
+            let is_crowded = !self.zones.fits(&staying, from);
+            let emptiest_free =
+                if is_crowded { &targets.free } else { free }.iter().copied().find(fits);
+            let known = self.balance.triples.completing(staying).filter(fits);
+            known.filter(|to| self.takes_more(*to)).chain(emptiest_free).filter_map(move |to| {
+                let step = Move { from, to };
+                let size = match is_crowded && Some(to) == emptiest_free {
+                    true => GROUPS_PER_TRIPLE,
+                    false => self.batch_size(giver, triple, to, Some(to) == emptiest),
+                };
+                let groups = Vec::from_iter(ids.iter().copied().take(size as usize));
+                (size > 0).then_some(Batch { groups, triple, step })
+            })
+        });
+        let batch = batches.min_by_key(|batch| self.rank(giver, batch))?;
+        // To wait for the whole batch costs less than to scatter it.
+        let most_busy = MAX_BALANCING_PER_NODE - batch.groups.len() as u32;
+        let are_free = [from, batch.step.to].iter().all(|node| self.may_move(*node, most_busy + 1));
+        (are_free && batch.groups.len() <= self.moves_allowed).then_some(batch)
+    }
+
+    /// Each group of the batch makes the two nodes more even, so moves come to an end.
+    fn batch_size(&self, giver: Giver, triple: Triple, to: NodeId, is_emptiest: bool) -> u32 {
+        let (Giver { id: from, cohort, due }, triples) = (giver, &self.balance.triples);
+        let (step, held) = (Move { from, to }, self.balance.count(cohort, from));
+        // A node below its due would only get back what it gives, unless no other can give.
+        let surplus = held.saturating_sub(due as u32).max(self.busy.is_empty().into());
+        // Likewise, one that has its due would only pass on what it gets.
+        let its_due = due * self.balance.share(to) as f64 / self.balance.share(from) as f64;
+        let room = (its_due.ceil() as u32).saturating_sub(self.balance.count(cohort, to));
+        let wanted = surplus.min(room.max(is_emptiest.into()));
+        let most = if wanted > 0 { triples.groups_on(triple).min(GROUPS_PER_TRIPLE) } else { 0 };
+        let size = (1..=most).take_while(|size| self.balance.evens_out(cohort, step, *size));
+        let size = size.last().unwrap_or(0);
+        if !triples.are_many_for(self.givers.len()) {
+            return size.min(wanted);
+        }
+        let is_worth_it = self.triples_added(triple, step, size) <= 0
+            || size == GROUPS_PER_TRIPLE
+            || f64::from(held) > due * MOST_OF_A_SHARE
+            || self.state.view.condition(from).full;
+        if is_worth_it { size } else { 0 }
+    }
+
+    fn triples_added(&self, triple: Triple, step: Move, size: u32) -> i32 {
+        let groups_on = |triple| self.balance.triples.groups_on(triple);
+        i32::from(groups_on(triple.after(step)) == 0) - i32::from(groups_on(triple) == size)
+    }
+
+    /// The best is lowest.
+    fn rank(&self, giver: Giver, Batch { groups, triple, step }: &Batch) -> impl Ord + use<> {
+        let size = groups.len() as u32;
+        let [source, target] =
+            [*triple, triple.after(*step)].map(|it| self.balance.triples.groups_on(it));
+        let excess = |count: u32| {
+            count.saturating_sub(GROUPS_PER_TRIPLE.max((giver.due * LARGEST_PART) as u32))
+        };
+        let added = self.triples_added(*triple, *step, size);
+        let weight = self.balance.next_weight(giver.cohort, step.to);
+        // A rebuild leaves a pair with several thirds, which one node can replace.
+        let thirds = self.balance.triples.completing(triple.without(step.from)).count();
+        (excess(target + size), Reverse(excess(source)), added, Reverse((size, thirds)), weight)
+    }
+}
