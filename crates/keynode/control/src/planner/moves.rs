@@ -166,13 +166,7 @@ impl<'a> Mover<'a> {
             let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
             let best = best.min_by_key(|node| {
                 let has_copies = view.condition(*node).groups_due_back.contains_key(id);
-                let weight = self.balance.next_weight(cohort, *node);
-                (
-                    !has_copies,
-                    !is_of_use || !self.saves_a_triple(group, Move { from, to: *node }),
-                    weight,
-                    shuffle(*node, id.0),
-                )
+                (!has_copies, self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
             });
             if let Some(to) = best {
                 fitting.entry(to).and_modify(|count| *count = count.saturating_sub(1));

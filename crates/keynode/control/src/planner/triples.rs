@@ -10,9 +10,6 @@ use keyfall_types::NodeId;
 
 /// Groups are founded, and moved to even out, so many to a triple.
 pub(super) const GROUPS_PER_TRIPLE: u32 = 3;
-/// With more triples than both of these allow, exact evenness is not worth another.
-const SPARE_TRIPLES_PER_NODE: usize = 12;
-const SPARE_TRIPLES: usize = 200;
 
 /// In order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,9 +52,5 @@ impl Triples {
     /// The nodes with which `pair` has a group already.
     pub fn completing(&self, pair: [NodeId; COPIES - 1]) -> impl Iterator<Item = NodeId> {
         self.0.range((pair, NodeId(0))..=(pair, NodeId(u32::MAX))).map(|((_, node), _)| *node)
-    }
-
-    pub fn are_many_for(&self, nodes: usize) -> bool {
-        self.0.len() > (SPARE_TRIPLES_PER_NODE * nodes).max(SPARE_TRIPLES * COPIES)
     }
 }

@@ -10,8 +10,6 @@ use super::{MAX_BALANCING_PER_NODE, Mover};
 use crate::planner::balance::groups_of;
 use crate::planner::triples::{GROUPS_PER_TRIPLE, Triple};
 
-/// A node with more than this times its share gives groups away, however many triples that takes.
-const MOST_OF_A_SHARE: f64 = 1.08;
 /// A triple with over this part of a node's share would make that node's rebuild slow.
 const LARGEST_PART: f64 = 0.15;
 
@@ -64,13 +62,6 @@ impl Mover<'_> {
         }
     }
 
-    /// Whether triples are many, and this move would join one that has room.
-    pub(super) fn saves_a_triple(&self, group: &Group, step: Move) -> bool {
-        let (triples, joined) = (&self.balance.triples, Triple::of(group.nodes()).after(step));
-        triples.are_many_for(self.givers.len())
-            && (1..GROUPS_PER_TRIPLE).contains(&triples.groups_on(joined))
-    }
-
     fn is_able(&self, node: NodeId) -> bool {
         self.ready.binary_search(&node).is_ok() && self.state.view.condition(node).limp.is_none()
     }
@@ -110,7 +101,7 @@ impl Mover<'_> {
                 let step = Move { from, to };
                 let size = match is_crowded && Some(to) == emptiest_free {
                     true => GROUPS_PER_TRIPLE,
-                    false => self.batch_size(giver, triple, to, Some(to) == emptiest),
+                    false => self.batch_size(giver, to, Some(to) == emptiest),
                 };
                 let groups = Vec::from_iter(ids.iter().copied().take(size as usize));
                 (size > 0).then_some(Batch { groups, triple, step })
@@ -124,8 +115,8 @@ impl Mover<'_> {
     }
 
     /// Each group of the batch makes the two nodes more even, so moves come to an end.
-    fn batch_size(&self, giver: Giver, triple: Triple, to: NodeId, is_emptiest: bool) -> u32 {
-        let (Giver { id: from, cohort, due }, triples) = (giver, &self.balance.triples);
+    fn batch_size(&self, giver: Giver, to: NodeId, is_emptiest: bool) -> u32 {
+        let Giver { id: from, cohort, due } = giver;
         let (step, held) = (Move { from, to }, self.balance.count(cohort, from));
         // A node below its due would only get back what it gives, unless no other can give.
         let surplus = held.saturating_sub(due as u32).max(self.busy.is_empty().into());
@@ -133,22 +124,8 @@ impl Mover<'_> {
         let its_due = due * self.balance.share(to) as f64 / self.balance.share(from) as f64;
         let room = (its_due.ceil() as u32).saturating_sub(self.balance.count(cohort, to));
         let wanted = surplus.min(room.max(is_emptiest.into()));
-        let most = if wanted > 0 { triples.groups_on(triple).min(GROUPS_PER_TRIPLE) } else { 0 };
-        let size = (1..=most).take_while(|size| self.balance.evens_out(cohort, step, *size));
-        let size = size.last().unwrap_or(0);
-        if !triples.are_many_for(self.givers.len()) {
-            return size.min(wanted);
-        }
-        let is_worth_it = self.triples_added(triple, step, size) <= 0
-            || size == GROUPS_PER_TRIPLE
-            || f64::from(held) > due * MOST_OF_A_SHARE
-            || self.state.view.condition(from).full;
-        if is_worth_it { size } else { 0 }
-    }
-
-    fn triples_added(&self, triple: Triple, step: Move, size: u32) -> i32 {
-        let groups_on = |triple| self.balance.triples.groups_on(triple);
-        i32::from(groups_on(triple.after(step)) == 0) - i32::from(groups_on(triple) == size)
+        let sizes = 1..=wanted.min(GROUPS_PER_TRIPLE);
+        sizes.take_while(|size| self.balance.evens_out(cohort, step, *size)).last().unwrap_or(0)
     }
 
     /// The best is lowest.
@@ -159,10 +136,16 @@ impl Mover<'_> {
         let excess = |count: u32| {
             count.saturating_sub(GROUPS_PER_TRIPLE.max((giver.due * LARGEST_PART) as u32))
         };
-        let added = self.triples_added(*triple, *step, size);
+        let triples_added = i32::from(target == 0) - i32::from(source == size);
         let weight = self.balance.next_weight(giver.cohort, step.to);
         // A rebuild leaves a pair with several thirds, which one node can replace.
         let thirds = self.balance.triples.completing(triple.without(step.from)).count();
-        (excess(target + size), Reverse(excess(source)), added, Reverse((size, thirds)), weight)
+        (
+            excess(target + size),
+            Reverse(excess(source)),
+            triples_added,
+            Reverse((size, thirds)),
+            weight,
+        )
     }
 }
