@@ -125,7 +125,7 @@ impl Opener {
         chunk: &ChunkRef,
     ) -> Result<Option<Bytes>, StoreError> {
         let view = self.member.view();
-        let holders = view.groups.get(&chunk.group).into_iter().flat_map(|group| group.nodes());
+        let holders = view.group_of(chunk).into_iter().flat_map(|group| group.nodes());
         let barred = holders.filter(|node| view.is_up(*node) && view.is_denied_keys(*node));
         let mut records: FuturesUnordered<_> =
             barred.map(|node| net.call(node, ReadSealed(*chunk), SEALED_READ_TIMEOUT)).collect();

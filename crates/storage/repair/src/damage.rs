@@ -16,8 +16,8 @@ const CHUNKS_PER_INSPECTION: usize = 256;
 
 impl Repair {
     pub(crate) fn damaged_in(&self, group: GroupId) -> Vec<ChunkId> {
-        let damaged = self.store.damaged().into_iter();
-        damaged.filter_map(|(id, chunk)| (id == group).then_some(chunk)).collect()
+        let is_its = |(origin, chunk): &(GroupId, _)| group.contains(origin.narrowed_to(*chunk));
+        self.store.damaged().into_iter().filter(is_its).map(|(_, chunk)| chunk).collect()
     }
 
     pub(crate) async fn condition(&self, group: GroupId, chunk: ChunkId) -> Condition {

@@ -33,12 +33,14 @@ impl Task for Mend {
 
     async fn step(&mut self) -> Result<Next, RepairError> {
         let (repair, mut ownerless) = (&self.repair, Vec::new());
-        for (group, chunks) in by_group(repair.store.damaged()) {
+        for (group, chunks) in repair.damaged_by_group() {
             ownerless.extend(repair.mend_damaged(group, chunks).await.map(|chunk| (group, chunk)));
         }
         let mut lost = BTreeSet::new();
-        for (group, chunks) in by_group(repair.store.damaged()) {
-            lost.extend(repair.lost_among(group, &chunks).await.into_iter().map(|id| (group, id)));
+        for (group, chunks) in repair.damaged_by_group() {
+            lost.extend(
+                repair.lost_among(group, &chunks).await.into_iter().map(|id| (group.origin(), id)),
+            );
         }
         repair.drop_written_off(&lost).await;
         repair.store.set_lost(lost);
@@ -113,17 +115,25 @@ impl Repair {
             (digest != chunk.digest.into()).then_some((chunk.group, chunk.id, digest))
         };
         self.store.drop_matching(&chunks.iter().filter_map(forged_here).collect::<Vec<_>>()).await;
-        for (group, wanted) in by_group(chunks.iter().map(|c| (c.group, Content::from(*c)))) {
+        let wanted = chunks.iter().map(|chunk| (chunk.narrowest_group(), Content::from(*chunk)));
+        for (group, wanted) in self.by_group(wanted) {
             self.mend(group, wanted).await;
         }
         Ok(())
     }
-}
 
-fn by_group<T>(copies: impl IntoIterator<Item = (GroupId, T)>) -> BTreeMap<GroupId, Vec<T>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (group, copy) in copies {
-        groups.entry(group).or_default().push(copy);
+    fn damaged_by_group(&self) -> BTreeMap<GroupId, Vec<ChunkId>> {
+        let damaged = self.store.damaged().into_iter();
+        self.by_group(damaged.map(|(origin, chunk)| (origin.narrowed_to(chunk), chunk)))
     }
-    groups
+
+    /// Each copy comes with its narrowest group.
+    fn by_group<T>(&self, copies: impl Iterator<Item = (GroupId, T)>) -> BTreeMap<GroupId, Vec<T>> {
+        let (view, mut groups) = (self.member.view(), BTreeMap::<_, Vec<_>>::new());
+        for (narrowest, copy) in copies {
+            let id = view.group_containing(narrowest).map_or(narrowest.origin(), |(id, _)| id);
+            groups.entry(id).or_default().push(copy);
+        }
+        groups
+    }
 }

@@ -72,7 +72,7 @@ impl Repair {
             mine[slice] != 0 && request.summary.get(slice) != Some(&mine[slice])
         };
         let mut slices: BTreeSet<_> = (0..=u8::MAX).filter(differs).collect();
-        slices.extend(damaged.iter().map(|chunk| chunk.0[0]));
+        slices.extend(damaged.iter().map(|chunk| request.group.slice_of(*chunk)));
         let (slices, start) = (slices.into_iter().collect(), Some(self.member.start()));
         Ok(Comparison { slices, has_unread_segments, start, has_recovered })
     }

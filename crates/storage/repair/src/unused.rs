@@ -41,7 +41,7 @@ impl Repair {
     async fn tell_to_drop(&self, condemned: impl Iterator<Item = &ChunkRef>) {
         let (view, mut by_node) = (self.member.view(), BTreeMap::<NodeId, Vec<_>>::new());
         for chunk in condemned {
-            let members = view.groups.get(&chunk.group).into_iter().flat_map(|group| group.nodes());
+            let members = view.group_of(chunk).into_iter().flat_map(|group| group.nodes());
             for node in members.filter(|node| view.is_up(*node)) {
                 by_node.entry(node).or_default().push(*chunk);
             }

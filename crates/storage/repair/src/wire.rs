@@ -40,7 +40,7 @@ pub struct CompareCopies {
 
 #[derive(Serialize, Deserialize)]
 pub struct Comparison {
-    /// The slices (first bytes of chunk ids) in which the peer has damage, or other copies.
+    /// The [slices](GroupId::slice) in which the peer has damage, or other copies.
     pub slices: Vec<u8>,
     /// The peer may have copies that it cannot list.
     pub has_unread_segments: bool,

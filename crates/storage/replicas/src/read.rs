@@ -70,7 +70,7 @@ impl Inner {
         let (began, lacking) = (Instant::now(), Mutex::new(Lacking::new(None)));
         let holders = || {
             let view = self.member.view();
-            let Some(group) = view.groups.get(&chunk.group) else {
+            let Some(group) = view.group_of(chunk) else {
                 // A group that is newer than the view may be anywhere, and this node is as good a guess.
                 return vec![self.net.me()];
             };

@@ -50,7 +50,7 @@ impl Inner {
         let square = self.square.get(&view, me)?;
         let cost_to_holder = (chunk.len as usize + CALL_AS_BYTES) * square.node_count();
         let is_costly = chunk.len >= COSTLY_BYTES || cost_to_holder >= COSTLY_FOR_ALL_BYTES;
-        if !is_costly || view.groups.get(&chunk.group)?.has_member(me) {
+        if !is_costly || view.group_of(chunk)?.has_member(me) {
             return None;
         }
         let lot = u16::from_le_bytes([chunk.id.0[2], chunk.id.0[3]]);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyfall_proto::chunk::{ChunkRef, Record};
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::ClusterView;
 use keyfall_sched::Class;
 use keyfall_types::{GroupEpoch, GroupId};
 use tokio::sync::oneshot;
@@ -31,7 +32,7 @@ impl Store {
             self.0.scheduler.turn(Class::Rebuild, bytes).await;
         }
         let need = self.need_of(&head.header.chunk, admission);
-        let from_outside = Some((head.header.chunk.group, admission));
+        let from_outside = Some((head.header.chunk.narrowest_group(), admission));
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
@@ -47,7 +48,7 @@ impl Store {
     fn need_of(&self, chunk: &ChunkRef, admission: Admission) -> Need {
         let member = &self.0.member;
         let is_member =
-            || member.view().groups.get(&chunk.group).is_some_and(|it| it.has_member(member.me()));
+            || member.view().group_of(chunk).is_some_and(|it| it.has_member(member.me()));
         match admission {
             Admission::Mend if self.entry(chunk.group, chunk.id).is_some() => Need::Replacement,
             Admission::Mend => Need::MissingCopy,
@@ -60,9 +61,11 @@ impl Store {
     /// under an earlier one has finished (rule 10).
     pub async fn drain_writes(&self, group: GroupId, epoch: GroupEpoch) -> Result<(), StoreError> {
         let mut views = self.0.member.watch();
-        let reached =
-            views.wait_for(|view| view.groups.get(&group).is_some_and(|g| g.epoch >= epoch));
-        if !timeout(EPOCH_TIMEOUT, reached).await.is_ok_and(|view| view.is_ok()) {
+        let is_reached =
+            |view: &ClusterView| view.groups.get(&group).is_some_and(|it| it.epoch >= epoch);
+        let decided = views.wait_for(|view| is_reached(view) || view.has_split(group));
+        let view = timeout(EPOCH_TIMEOUT, decided);
+        if !view.await.is_ok_and(|view| view.is_ok_and(|view| is_reached(&view))) {
             return Err(StoreError::GroupChanged(self.0.member.view().revision));
         }
         self.0.door.drain_group(group, epoch).await;

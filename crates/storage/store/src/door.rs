@@ -32,7 +32,8 @@ pub enum Admission {
 #[derive(Clone, Copy, Debug)]
 pub struct Entrant {
     pub key: SegmentKey,
-    /// `None` for a rewrite of copies that are here already.
+    /// With the chunk's narrowest group, which no split changes. `None` for a rewrite of copies
+    /// that are here already.
     pub from_outside: Option<(GroupId, Admission)>,
     pub bytes: usize,
 }
@@ -101,7 +102,7 @@ impl Door {
         admission: Admission,
     ) -> Result<(), StoreError> {
         let me = self.member.me();
-        let welcome = view.groups.get(&group).is_some_and(|group| match admission {
+        let welcome = view.group_containing(group).is_some_and(|(_, group)| match admission {
             Admission::Write { epoch } => {
                 group.epoch == epoch && group.moving.is_none() && group.has_member(me)
             }
@@ -130,7 +131,8 @@ impl Door {
     pub async fn drain_group(&self, id: GroupId, epoch: GroupEpoch) {
         self.drain(|entrant| {
             matches!(entrant.from_outside,
-                Some((group, Admission::Write { epoch: theirs })) if group == id && theirs < epoch)
+                Some((group, Admission::Write { epoch: theirs }))
+                    if id.contains(group) && theirs < epoch)
         })
         .await;
     }

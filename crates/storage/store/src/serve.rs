@@ -66,7 +66,7 @@ impl Store {
             return Err(StoreError::GroupChanged(view.revision));
         }
         let is_witness = |chunk: &ChunkRef| {
-            view.groups.get(&chunk.group).is_some_and(|g| g.witnesses().any(|n| n == member.me()))
+            view.group_of(chunk).is_some_and(|g| g.witnesses().any(|n| n == member.me()))
         };
         let mut answers = Vec::with_capacity(call.chunks.len());
         for slice in call.chunks.chunks(ENTRIES_PER_LOCK) {

@@ -106,7 +106,8 @@ impl Poll<'_> {
         let mut questions = Questions::new();
         let mut order_of_groups = BTreeMap::new();
         for index in self.short() {
-            let (group, tally) = (self.chunks[index].group, self.tallies[index]);
+            let group = self.view.group_containing(self.chunks[index].narrowest_group());
+            let (group, tally) = (group.map(|(id, _)| id), self.tallies[index]);
             let order = order_of_groups.entry(group).or_insert_with(|| self.witnesses_of(index));
             let unasked = order.iter().filter(|(_, bit)| tally.asked & bit == 0);
             let missing = self.survey.copies_needed - tally.good_copies();
@@ -119,7 +120,7 @@ impl Poll<'_> {
 
     /// The witnesses of a chunk's group that are up, likeliest to answer first.
     fn witnesses_of(&self, index: usize) -> Vec<(NodeId, u8)> {
-        let Some(group) = self.view.groups.get(&self.chunks[index].group) else {
+        let Some(group) = self.view.group_of(&self.chunks[index]) else {
             return Vec::new();
         };
         let is_up = |node: &NodeId| self.view.is_up(*node);
