@@ -370,13 +370,13 @@ impl Sweep {
 
     /// Returns once a quarter of the groups that are on this disk now have been handed over.
     async fn many_groups_dropped(&self) {
-        let before = self.store().groups();
+        let (member, store) = (&self.opener().member, self.store());
+        let before = store.groups_in(&member.view());
         loop {
             sleep(COUNT_GROUPS_EVERY).await;
-            let (member, stored) = (&self.opener().member, self.store().groups());
             let view = member.view();
             let is_kept = |id| view.groups.get(id).is_some_and(|it| it.is_kept_on(member.me()));
-            let dropped = before.iter().filter(|id| !is_kept(*id) && !stored.contains(id));
+            let dropped = before.iter().filter(|id| !is_kept(*id) && !store.has_any(**id));
             if dropped.count() * 4 > before.len() {
                 return;
             }

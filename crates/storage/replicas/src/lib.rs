@@ -83,7 +83,7 @@ impl Replicas {
     pub fn write_observer(&self) -> impl Fn(NodeId, &RecordHeader) + Send + Sync + use<> {
         let Self(inner) = self.clone();
         move |from, header| {
-            if let Some(group) = inner.member.view().groups.get(&header.chunk.group) {
+            if let Some(group) = inner.member.view().group_of(&header.chunk) {
                 inner.locality.count_received(from, header.owner.object.tenant, group);
             }
         }

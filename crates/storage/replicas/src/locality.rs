@@ -78,7 +78,7 @@ impl Locality {
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::GroupMember;
-    use keyfall_types::GroupEpoch;
+    use keyfall_types::{ChunkId, GroupEpoch};
     use rand::rngs::StdRng;
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
@@ -104,12 +104,19 @@ mod tests {
         let view = ClusterView { groups, ..ClusterView::default() };
         let nodes: Vec<_> = (0..NODES).map(|node| Locality::new(NodeId(node))).collect();
         let (mut copies, mut local) = ([0; NODES as usize], 0);
+        let mut ids = StdRng::seed_from_u64(2);
         for _ in 0..CHUNKS {
             let gateway = &nodes[random.random_range(..gateways) as usize];
             let preferred = gateway.preferred_groups(&view, tenant);
-            let (_, group) =
-                choose_group(&view, &preferred, |_| keyfall_net::Score::Good, || random.random())
-                    .unwrap();
+            let chunk = ChunkId(ids.random());
+            let (_, group) = choose_group(
+                &view,
+                chunk,
+                &preferred,
+                |_| keyfall_net::Score::Good,
+                || random.random(),
+            )
+            .unwrap();
             local += u32::from(group.has_member(gateway.me));
             for node in group.nodes() {
                 copies[node.0 as usize] += 1;

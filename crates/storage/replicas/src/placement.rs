@@ -3,7 +3,7 @@
 use keyfall_net::{Rank, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, Group, GroupMember, MAJORITY};
-use keyfall_types::{GroupId, NodeId};
+use keyfall_types::{ChunkId, GroupId, NodeId};
 
 use crate::relay::COSTLY_BYTES;
 
@@ -12,21 +12,25 @@ const CANDIDATES: usize = 16;
 const PREFERRED_CANDIDATES: usize = 4;
 
 /// Draws at random, so that each tenant's bytes spread evenly: first from `preferred`, then from all.
+/// The chunk's id came with its key, and leaves one group of each origin to choose from.
 pub fn choose_group<'a>(
     view: &'a ClusterView,
+    chunk: ChunkId,
     preferred: &[GroupId],
     score: impl Fn(NodeId) -> Score,
     mut draw: impl FnMut() -> u32,
 ) -> Option<(GroupId, &'a Group)> {
-    let (first, last) = (view.groups.get_min()?.0.0, view.groups.get_max()?.0.0);
+    let [first, last] =
+        [view.groups.get_min()?, view.groups.get_max()?].map(|(id, _)| id.origin().0);
+    let preferred = Vec::from_iter(preferred.iter().copied().filter(|id| id.covers(chunk)));
     let draw_one = |nth| match preferred.len() {
         count @ 1.. if nth < PREFERRED_CANDIDATES => preferred[draw() as usize % count],
         _ => GroupId(first + draw() % (last - first + 1)),
     };
-    let drawn = (0..CANDIDATES).map(draw_one).filter_map(|id| view.groups.get_key_value(&id));
-    let everything = std::iter::once_with(|| view.groups.iter()).flatten();
+    let candidates = (0..CANDIDATES).map(draw_one).chain((first..=last).map(GroupId));
+    let candidates = candidates.filter_map(|id| view.group_containing(id.narrowed_to(chunk)));
     let mut best = None;
-    for (looked_at, (id, group)) in drawn.chain(everything).enumerate() {
+    for (looked_at, (id, group)) in candidates.enumerate() {
         let counts = |one: &GroupMember| one.filled && !view.is_denied_keys(one.node);
         if group.moving.is_some() || group.members.into_iter().filter(counts).count() < MAJORITY {
             continue;
@@ -37,7 +41,7 @@ pub fn choose_group<'a>(
         // First the member that completes the majority, then the last.
         let rank = (scores[MAJORITY - 1], scores[COPIES - 1]);
         if best.is_none_or(|(best, _, _)| rank < best) {
-            best = Some((rank, *id, group));
+            best = Some((rank, id, group));
         }
         let will_do = |(majority, all)| {
             all == Score::Good || (looked_at >= CANDIDATES && majority != Score::Silent)
@@ -71,7 +75,7 @@ pub fn read_order(
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::Move;
-    use keyfall_types::{ChunkId, Digest, GroupEpoch};
+    use keyfall_types::{Digest, GroupEpoch};
 
     use super::*;
 
@@ -90,8 +94,10 @@ mod tests {
 
     fn chosen(view: &ClusterView, sick: u32) -> Option<u32> {
         let mut draws = 0..;
-        choose_group(view, &[], scores(sick, Score::Silent), || draws.next().unwrap())
-            .map(|(id, _)| id.0)
+        choose_group(view, ChunkId::random(), &[], scores(sick, Score::Silent), || {
+            draws.next().unwrap()
+        })
+        .map(|(id, _)| id.0)
     }
 
     #[test]

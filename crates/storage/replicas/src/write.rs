@@ -91,10 +91,10 @@ impl Inner {
             score => score,
         };
         let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
-        let (id, group) = choose_group(&view, &preferred, score, rand::random)
+        let (id, group) = choose_group(&view, key.chunk, &preferred, score, rand::random)
             .ok_or_else(|| unavailable("no placement group is open"))?;
         tried.lock().nodes.extend(group.nodes());
-        let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
+        let record = keyfall_crypto::seal(&key, id.origin(), owner.clone(), content);
         let stored = (record.header.chunk, record.header.key_version);
         tried.lock().chunks.push(record.header.chunk);
         let data_key = Some(key.key);

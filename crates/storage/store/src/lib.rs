@@ -22,6 +22,7 @@ mod fence;
 mod fence_file;
 mod fencing;
 pub mod format;
+mod groups;
 mod health;
 mod holes;
 mod index;

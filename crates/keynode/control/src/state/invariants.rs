@@ -1,7 +1,10 @@
 //! What holds after every command. Tests and the simulation check it; a release does not, since
 //! the same panic would end every voter at every start.
 
+use std::collections::BTreeMap;
+
 use keyfall_proto::view::{COPIES, Membership, NodeKind, count_nodes};
+use keyfall_types::GroupId;
 
 use super::{DepartureStage, Stage, State, SurveyPurpose};
 
@@ -18,6 +21,12 @@ impl State {
             assert!(!record.former_disks.has(node.incarnation), "node {id}");
             assert!(node.up || record.standing.is_none(), "node {id}");
         }
+        let mut widths = BTreeMap::<_, u32>::new();
+        for id in view.groups.keys() {
+            assert_eq!(view.group_containing(*id).map(|(widest, _)| widest), Some(*id));
+            *widths.entry(id.origin()).or_default() += 1 << (GroupId::MAX_SPLITS - id.splits());
+        }
+        assert!(widths.values().all(|sum| *sum == 1 << GroupId::MAX_SPLITS), "a half is missing");
         for (id, group) in &view.groups {
             assert_eq!(count_nodes(group.nodes()), COPIES, "group {id}");
             for node in group.nodes() {

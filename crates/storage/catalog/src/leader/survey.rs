@@ -248,10 +248,8 @@ impl Surveyor<'_> {
             FIRST_SLICE_CHUNKS => reader.scan(read).await?,
             _ => reader.scan_in_background(read).await?,
         };
-        let Survey { groups, copies_needed, .. } = &*self.survey;
-        let is_asked = |chunk: &ChunkRef| {
-            *copies_needed > 0 && groups.as_ref().is_none_or(|groups| groups.contains(&chunk.group))
-        };
+        let is_asked =
+            |chunk: &ChunkRef| self.survey.copies_needed > 0 && self.survey.covers(chunk);
         batch.chunks.extend(chunks.into_iter().filter(is_asked));
         batch.counts = batch.counts + counts;
         (batch.rest, *list) = (rest, lent);

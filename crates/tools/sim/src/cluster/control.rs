@@ -85,7 +85,11 @@ impl Cluster {
         for (id, group) in changes(&old.groups, &new.groups).filter(|_| !old.groups.is_empty()) {
             let members = group.map(|group| group.members.map(|m| (m.node.0, m.filled)));
             let moving = group.and_then(|group| group.moving).map(|m| (m.from.0, m.to.0));
-            let event = if moving.is_some() { "move" } else { "group-change" };
+            let event = match (group, moving) {
+                (None, _) => "group-split",
+                (_, Some(_)) => "move",
+                _ => "group-change",
+            };
             self.trace.note(event, (id, members, moving));
         }
     }

@@ -297,7 +297,7 @@ fn has_no_last_copy(cluster: &Cluster, node: &Node) -> bool {
         .flat_map(|(_, piece, _)| copies.chunks_of(piece))
         .filter(|chunk| rotted.contains(&chunk.id))
         .all(|chunk| {
-            let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
+            let mut others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
             others.any(|id| copies.is_kept(cluster, id, &chunk))
         })
 }
@@ -382,7 +382,7 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
         // The head hides the digest, which a good copy gives.
         let chunks = copies.chunks_of(piece?);
         let chunk = chunks.into_iter().find(|chunk| chunk.id == header.chunk.id)?;
-        let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
+        let mut others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
         let is_redundant = others.any(|id| copies.is_kept(cluster, id, &chunk));
         let is_garbage = cluster
             .history
@@ -406,7 +406,7 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
     let wanted: Vec<_> = cluster.history.lock().pieces().filter(|piece| piece.2 == fate).collect();
     let of_two = wanted.into_iter().filter_map(|(tenant, piece, _)| {
         let chunk = *copies.chunks_of(piece).first()?;
-        let witnesses = view.groups[&chunk.group].witnesses();
+        let witnesses = view.group_of(&chunk).unwrap().witnesses();
         let mut keepers: Vec<_> =
             witnesses.filter(|id| copies.is_kept(cluster, *id, &chunk)).collect();
         let rotten = keepers.remove(pick(0..keepers.len())?);

@@ -63,7 +63,8 @@ fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<Nod
     let mut chunks = copies.piece_in(id).into_iter().flat_map(|piece| copies.chunks_of(piece));
     let Some(chunk) = chunks.find(|chunk| chunk.id == id) else { return Vec::new() };
     let view = cluster.control.view();
-    view.groups[&chunk.group]
+    view.group_of(&chunk)
+        .unwrap()
         .witnesses()
         .filter(|it| copies.is_kept(cluster, *it, &chunk))
         .collect()

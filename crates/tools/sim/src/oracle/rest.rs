@@ -116,7 +116,7 @@ fn flaw_in_copies(cluster: &Cluster) -> Option<String> {
             continue;
         };
         let holders = indexed.get_mut(&chunk.id).expect("it was found there");
-        for id in view.groups[&chunk.group].nodes() {
+        for id in view.group_of(chunk).unwrap().nodes() {
             let is_confirmed =
                 cluster.node(id).storage()?.store.confirm(&[*chunk], false) == [true];
             if !is_confirmed || !copies.is_kept(cluster, id, chunk) {
