@@ -55,6 +55,17 @@ pub struct Certificate {
     pub exposure_list: Option<Vec<crate::exposure::ListPart>>,
 }
 
+pub const CLONED_KEY_VOLUMES: &str = "A key node's volume whose place an exact copy has taken, such as a clone \
+    of its device, or at an upgrade the volume of a node with the same root key. That may leave no trace, \
+    and the original still holds the keys of that time.";
+
+impl Certificate {
+    /// What a certificate from before format 5 fails to say. Its signed words cannot change.
+    pub fn unsigned_caveat(&self) -> Option<&'static str> {
+        self.not_scanned.iter().all(|what| what != CLONED_KEY_VOLUMES).then_some(CLONED_KEY_VOLUMES)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DestroyedVersion {
     pub version: KeyVersion,

@@ -159,11 +159,9 @@ fn summary(
 }
 
 fn not_scanned(c: &Certificate) -> Section {
-    Section {
-        title: "Not scanned",
-        head: &[],
-        rows: c.not_scanned.iter().map(|what| vec![what.clone()]).collect(),
-    }
+    let added = c.unsigned_caveat().map(|what| format!("Not in the signed text: {what}"));
+    let rows = c.not_scanned.iter().cloned().chain(added).map(|what| vec![what]).collect();
+    Section { title: "Not scanned", head: &[], rows }
 }
 
 fn details(c: &Certificate) -> [Section; 3] {

@@ -9,6 +9,7 @@ use keyfall_admin::printable;
 use keyfall_audit::attestation::Verdict;
 use keyfall_audit::certificate::Verified;
 use keyfall_net::pki::Trust;
+use keyfall_proto::certificate::Certificate;
 use keyfall_proto::operator::{Addendum, CertificateSummary};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -175,9 +176,11 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
         ),
         _ => format!("the identities of the key nodes with ids {}", output::list(signers)),
     };
+    let caveat =
+        Certificate::deserialize(&verified.contents).ok().and_then(|it| it.unsigned_caveat());
     let report = json!({
         "valid": true, "attested": matches!(verdict, Some((Verdict::Listed, _))), "attestation_of": attested_at,
-        "signer": signer, "signers": signers, "certificate": verified.contents,
+        "signer": signer, "signers": signers, "certificate": verified.contents, "unsigned_caveat": caveat,
     });
     out.report(&report, || {
         format!("{title}: signed by {by}, under a CA in {}.\n{further}\n\n{text}", ca.display())

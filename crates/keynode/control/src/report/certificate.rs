@@ -1,7 +1,7 @@
 //! A certificate's contents, from the facts that the state machine kept.
 
 use keyfall_proto::certificate::{
-    Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord,
+    CLONED_KEY_VOLUMES, Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord,
 };
 use keyfall_proto::control::SweepTotals;
 use keyfall_proto::operator::{Addendum, CertificateSummary};
@@ -20,9 +20,6 @@ const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work
     evicted during the job.";
 const OLDER_KEY_FOLDERS: &str = "A key node's folder of keys that was replaced before format 4, which left \
     no trace. It still holds the keys of that time.";
-const CLONED_KEY_VOLUMES: &str = "A key node's volume whose place an exact copy has taken, such as a clone \
-    of its device, or at an upgrade the volume of a node with the same root key. That may leave no trace, \
-    and the original still holds the keys of that time.";
 const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
