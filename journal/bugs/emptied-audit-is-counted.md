@@ -12,6 +12,6 @@ Found by a model-run test on real processes, at 854273b3. It broke P6. In the sa
 **Cause.** Listings, certificates' heads and the check before an eviction counted every voter that answered. A restarted voter used to have no vote beside a dead one, which hid that.
 The restart proof gave it one, but vouched only for control's log.
 
-**Fix.** The audit has [a restart proof and a recovery of its own](../audit-recovery.md). `audit verify` also no longer says "intact" when a voter was not checked.
+**Fix.** The audit has [a restart proof and a recovery of its own](../audit-recovery.md). If `audit verify` could not check a voter, it also says that others may have more.
 
 **Tests.** `known_issues/test_lost_audit.py` on real processes, and `audit/tests/chains/emptied.rs`. The rule removals `11-audit-*` take out each part.

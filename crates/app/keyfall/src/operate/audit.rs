@@ -120,7 +120,7 @@ fn summary(report: &AuditReport, if_faulty: &str) -> String {
     let AuditReport { chains, entries, checked, unreachable, problems, repaired } = report;
     let verdict = match (problems.is_empty(), unreachable.is_empty()) {
         (true, true) => "intact",
-        (true, false) => "no damage there",
+        (true, false) => "intact there, but other voters may have more",
         (false, _) => if_faulty,
     };
     let mut lines = vec![format!(
