@@ -41,7 +41,8 @@ pub enum KeySource<'a> {
 #[derive(Clone, Copy)]
 pub enum BackupKey<'a> {
     File(&'a Path),
-    Public(PublicKey),
+    /// With the keys that the backup had a moment ago, whose files need only be there.
+    Public(PublicKey, &'a BTreeSet<KeyName>),
 }
 
 type Seal = Box<dyn Fn(KeyName, &KeyMaterial) -> SealedFile + Send + Sync>;
@@ -66,7 +67,7 @@ impl BackupKey<'_> {
                 let seal = move |name, key: &_| SealedFile::under(roots.current(), name, key);
                 Ok((keys.into_keys().collect(), Box::new(seal)))
             }
-            Self::Public(public) => {
+            Self::Public(public, checked) => {
                 let root = public.fingerprint.into();
                 if !listed.is_empty() && listed.iter().all(|file| file.root != root) {
                     return Err(io::Error::other(format!(
@@ -75,7 +76,11 @@ impl BackupKey<'_> {
                     )));
                 }
                 let seal = move |name, key: &_| SealedFile::under_public(&public, name, key);
-                Ok((files.sound_keys(root).await?, Box::new(seal)))
+                let ours = listed.into_iter().filter(|file| file.root == root);
+                let (checked, rest): (Vec<_>, _) = ours.partition(|it| checked.contains(&it.key));
+                let mut keys = files.sound_keys(rest).await?;
+                keys.extend(checked.iter().map(|file| file.key));
+                Ok((keys, Box::new(seal)))
             }
         }
     }

@@ -267,26 +267,27 @@ impl KeyFiles {
         roots: Arc<RootKeys>,
         how: Reading,
     ) -> io::Result<Vec<(FileName, Contents)>> {
-        self.decode_all(move |bytes| read_key_file(bytes, &roots), how).await
+        self.decode_each(self.list().await?, move |bytes| read_key_file(bytes, &roots), how).await
     }
 
-    /// The keys that have a synced file under `root` with a good checksum. That needs no root key.
-    pub async fn sound_keys(&self, root: RootId) -> io::Result<BTreeSet<KeyName>> {
+    /// The keys of those files that have a good checksum, which it syncs. That needs no root key.
+    pub async fn sound_keys(&self, names: Vec<FileName>) -> io::Result<BTreeSet<KeyName>> {
         let decode = |bytes: &[u8]| Ok((name_in_key_file(bytes).ok_or(FormatError::Damaged)?, ()));
-        let mut found = self.decode_all(decode, Reading::Synced).await?;
-        found.retain(|(file, contents)| file.root == root && matches!(contents, Contents::Key(())));
+        let mut found = self.decode_each(names, decode, Reading::Synced).await?;
+        found.retain(|(_, contents)| matches!(contents, Contents::Key(())));
         Ok(found.into_iter().map(|(file, _)| file.key).collect())
     }
 
-    async fn decode_all<T: Send + 'static>(
+    async fn decode_each<T: Send + 'static>(
         &self,
+        names: Vec<FileName>,
         decode: impl Fn(&[u8]) -> Decoded<T> + Clone + Send + 'static,
         how: Reading,
     ) -> io::Result<Vec<(FileName, Contents<T>)>> {
         let read = move |disk: &dyn Disk, name| {
             (name, read(disk, name, &decode, how).unwrap_or_else(Contents::Unknown))
         };
-        let found = self.each(self.list().await?, read).await;
+        let found = self.each(names, read).await;
         for (name, contents) in &found {
             if let Contents::Unknown(error) = contents
                 && error.kind() == io::ErrorKind::Unsupported

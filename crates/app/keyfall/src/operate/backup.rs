@@ -240,7 +240,8 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         session.api()?.post::<Done>("/backups", &finish).await?;
     }
     updated.check_whole()?;
-    let Updated { keys: count, erased_keys: erased, audit_entries: entries, .. } = updated;
+    let Updated { live_keys, erased_keys: erased, audit_entries: entries, .. } = updated;
+    let count = live_keys.len();
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
             "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\

@@ -53,7 +53,7 @@ pub enum AuditPass {
 pub struct Updated {
     /// That of the state, if the folder has every key of it.
     pub revision: Option<Revision>,
-    pub keys: usize,
+    pub live_keys: Vec<KeyName>,
     pub erased_keys: usize,
     pub audit_entries: u64,
     gaps: Vec<String>,
@@ -179,7 +179,7 @@ impl Folder {
             )
         }));
         let audit_entries = audit.entries.values().sum();
-        Ok(Updated { revision, keys: live.len(), erased_keys, audit_entries, gaps })
+        Ok(Updated { revision, live_keys: live, erased_keys, audit_entries, gaps })
     }
 
     /// An entry is committed on any two key nodes, so this one may get it later. Waits a while for all

@@ -1,5 +1,6 @@
 //! A voter keeps its backup current. It only follows control, so no order ever waits for it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, Threads};
-use keyfall_keys::{BackupKey, KeyRing, KeySource, PublicKey};
+use keyfall_keys::{BackupKey, KeyName, KeyRing, KeySource, PublicKey};
 use keyfall_member::Member;
 use keyfall_proto::operator::{
     BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, Order, RecordBackup,
@@ -70,7 +71,7 @@ impl Keeper {
         loop {
             let (changes, began) = (changes(), Instant::now());
             if let Some(pass) = schedule.due(changes, began) {
-                let mut update = pin!(self.update(pass));
+                let mut update = pin!(self.update(pass, schedule.take_checked_keys(began)));
                 let outcome = match timeout(SLOW_AFTER, &mut update).await {
                     Ok(outcome) => outcome,
                     Err(_) => {
@@ -82,8 +83,10 @@ impl Keeper {
                 };
                 let now = Instant::now();
                 let outcome = outcome.inspect(|_| schedule.note_pass(pass, now));
-                match outcome.and_then(|updated| updated.check_whole()) {
-                    Ok(()) => {
+                match outcome.and_then(|updated| updated.check_whole().map(|()| updated.live_keys))
+                {
+                    Ok(keys) => {
+                        schedule.checked_keys = keys;
                         schedule.note_success(changes, began, now);
                         self.report(BackupHealth::Working);
                     }
@@ -111,7 +114,7 @@ impl Keeper {
         self.member.update_load(|load| load.backup = Some(backup));
     }
 
-    async fn update(&self, pass: AuditPass) -> Result<Updated> {
+    async fn update(&self, pass: AuditPass, checked: BTreeSet<KeyName>) -> Result<Updated> {
         // A restored control may have yet to learn of keys that the folder has.
         let is_current = self.member.call_control(CheckCurrent).await;
         is_current.context("control is not ready")?;
@@ -119,16 +122,16 @@ impl Keeper {
         let folder = self.apart(async move || lock(&node, dir)).await?;
         self.record(BackupStep::Begin).await?;
         let state = self.member.read_control_state().await?;
-        let (ring, key) = (self.ring.clone(), BackupKey::Public(self.public_key));
+        let (ring, public_key) = (self.ring.clone(), self.public_key);
         let update = async move || {
-            let backup = Backup::decode(&state)?;
+            let (backup, key) = (Backup::decode(&state)?, BackupKey::Public(public_key, &checked));
             Ok((folder.update(backup, KeySource::Ring(&ring), key, pass).await?, folder))
         };
         let (updated, _locked) = self.apart(update).await?;
         if let Some(revision) = updated.revision {
             self.record(BackupStep::Finish(revision)).await?;
         }
-        let Updated { keys, erased_keys, .. } = updated;
+        let (keys, erased_keys) = (updated.live_keys.len(), updated.erased_keys);
         let took_ms = began.elapsed().as_millis() as u64;
         tracing::info!(place = self.place, keys, erased_keys, took_ms, "updated the backup");
         Ok(updated)

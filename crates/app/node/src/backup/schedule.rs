@@ -1,7 +1,9 @@
 //! When a voter updates its backup.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use keyfall_keys::KeyName;
 use keyfall_proto::operator::Changes;
 use keyfall_types::Backoff;
 
@@ -20,6 +22,9 @@ pub(super) struct Schedule {
     copied: Option<(Changes, Instant)>,
     rests_until: Instant,
     audit_read_at: Option<Instant>,
+    /// Those of the last update, if it was good.
+    pub checked_keys: Vec<KeyName>,
+    keys_read_at: Instant,
     retry: Backoff,
     /// In a row.
     pub failures: u32,
@@ -27,7 +32,15 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub fn new(now: Instant) -> Self {
-        Self { copied: None, rests_until: now, audit_read_at: None, retry: RETRY, failures: 0 }
+        Self {
+            copied: None,
+            rests_until: now,
+            audit_read_at: None,
+            checked_keys: Vec::new(),
+            keys_read_at: now,
+            retry: RETRY,
+            failures: 0,
+        }
     }
 
     pub fn due(&self, changes: Changes, now: Instant) -> Option<AuditPass> {
@@ -41,6 +54,14 @@ impl Schedule {
         let every = if self.failures > 0 { UPDATE_EVERY } else { READ_AUDIT_EVERY };
         let is_read = self.audit_read_at.is_some_and(|at| now < at + every);
         is_due.then_some(if is_read { AuditPass::NewEntries } else { AuditPass::Whole })
+    }
+
+    /// The keys whose files the next update need not read. To read thousands would hold up a new one.
+    pub fn take_checked_keys(&mut self, now: Instant) -> BTreeSet<KeyName> {
+        if now >= self.keys_read_at + UPDATE_EVERY {
+            (self.checked_keys, self.keys_read_at) = (Vec::new(), now);
+        }
+        self.checked_keys.drain(..).collect()
     }
 
     /// The update got as far as the audit, whatever it found there.
@@ -63,7 +84,7 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_types::Revision;
+    use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId};
 
     use super::*;
 
@@ -95,6 +116,21 @@ mod tests {
         assert_eq!(schedule.due(changes, now + UPDATE_EVERY - SECOND), None);
         assert_eq!(schedule.due(changes, now + UPDATE_EVERY), Some(AuditPass::NewEntries));
         assert_eq!(schedule.due(changes, now + READ_AUDIT_EVERY), Some(AuditPass::Whole));
+    }
+
+    #[test]
+    fn key_files_are_read_again_after_a_failure_and_from_time_to_time() {
+        let (mut schedule, _, now) = updated();
+        let key = KeyName {
+            tenant: TenantId(1),
+            version: KeyVersion(1),
+            fingerprint: Fingerprint::UNKNOWN,
+        };
+        schedule.checked_keys = vec![key];
+        assert_eq!(schedule.take_checked_keys(now), [key].into());
+        assert!(schedule.take_checked_keys(now).is_empty());
+        schedule.checked_keys = vec![key];
+        assert!(schedule.take_checked_keys(now + UPDATE_EVERY).is_empty());
     }
 
     #[test]
