@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import re
 import shutil
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -106,8 +108,11 @@ def test_an_hsm_that_is_gone_or_hangs_loses_nothing(site: Site, words: str) -> N
         site.cluster.admin("root-key", "rotate")
     site.tenant.reprotect()
     site.cluster.dev("stop", "key-1")
-    with pytest.raises(AssertionError, match=f"cannot unwrap the root key file .*{words}"):
+    with suppress(AssertionError):  # The command fails only if the node ends at once.
         site.cluster.dev("start", "key-1")
+    eventually(lambda: any(node["pid"] is None for node in site.cluster.nodes()))
+    log = site.file("key-1", "keyfall.log").read_text()
+    assert re.search(f"cannot unwrap the root key file .*{words}", log)
     assert [site.file(node, "root.key").read_text() for node in VOTERS] == before
 
     aside.rename(tokens)
