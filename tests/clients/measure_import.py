@@ -81,7 +81,10 @@ def test_against_rclone(cluster: Cluster, minio: Minio, keys: int, size: int) ->
         "rclone copy": partial(rclone, minio),
         "rclone copy --transfers 64": lambda tenant: rclone(minio, tenant, "--transfers=64"),
     }
-    for name, copy in list(tools.items()) * 3:
+    # Whichever went first would meet cold caches.
+    rclone(minio, warmer := cluster.new_tenant())
+    cluster.admin("tenant", "delete", warmer.name, "--yes")
+    for name, copy in list(tools.items()) * 5:
         tenant, began = cluster.new_tenant(), time.monotonic()
         copy(tenant)
         print(f"{keys} objects of {size} bytes, {name}: {time.monotonic() - began:.2f} s")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -334,8 +335,16 @@ def test_every_bucket_comes_from_another_keyfall_over_https(tenant: Tenant, s3: 
     ids = [s3.put_object(Bucket="data", Key="a", Body=bytes(n))["VersionId"] for n in range(3)]
     s3.delete_object(Bucket="data", Key="a", VersionId=ids[0])
     s3.delete_object(Bucket="data", Key="a")
+    # Listed dates are whole seconds, so only the listing's order shows how these alternate.
+    for _ in range(4):
+        s3.put_object(Bucket="data", Key="b", Body=b"")
+        s3.delete_object(Bucket="data", Key="b")
     env = dict(zip(KEYS, (tenant.access_key, tenant.secret_key), strict=True))
 
     assert Minio(tenant.url, s3).run_import(other, env=env | {"AWS_CA_BUNDLE": tenant.ca})[1] == []
 
     assert contents(other.client(), "data") == contents(s3, "data")
+    # boto3 lists versions and delete markers apart.
+    listings = [raw.send(it, "GET", "/data?versions=").body for it in (tenant, other)]
+    ours, theirs = (re.findall(rb"<VersionId>(.*?)<", listing) for listing in listings)
+    assert (len(ours), ours) == (11, theirs)

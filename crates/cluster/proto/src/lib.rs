@@ -12,6 +12,7 @@ mod key_bytes;
 pub mod keys;
 pub mod lease;
 pub mod limping;
+pub mod metadata;
 pub mod operator;
 pub mod quota;
 pub mod settings;

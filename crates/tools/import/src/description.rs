@@ -4,19 +4,12 @@ use std::collections::BTreeMap;
 
 use http::HeaderMap;
 use jiff::Timestamp;
+use keyfall_proto::metadata::{is_metadata, kept_value};
 use keyfall_s3_client::{Entry, Error, Method, Request};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::Side;
 
-const CONTENT_HEADERS: [&str; 6] = [
-    "cache-control",
-    "content-disposition",
-    "content-encoding",
-    "content-language",
-    "content-type",
-    "expires",
-];
 const HOLD: &str = "x-amz-object-lock-legal-hold";
 const MODE: &str = "x-amz-object-lock-mode";
 const UNTIL: &str = "x-amz-object-lock-retain-until-date";
@@ -93,21 +86,12 @@ impl Description {
 fn metadata(headers: &HeaderMap) -> Result<BTreeMap<String, String>, Error> {
     let mut kept = BTreeMap::from([("content-type".into(), "binary/octet-stream".into())]);
     let names = headers.keys().map(|name| name.as_str());
-    for name in
-        names.filter(|name| CONTENT_HEADERS.contains(name) || name.starts_with("x-amz-meta-"))
-    {
+    for name in names.filter(|name| is_metadata(name)) {
         let values: Vec<_> = headers.get_all(name).iter().map(|value| value.as_bytes()).collect();
         let value = String::from_utf8(values.join(&b','));
-        let mut value = value.map_err(|_| Error::BadAnswer(format!("{name} is not UTF-8")))?;
+        let value = value.map_err(|_| Error::BadAnswer(format!("{name} is not UTF-8")))?;
         // Some stores keep what described only the upload.
-        if name == "content-encoding" {
-            let others: Vec<_> = value.split(',').filter(|it| it.trim() != "aws-chunked").collect();
-            value = others.join(",").trim().into();
-            if value.is_empty() {
-                continue;
-            }
-        }
-        kept.insert(name.to_owned(), value);
+        kept.extend(kept_value(name, &value).map(|value| (name.to_owned(), value)));
     }
     Ok(kept)
 }

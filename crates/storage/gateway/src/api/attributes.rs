@@ -2,6 +2,7 @@
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keyfall_objects::{Attributes, Pairs};
+use keyfall_proto::metadata::{is_metadata, kept_value};
 use s3s::{S3Result, s3_error};
 
 use super::convert::text_header;
@@ -9,14 +10,6 @@ use super::{Caller, lock, tags};
 use crate::config::MAX_METADATA_BYTES;
 use crate::error::lacking;
 
-pub(crate) const DESCRIPTIVE: [&str; 6] = [
-    "cache-control",
-    "content-disposition",
-    "content-encoding",
-    "content-language",
-    "content-type",
-    "expires",
-];
 const ENCRYPTION: &str = "x-amz-server-side-encryption";
 const KMS_KEY_ID: &str = "x-amz-server-side-encryption-aws-kms-key-id";
 
@@ -28,11 +21,6 @@ pub(super) fn from_headers(headers: &HeaderMap, caller: &Caller) -> S3Result<Att
     let tags = text_header(headers, "x-amz-tagging").map(tags::from_header).transpose()?;
     let lock = lock::from_headers(headers, caller)?;
     Ok(Attributes { headers: kept(headers)?, tags: tags.unwrap_or_default(), lock })
-}
-
-/// Whether the header is kept with the object and given back as it came.
-pub(super) fn describes(name: &str) -> bool {
-    DESCRIPTIVE.contains(&name) || name.starts_with("x-amz-meta-")
 }
 
 /// Whether a kept header is about encryption, and so is not copied with the object.
@@ -55,15 +43,14 @@ fn kept(headers: &HeaderMap) -> S3Result<Pairs> {
     let mut kept = Pairs::new();
     for (name, value) in headers {
         let name = name.as_str();
-        if !(describes(name) || is_encryption(name)) {
+        if !(is_metadata(name) || is_encryption(name)) {
             continue;
         }
         let value = str::from_utf8(value.as_bytes())
             .map_err(|_| s3_error!(InvalidArgument, "The {name} header is not UTF-8."))?;
         let value = match name {
-            "content-encoding" => without_aws_chunked(value),
             ENCRYPTION if value != "aws:kms" => None,
-            _ => Some(value.to_owned()),
+            _ => kept_value(name, value),
         };
         kept.extend(value.map(|value| (name.to_owned(), value)));
     }
@@ -72,11 +59,6 @@ fn kept(headers: &HeaderMap) -> S3Result<Pairs> {
         return Err(s3_error!(MetadataTooLarge, "An object's metadata may not exceed 8 KiB."));
     }
     Ok(kept)
-}
-
-fn without_aws_chunked(encodings: &str) -> Option<String> {
-    let others: Vec<_> = encodings.split(',').filter(|name| name.trim() != "aws-chunked").collect();
-    Some(others.join(",").trim().to_owned()).filter(|others| !others.is_empty())
 }
 
 /// The kept headers, as a read gives them back.

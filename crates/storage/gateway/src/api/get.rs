@@ -8,6 +8,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::metadata::CONTENT_HEADERS;
 use parking_lot::Mutex;
 use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
@@ -108,9 +109,7 @@ impl Caller {
         .await;
         for (name, value) in request {
             let name = name.as_str().strip_prefix("response-");
-            if let Some(name) =
-                attributes::DESCRIPTIVE.into_iter().find(|known| Some(*known) == name)
-            {
+            if let Some(name) = CONTENT_HEADERS.into_iter().find(|known| Some(*known) == name) {
                 headers.insert(name, value.clone());
             }
         }

@@ -37,7 +37,6 @@ use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response, sole_condition};
-pub(crate) use self::attributes::DESCRIPTIVE;
 pub(crate) use self::convert::number_header;
 pub(crate) use self::touched::Touched;
 
@@ -54,7 +53,7 @@ pub(crate) type Trailers = Arc<OnceLock<HeaderMap>>;
 /// Whether the operations read this header themselves. s3s is stricter than S3, so never sees it.
 pub(crate) fn parses_header(name: &str) -> bool {
     let condition = name.strip_prefix("x-amz-copy-source-").unwrap_or(name);
-    attributes::describes(name)
+    keyfall_proto::metadata::is_metadata(name)
         || condition.starts_with("if-")
         || name.starts_with("response-")
         || matches!(name, "range" | lock::UNTIL | delete::IF_MODIFIED_AT)

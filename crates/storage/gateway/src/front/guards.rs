@@ -8,6 +8,7 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE, Entry};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use keyfall_objects::Algorithm;
+use keyfall_proto::metadata::CONTENT_HEADERS;
 use s3s::host::{S3Host, VirtualHost};
 use s3s::{S3Result, s3_error};
 
@@ -113,7 +114,7 @@ fn refuse_form_upload(head: &Parts) -> S3Result {
 }
 
 fn is_content_header(name: &str) -> bool {
-    api::DESCRIPTIVE.iter().chain(&["content-md5"]).any(|known| known.eq_ignore_ascii_case(name))
+    CONTENT_HEADERS.iter().chain(&["content-md5"]).any(|known| known.eq_ignore_ascii_case(name))
 }
 
 /// Whether this header, in lower case, is heeded if it comes in the query.
