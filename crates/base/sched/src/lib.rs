@@ -10,6 +10,8 @@
 //! | A ceiling on sweeps | Control | All nodes to one finish line |
 //! | A share of that rate for each [`Class`] | `queue` | Every class moving |
 //!
+//! A hard disk gets long transfers instead, so that it spends little of its time on `seeks`.
+//!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
 mod class;
@@ -17,10 +19,12 @@ mod metrics;
 mod pace;
 mod queue;
 mod scheduler;
+mod seeks;
 mod task;
 mod throttle;
 
 pub use class::{Class, MOST_REBUILD_BYTES_PER_S};
 pub use scheduler::{Scheduler, Turn};
+pub use seeks::SeekSample;
 pub use task::{Next, Task};
 pub use throttle::Throttle;

@@ -20,6 +20,7 @@ pub struct Metrics {
     pub allowed_bytes_per_s: Gauge,
     pub sweep_allowance: Gauge,
     pub transfer_bytes: Gauge,
+    pub seek: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -36,6 +37,8 @@ impl Metrics {
         registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
         let help = "Control's limit on this node's sweeps, or 0 without any";
         registry.register("sweep_allowance_bytes_per_second", help, self.sweep_allowance.clone());
+        let help = "What a seek takes on a hard disk, or 0 on any other";
+        registry.register("seek_seconds", help, self.seek.clone());
         registry.register(
             "transfer_bytes",
             "How much it reads or writes at once",

@@ -9,6 +9,8 @@ use std::f64::consts::LN_2;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::seeks::Seeks;
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -17,8 +19,9 @@ const fn ms(millis: u64) -> Duration {
 const SLOW_WAIT: RangeInclusive<Duration> = ms(20)..=ms(50);
 /// A request waits for a core several times, on several nodes.
 const HARMLESS_LAG: Duration = ms(10);
-/// A node that is behind takes its waits for the disk as this many times shorter.
-const PATIENCE_BEHIND: u32 = 8;
+/// A node that is behind takes its waits for the disk as this many times shorter. So does one with a
+/// hard disk, which would miss the usual mark with no background work at all.
+const PATIENCE: u32 = 8;
 /// A second's harm divides the rate by e to this power.
 const CUT_PER_HARM_S: f64 = 8.0;
 /// A cut by this much was for a stall, which shows that the allowance was above what the disk gives.
@@ -58,6 +61,9 @@ const LEAST_SHARE_OF_TIME: f64 = 1.0 / 8.0;
 /// Busy clients alone make transfers slow. Five nodes still sweep at half their idle speed with this.
 const LONGEST_REST: Duration = Duration::from_micros(750);
 const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
+/// A hard disk's least transfer, for each second of a seek. At a usual 150 MB/s, seeks then take a
+/// sixth of its time.
+const BYTES_PER_SEEK_S: f64 = 750e6;
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
 
@@ -88,6 +94,7 @@ pub struct Pace {
     /// may keep requests waiting, though not for so long that it would seem to have failed.
     pub is_behind: bool,
     pub shares_machine: bool,
+    pub seeks: Seeks,
     bytes_per_s: f64,
     mean_bytes_per_s: f64,
     /// The highest mean so far.
@@ -111,6 +118,7 @@ impl Pace {
             cores,
             is_behind: false,
             shares_machine: false,
+            seeks: Seeks::default(),
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
@@ -140,13 +148,18 @@ impl Pace {
 
     /// As large as may be, since each costs the same few changes of thread.
     pub fn block_bytes(&self) -> usize {
-        (self.bytes_per_s() / BLOCKS_PER_S).clamp(*BYTES_AT_ONCE.start(), *BYTES_AT_ONCE.end())
-            as usize
+        (self.bytes_per_s() / BLOCKS_PER_S).clamp(self.least_bytes(), *BYTES_AT_ONCE.end()) as usize
     }
 
     pub fn transfer_bytes(&self) -> usize {
         let bytes = self.transfer_bytes.min(self.largest_transfer_bytes());
-        self.block_bytes().min(bytes.max(*BYTES_AT_ONCE.start()) as usize)
+        self.block_bytes().min(bytes.max(self.least_bytes()) as usize)
+    }
+
+    /// Of a block or a transfer.
+    fn least_bytes(&self) -> f64 {
+        let bytes = self.seeks.time().unwrap_or_default().as_secs_f64() * BYTES_PER_SEEK_S;
+        bytes.clamp(*BYTES_AT_ONCE.start(), *BYTES_AT_ONCE.end())
     }
 
     /// Or the nodes of a machine would all begin a job with the large ones of a quiet hour.
@@ -161,6 +174,7 @@ impl Pace {
         if bytes < self.transfer_bytes() / 2 {
             return Duration::ZERO;
         }
+        self.seeks.observe_transfer(bytes, took);
         // Only here, as work that leaves the disk alone says nothing about it.
         self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
         let (smallest, largest) = (*BYTES_AT_ONCE.start(), self.largest_transfer_bytes());
@@ -219,7 +233,7 @@ impl Pace {
 
     fn harm_in(&mut self, seen: &Observation) -> Harm {
         self.recent_lag = self.recent_lag.saturating_sub(seen.elapsed / 4).max(seen.lag);
-        let patience = if self.is_behind { PATIENCE_BEHIND } else { 1 };
+        let patience = if self.is_behind || self.seeks.time().is_some() { PATIENCE } else { 1 };
         // While the whole machine stands still, every wait for the disk looks long.
         let slowness = |wait: &Duration| {
             let wait = wait.saturating_sub(self.recent_lag) / patience;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::metrics::Metrics;
 use crate::pace::{LONG_WAIT, Observation, Pace};
 use crate::queue::{FairQueue, Ticket};
+use crate::seeks::{Finding, SeekSample, judge};
 use crate::{Class, MOST_REBUILD_BYTES_PER_S, Throttle};
 
 /// One block is being read, one written, and the others are with the ciphers.
@@ -20,6 +21,7 @@ const OBSERVE_EVERY: Duration = Duration::from_millis(10);
 const OBSERVE_EVERY_WITHOUT_CLIENTS: Duration = Duration::from_millis(100);
 /// A class has work for this long after it has asked for a turn.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
+const LONGEST_TRANSFER: Duration = Duration::from_millis(250);
 const MAX_LONG_WAITS: usize = 1024;
 /// What a disk discards in the time that it takes to read a byte.
 const FREED_PER_BYTE_READ: usize = 4;
@@ -33,6 +35,8 @@ pub struct Scheduler(Arc<Shared>);
 struct Shared {
     state: Mutex<State>,
     metrics: Metrics,
+    /// Shared by the transfers, so that a measurement of seeks can have the disk without them.
+    at_disk: RwLock<()>,
 }
 
 struct State {
@@ -107,7 +111,11 @@ impl Default for Scheduler {
             observed_at: Instant::now(),
             has_observer: false,
         };
-        Self(Arc::new(Shared { state: state.into(), metrics: Metrics::default() }))
+        Self(Arc::new(Shared {
+            state: state.into(),
+            metrics: Metrics::default(),
+            at_disk: RwLock::default(),
+        }))
     }
 }
 
@@ -153,6 +161,10 @@ impl Scheduler {
     /// How much to take a turn for.
     pub fn block_bytes(&self) -> usize {
         self.0.state.lock().pace.block_bytes()
+    }
+
+    pub fn is_hard_disk(&self) -> bool {
+        self.0.state.lock().pace.seeks.time().is_some()
     }
 
     /// Frees a file's bytes a few at a time, by calling `keep` with ever fewer. Blocks.
@@ -268,9 +280,23 @@ impl Turn {
         mut each: impl FnMut(Range<usize>) -> Result<(), E>,
     ) -> Result<(), E> {
         self.parts(len).try_for_each(|part| {
+            let _at_disk = self.shared.at_disk.read();
             let (bytes, began) = (part.len(), Instant::now());
             each(part).map(|()| std::thread::sleep(self.record_transfer(bytes, began.elapsed())))
         })
+    }
+
+    /// Now and then, if transfers are slow enough for a hard disk. Blocks.
+    pub fn measure_seeks(&self, sample: impl FnMut() -> Option<SeekSample>) {
+        if !self.shared.state.lock().pace.seeks.is_due(Instant::now()) {
+            return;
+        }
+        // A write that hangs must not stop the reads too.
+        let alone = self.shared.at_disk.try_write_for(LONGEST_TRANSFER);
+        let finding = alone.map_or(Finding::Unclear, |_alone| judge(std::iter::from_fn(sample)));
+        let seeks = &mut self.shared.state.lock().pace.seeks;
+        seeks.note(Instant::now(), finding);
+        self.shared.metrics.seek.set(seeks.time().unwrap_or_default().as_secs_f64());
     }
 
     /// This and the next are for a model, whose disk takes time without blocking.

@@ -30,6 +30,8 @@ const READ_AT: usize = BLOCK_BYTES;
 /// Writes that overtake each other split the file into written and unwritten extents. Two make at
 /// most the four that fit an ext4 inode; more would allocate a block for them, and free it, over and over.
 const BLOCKS_PER_OUTPUT: usize = 2;
+/// There a job fills one output at a time, so that so many reads, and then writes, share a seek.
+const BLOCKS_ON_HARD_DISK: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RewriteError {
@@ -219,7 +221,12 @@ impl Rewriter {
             || self.opener.member.scheduler().block_bytes().min(pending.max_block_bytes());
         let transfers = stream::iter(lay_out(sources, &block_bytes)).boxed();
         let transfers = transfers.map(|each| self.transfer(each, output, class, &pending));
-        let records = transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?;
+        let records = if self.opener.store.scheduler().is_hard_disk() {
+            let _alone = pending.steered.filling.lock().await;
+            transfers.buffered(BLOCKS_ON_HARD_DISK).try_concat().await?
+        } else {
+            transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?
+        };
         Ok(output.swap(records).await?)
     }
 
@@ -260,7 +267,7 @@ impl Rewriter {
         let (pool, span) = (self.buffers.clone(), start..start + amount.bytes as usize);
         let write =
             move || output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers));
-        store.disk().run(Queue::BulkWrites, write).await?;
+        store.disk().run(store.queue_for_bulk_writes(), write).await?;
         let Outcome { records, suspects, new_keys } = outcome;
         store.keep_data_keys(place.segment, &new_keys);
         for copy in suspects {

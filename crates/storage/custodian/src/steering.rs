@@ -20,6 +20,8 @@ pub struct Steered {
     pub limit: tokio::sync::Mutex<Throttle>,
     /// Whether the present pass began under a limit. Only then may its runs wait for one.
     pub is_pass_limited: AtomicBool,
+    /// On a hard disk, held while an output is filled.
+    pub filling: tokio::sync::Mutex<()>,
     /// Written, but not yet swapped.
     pub pending: Mutex<Amount>,
     pub written_bytes: Counter,
@@ -84,7 +86,7 @@ impl Steered {
 
 /// One output's part of [`Steered::pending`], until it is dropped.
 pub struct Pending<'a> {
-    steered: &'a Steered,
+    pub steered: &'a Steered,
     /// The output has waited for the limit as a whole.
     has_waited: bool,
     amount: Mutex<Amount>,

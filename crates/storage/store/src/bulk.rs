@@ -1,5 +1,7 @@
 //! Reads a segment's live copies in large direct blocks, for rewrites and scrubs.
 
+mod seeks;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -121,6 +123,7 @@ impl Store {
         buffer: &mut [u8],
         turn: &Turn,
     ) -> io::Result<usize> {
+        turn.measure_seeks(|| self.0.time_seek());
         let file = self.0.disk.open(&name.file_name(), Access::Direct)?;
         let base = block.span.start - block.span.start % BLOCK_BYTES;
         let mut filled = 0;

@@ -55,7 +55,8 @@ impl Output {
     }
 
     /// Writes `span`, whose bytes lie in `buffer` from `span.start % BLOCK_BYTES` on. Each span
-    /// passes the door by itself, so that a fence never waits for a slow sweep. For `Queue::BulkWrites`.
+    /// passes the door by itself, so that a fence never waits for a slow sweep. For
+    /// [`Store::queue_for_bulk_writes`].
     pub fn write(
         &self,
         buffer: &mut [u8],
