@@ -345,6 +345,6 @@ def test_every_bucket_comes_from_another_keyfall_over_https(tenant: Tenant, s3: 
 
     assert contents(other.client(), "data") == contents(s3, "data")
     # boto3 lists versions and delete markers apart.
-    listings = [raw.send(it, "GET", "/data?versions=").body for it in (tenant, other)]
+    listings = [raw.send_signed(it, "GET", "/data?versions=").body for it in (tenant, other)]
     ours, theirs = (re.findall(rb"<VersionId>(.*?)<", listing) for listing in listings)
     assert (len(ours), ours) == (11, theirs)
