@@ -1129,6 +1129,7 @@ components:
         settled: { type: boolean, description: "Up, and shown to have its share of the copies, ranges, keys and audit" }
         troubles: { type: object, additionalProperties: { type: string }, description: "What it cannot do, and why" }
         copies_missing: { type: integer }
+        disks: { type: array, items: { type: object }, description: "If it has several: one entry like this for each, named NODE/NUMBER. The other fields then sum them up" }
         silent_s: { type: integer }
         incarnation: { type: integer }
         groups: { type: integer }

@@ -11,6 +11,7 @@ use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::{Applicant, Member, MemberConfig, VolumeKind};
 use keyfall_net::Net;
+use keyfall_proto::control::CatalogsErased;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
 use keyfall_store::{Store, find_traces};
@@ -72,6 +73,15 @@ async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
     Ok(Joined { member, segments, custodian_net, ballast })
 }
 
+/// An evicted disk is refused its sealing key once it holds nothing. A further disk has no catalog
+/// to erase, and control takes its word as soon as it has erased its copies.
+async fn report_erasure(member: Member) {
+    let erased = CatalogsErased { start: member.start() };
+    while member.is_evicted() && member.call_control(erased.clone()).await.is_err() {
+        tokio::time::sleep(member.view().settings.lease).await;
+    }
+}
+
 impl DiskParts {
     pub(crate) async fn start(member: MemberConfig, host: Host, net: Net) -> Result<Self> {
         let disks = host.disks.clone().context("the node has only one disk")?;
@@ -88,7 +98,10 @@ impl DiskParts {
         opener.serve(&net);
         let catalog = Catalog::new(net.clone(), member.clone());
         let repair = Repair::new(net, member.clone(), store.clone(), opener.clone(), catalog);
-        let repairing = AbortOnDropHandle::new(tokio::spawn(repair.run(Vec::new)));
+        let repairing = AbortOnDropHandle::new(tokio::spawn({
+            let erasure = report_erasure(member.clone());
+            async { _ = tokio::join!(repair.run(Vec::new), erasure) }
+        }));
         Ok(Self { member, store, custodian: Custodian::start(opener), repairing })
     }
 

@@ -88,7 +88,8 @@ impl Host {
             asking: Asking::default(),
             stages: Stages::default(),
             shedder: Shedder::default(),
-            started: Instant::now(),
+            // A server compares the deadlines of all calls on a connection, so they need one clock.
+            started: attachment.as_ref().map_or_else(Instant::now, |it| it.node.started),
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
             counts: attachment.as_ref().map(|it| it.node.counts.clone()).unwrap_or_default(),

@@ -1,28 +1,45 @@
-//! What a node with several disks tells of each. The other metrics of a disk are those of disk 0.
+//! What a node with several disks tells of each.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
 
 use keyfall_member::{DiskState, Member};
-use keyfall_proto::control::NodeLoad;
-use keyfall_proto::standing::Work;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::registry::Registry;
 
 use crate::Node;
+use crate::metrics::{encode_member, gauge};
 
-type Reading = fn(&NodeLoad) -> u64;
+/// The metrics of several disks, each under its lines of comment. A metric may be described only
+/// once, and the library cannot merge registries.
+#[derive(Default)]
+struct Merged(BTreeMap<String, String>);
 
-const READINGS: [(&str, &str, Reading); 5] = [
-    ("disk_stored_bytes", "In segment files", |load| load.stored_bytes),
-    ("disk_free_bytes", "For new copies", |load| load.free_bytes),
-    ("disk_sweep_bytes_per_second", "The recent rate of rewriting", |load| load.sweep_bytes_per_s),
-    ("disk_sweep_bytes_left", "Under revoked keys", |load| {
-        load.sweeps.iter().map(|(_, sweep)| sweep.bytes_left).sum()
-    }),
-    ("disk_sweeps_stuck", "Held up by a disk error or a chunk with no good copy", |load| {
-        let sweeps = load.sweeps.iter().map(|(_, sweep)| sweep);
-        sweeps.filter(|it| it.trouble.is_some() || !it.stuck.is_empty()).count() as u64
-    }),
-];
+impl Merged {
+    fn add(&mut self, disk: u8, text: &str) -> fmt::Result {
+        let mut comments = String::new();
+        for line in text.lines() {
+            if line.starts_with("# HELP") {
+                comments.clear();
+            }
+            if line.starts_with('#') {
+                writeln!(comments, "{line}")?;
+                continue;
+            }
+            let (name, rest) = line.split_at(line.find(['{', ' ']).ok_or(fmt::Error)?);
+            let samples = self.0.entry(comments.clone()).or_default();
+            match rest.strip_prefix('{') {
+                Some(labels) => writeln!(samples, "{name}{{disk=\"{disk}\",{labels}")?,
+                None => writeln!(samples, "{name}{{disk=\"{disk}\"}}{rest}")?,
+            }
+        }
+        Ok(())
+    }
+
+    fn into_text(self) -> String {
+        self.0.into_iter().flat_map(<[_; 2]>::from).collect()
+    }
+}
 
 impl Node {
     fn disk_states(&self) -> impl Iterator<Item = (u8, DiskState)> {
@@ -50,36 +67,20 @@ impl Node {
         }
     }
 
-    pub(crate) fn describe_disks(&self, registry: &mut Registry) {
-        if self.disks.get().is_none() {
-            return;
-        }
-        let mut family = |name, help| {
-            let family = Family::<Vec<(&str, String)>, Gauge>::default();
-            registry.register(name, help, family.clone());
-            family
-        };
-        let up = family("disk_up", "Whether the disk has a lease");
-        let trouble =
-            family("disk_trouble", "Whether the disk cannot do this work; /readyz says why");
-        let readings = READINGS.map(|(name, help, read)| (family(name, help), read));
+    /// Each disk has the metrics that a node with one disk has, so the same alerts serve.
+    pub(crate) fn encode_disks(&self) -> Result<String, fmt::Error> {
+        let mut merged = Merged::default();
         for (number, state) in self.disk_states() {
-            let disk = ("disk", number.to_string());
-            let labels = vec![disk.clone()];
+            let (mut text, mut own) = (String::new(), Registry::with_prefix("keyfall"));
             let has_lease = matches!(&state, DiskState::Running(member) if member.has_lease());
-            up.get_or_create(&labels).set(has_lease.into());
-            let DiskState::Running(member) = state else { continue };
-            let troubles = member.troubles();
-            for work in Work::ALL {
-                let labels = vec![disk.clone(), ("work", work.name().into())];
-                trouble.get_or_create(&labels).set(troubles.contains_key(&work).into());
+            gauge(&mut own, "disk_up", "Whether the disk has a lease", has_lease);
+            encode_registry(&mut text, &own)?;
+            if let DiskState::Running(member) = state {
+                encode_member(&mut text, &member)?;
             }
-            member.update_load(|load| {
-                for (family, read) in &readings {
-                    family.get_or_create(&labels).set(read(load).try_into().unwrap_or(i64::MAX));
-                }
-            });
+            merged.add(number, &text)?;
         }
+        Ok(merged.into_text())
     }
 }
 
@@ -87,4 +88,23 @@ fn trouble_of(member: &Member) -> Option<String> {
     let trouble =
         member.troubles().pop_first().map(|(work, why)| format!("{}: {why}", work.name()));
     trouble.or_else(|| (!member.has_lease()).then(|| "no lease".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_metric_is_described_once_and_each_sample_names_its_disk() {
+        let mut merged = Merged::default();
+        merged
+            .add(0, "# HELP a A.\n# TYPE a gauge\na 1\n# HELP b B.\nb{work=\"x y\"} 2\n")
+            .unwrap();
+        merged.add(1, "# HELP a A.\n# TYPE a gauge\na 3\n").unwrap();
+        assert_eq!(
+            merged.into_text(),
+            "# HELP a A.\n# TYPE a gauge\na{disk=\"0\"} 1\na{disk=\"1\"} 3\n\
+             # HELP b B.\nb{disk=\"0\",work=\"x y\"} 2\n"
+        );
+    }
 }

@@ -47,8 +47,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {
     let mut now = Registry::with_prefix("keyfall");
     describe_node(&mut now, node);
-    node.describe_disks(&mut now);
-    let mut text = String::new();
+    let mut text = node.encode_disks()?;
     if let Some(member) = node.member.get() {
         if node.net.role() == keyfall_net::Role::Key {
             describe_cluster(&mut now, &member.view());
@@ -56,18 +55,28 @@ pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {
         } else {
             let p99 = ConstGauge::new(member.foreground().p99().as_secs_f64());
             now.register("foreground_p99_seconds", "Of recent requests", p99);
-            member.update_load(|load| describe_load(&mut now, load));
         }
-        member.update_load(|load| describe_space(&mut now, load));
-        describe_troubles(&mut now, &member.troubles());
-        encode_registry(&mut text, &member.metrics().lock())?;
+        if node.disks.get().is_none() {
+            encode_member(&mut text, member)?;
+        }
     }
     encode_registry(&mut text, &now)?;
     encode_eof(&mut text)?;
     Ok(text)
 }
 
-fn gauge(registry: &mut Registry, name: &str, help: &str, value: impl TryInto<i64>) {
+pub(crate) fn encode_member(text: &mut String, member: &Member) -> fmt::Result {
+    let mut now = Registry::with_prefix("keyfall");
+    if member.is_storage() {
+        member.update_load(|load| describe_load(&mut now, load));
+    }
+    member.update_load(|load| describe_space(&mut now, load));
+    describe_troubles(&mut now, &member.troubles());
+    encode_registry(text, &member.metrics().lock())?;
+    encode_registry(text, &now)
+}
+
+pub(crate) fn gauge(registry: &mut Registry, name: &str, help: &str, value: impl TryInto<i64>) {
     registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
 }
 

@@ -88,7 +88,7 @@ fn totals(c: &Certificate) -> Section {
         (
             "Rewritten",
             format!(
-                "{} copies, {}, on {} nodes, with any deleted data that awaited collection",
+                "{} copies, {}, on {} disks, with any deleted data that awaited collection",
                 rewritten.copies,
                 size(rewritten.bytes),
                 c.nodes.len()

@@ -35,9 +35,9 @@ const MAX_OPEN_FILES: usize = 2048;
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
 /// Under a low limit, S3 connections get another quarter, and the catalog and peers the rest.
-fn files_to_keep_open() -> usize {
+fn files_to_keep_open(disks: usize) -> usize {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (limit / 4).min(MAX_OPEN_FILES as u64) as usize
+    (limit / 4 / disks as u64).min(MAX_OPEN_FILES as u64) as usize
 }
 
 /// The copies on this node's disk.
@@ -124,7 +124,7 @@ impl Store {
             door,
             inventory: Mutex::new(inventory),
             appenders: Mutex::default(),
-            files: Cache::new(files_to_keep_open()),
+            files: Cache::new(files_to_keep_open(member.disks_on_node())),
             space,
             scheduler: member.scheduler().clone(),
             health: Health::default(),

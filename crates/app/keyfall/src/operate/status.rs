@@ -224,7 +224,7 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     let mut lines = vec![
         format!("Done: {done}, at {rate}/s on all nodes together. Left: {left}; {to_go}{deadline}"),
         format!(
-            "{} of {} nodes clean; foreground p99 {}",
+            "{} of {} disks clean; foreground p99 {}",
             s.nodes_clean,
             s.nodes_total,
             milliseconds(s.foreground_p99_us)

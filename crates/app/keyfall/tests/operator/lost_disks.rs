@@ -1,5 +1,7 @@
 //! Most of a range's voters start without their disks.
 
+mod several;
+
 use std::path::PathBuf;
 
 use crate::common::{Cluster, eventually};

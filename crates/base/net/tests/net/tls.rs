@@ -288,3 +288,14 @@ async fn a_disk_that_hangs_leaves_the_connection_to_the_others() {
     eventually(is_refused).await;
     assert!(call(B.with_disk(1), PATIENT).await.is_ok());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_calls_of_a_disk_that_started_later_do_not_seem_to_have_expired() {
+    let Pair { a, b: _b, b_address, .. } = pair().await;
+    let limit = Duration::from_secs(2);
+    tokio::time::sleep(limit * 3 / 2).await;
+    let later = start_disk(&a, 1);
+    later.set_address(B, b_address);
+    a.call(B, hello(), PATIENT).await.unwrap();
+    later.call(B, hello(), limit).await.unwrap();
+}

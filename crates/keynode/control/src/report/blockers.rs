@@ -158,6 +158,7 @@ impl Reporter {
         if let Some(wait) = self.folder_wait(node) {
             return wait;
         }
+        let subject = self.name_of_what_is_down(node);
         let advice = if self.state.nodes[&node].departure.is_some() {
             "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
              is verified. If that waits, `keyfall status` says for what."
@@ -165,13 +166,14 @@ impl Reporter {
         } else if self.state.is_up(node) {
             "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
-            let name = quoted(self.name(node));
+            let name = quoted(subject);
             let gaps = self.state.departure_gaps(node);
             let is_refused = gaps.iter().any(|gap| matches!(gap, Gap::NeededAsSource(_)));
             let order = if is_refused { "abandon" } else { "evict" };
-            format!("Start the node. If it is gone for good, run `keyfall node {order} {name}`.")
+            let first = if self.is_down_alone(node) { "Mend the disk" } else { "Start the node" };
+            format!("{first}. If it is gone for good, run `keyfall node {order} {name}`.")
         };
-        self.on_node(node, "node-down", advice)
+        Blocker::new("node-down", advice).on(subject)
     }
 
     fn paused(&self, tenant: TenantId) -> Option<Blocker> {

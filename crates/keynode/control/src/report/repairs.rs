@@ -160,7 +160,8 @@ impl Reporter {
             let what = format!("{count} job(s) wait for this node");
             Some(waiting("job-waits", &what, self.node_down(id)))
         });
-        let mut problems: Vec<_> = for_nodes.take(MOST_LISTED).collect();
+        let for_nodes = BTreeMap::from_iter(for_nodes.map(|it| (it.node.clone(), it)));
+        let mut problems: Vec<_> = for_nodes.into_values().take(MOST_LISTED).collect();
         for tenant in self.jobs_in_trouble().into_iter().take(MOST_LISTED) {
             let mut causes = self.destruction_blockers(tenant).into_iter();
             let cause = causes.find(|cause| !passes_unaided(cause) && cause.kind != "node-down");

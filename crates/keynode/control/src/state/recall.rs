@@ -372,7 +372,7 @@ impl State {
                 return Ok(true);
             }
             Command::ChangeNode { order, node, change: NodeChange::Resume } => {
-                self.give_up_on(&order.actor, &[*node]);
+                self.give_up_on(&order.actor, &self.members_meant_by(*node));
             }
             Command::Administer(Administer {
                 change: Administration::AdoptAdmin { .. } | Administration::SkipRecovery(_),

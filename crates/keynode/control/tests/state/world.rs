@@ -95,8 +95,10 @@ impl World {
 
     fn founder(&self, id: u32) -> Founder {
         let kind = if id < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
-        let zone = format!("zone-{}", id % self.zones);
-        Founder { id: NodeId(id), name: format!("node-{id}"), kind, address: String::new(), zone }
+        let (id, node) = (NodeId(id), NodeId(id).node().0);
+        let (name, zone) = (format!("node-{node}"), format!("zone-{}", node % self.zones));
+        let name = if id.is_further_disk() { format!("{name}/{}", id.disk()) } else { name };
+        Founder { id, name, kind, address: String::new(), zone }
     }
 
     /// As through the log, so a command loses the fields that the cluster's format lacks.

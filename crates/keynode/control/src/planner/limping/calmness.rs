@@ -22,7 +22,8 @@ pub fn grades(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, u8> {
     }
     let stalls = seen.into_iter().filter_map(|(id, seen)| Some((id, mean_without_highest(&seen)?)));
     let (storage, key_nodes) = stalls.partition(|(id, _)| view.is_storage(*id));
-    [storage, key_nodes].into_iter().flat_map(|alike| grades_among(view, alike)).collect()
+    let grades = [storage, key_nodes].into_iter().flat_map(|alike| grades_among(view, alike));
+    grades.flat_map(|(id, grade)| view.disks_beside(id).map(move |disk| (disk, grade))).collect()
 }
 
 /// So one watcher, or one bad link, grades nobody.

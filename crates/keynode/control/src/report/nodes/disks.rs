@@ -70,12 +70,22 @@ impl Reporter {
         }
     }
 
+    /// Whether another disk of its node runs.
+    pub(in crate::report) fn is_down_alone(&self, disk: NodeId) -> bool {
+        self.state.view.disks_beside(disk).any(|other| other != disk && !self.seems_down(other))
+    }
+
+    /// So a dead node is named once, and one order covers all its disks.
+    pub(in crate::report) fn name_of_what_is_down(&self, disk: NodeId) -> &str {
+        let view = &self.state.view;
+        let is_one_of_many = view.disks_beside(disk).count() > 1 && !self.is_down_alone(disk);
+        if is_one_of_many { view.nodes[&disk].node_name() } else { self.name(disk) }
+    }
+
     /// On nodes that run, since the count of nodes that are up does not show these.
     pub(super) fn disks_down(&self) -> Vec<Blocker> {
-        let view = &self.state.view;
-        let down = self.state.staying_storage().filter(|(id, disk)| {
-            !disk.up && view.disks_beside(*id).any(|other| !self.seems_down(other))
-        });
+        let down =
+            self.state.staying_storage().filter(|(id, disk)| !disk.up && self.is_down_alone(*id));
         let blockers = down.take(MOST_LISTED).map(|(_, disk)| {
             let advice = format!(
                 "This disk is down, though its node runs; the node's log says why. Mend or replace \

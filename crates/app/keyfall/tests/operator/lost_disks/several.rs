@@ -1,0 +1,101 @@
+//! Nodes with several disks, which come and go while the processes run on.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::Value;
+
+use crate::common::{Cluster, eventually};
+use crate::{assert_filled, assert_says, fill};
+
+fn folders(cluster: &Cluster) -> Vec<PathBuf> {
+    serde_json::from_value(cluster.json("dev nodes --dir .")[0]["disks"].take()).unwrap()
+}
+
+/// Of storage-1.
+fn disk(cluster: &Cluster, number: usize) -> Value {
+    cluster.json("node list")[0]["disks"][number].clone()
+}
+
+fn until_disk(cluster: &Cluster, number: usize, field: &str, value: impl Into<Value>) {
+    let value = value.into();
+    eventually(field, || (disk(cluster, number)[field] == value).then_some(()));
+}
+
+fn incarnations_and_pid(cluster: &Cluster) -> ([Value; 3], Option<i32>) {
+    ([0, 1, 2].map(|number| disk(cluster, number)["incarnation"].take()), cluster.nodes()[0].pid)
+}
+
+#[tokio::test]
+async fn a_lost_disk_blocks_the_proof_until_it_is_evicted_and_is_then_replaced() {
+    let cluster = Cluster::up_with("--nodes 3 --disks 3");
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    cluster.wait_until_settled();
+    let (lost, pid) = (&folders(&cluster)[2], cluster.nodes()[0].pid);
+    fs::rename(lost, lost.with_extension("lost")).unwrap();
+    until_disk(&cluster, 2, "up", false);
+    assert_says(cluster.try_run("status"), 0, &["keyfall node evict storage-1/2"]);
+    cluster.run("key revoke acme --yes");
+    assert_says(cluster.try_run("key destroy acme --yes"), 3, &["storage-1/2"]);
+    assert_filled(&client).await;
+
+    assert_says(cluster.try_run("node evict storage-1 --yes"), 3, &["too-few-nodes"]);
+    cluster.run("node evict storage-1/2 --yes --wait");
+    cluster.run("key destroy acme --yes --wait");
+    let certificate = cluster.json("certificate show acme").to_string();
+    assert!(certificate.contains("storage-3/2") && certificate.contains("storage-1/2"));
+
+    fs::create_dir(lost).unwrap();
+    cluster.run("node resume storage-1/2");
+    eventually("its groups", || (disk(&cluster, 2)["groups"] != 0).then_some(()));
+    assert_eq!(incarnations_and_pid(&cluster), ([1, 1, 2].map(Value::from), pid));
+    assert_filled(&client).await;
+}
+
+#[tokio::test]
+async fn the_other_disks_serve_while_the_data_directory_is_gone() {
+    let cluster = Cluster::up_with("--nodes 3 --disks 3");
+    let clients = cluster.tenant("acme");
+    fill(&clients[0]).await;
+    let (first, pid) = (&folders(&cluster)[0], cluster.nodes()[0].pid);
+    fs::rename(first, first.with_extension("away")).unwrap();
+    until_disk(&cluster, 0, "up", false);
+    assert!(disk(&cluster, 1)["up"] == true && disk(&cluster, 2)["up"] == true);
+    assert_filled(&clients[1]).await;
+
+    fs::rename(first.with_extension("away"), first).unwrap();
+    cluster.wait_until_settled();
+    assert_eq!(incarnations_and_pid(&cluster), ([1; 3].map(Value::from), pid));
+    cluster.run("reprotect acme --yes");
+    assert_filled(&clients[0]).await;
+}
+
+#[tokio::test]
+async fn a_node_gains_disks_keeps_its_first_for_the_catalog_and_is_evicted_with_them_all() {
+    let cluster = Cluster::up(4);
+    let client = cluster.tenant("acme").remove(1);
+    fill(&client).await;
+    let node = cluster.nodes().remove(0);
+    let plain = fs::read_to_string(node.config_path()).unwrap();
+    let restart_with = |disks: &str| {
+        cluster.dev("stop storage-1");
+        let config = format!("catalog_only = true\n{plain}\n[disks]\n{disks}");
+        fs::write(node.config_path(), config).unwrap();
+        cluster.try_run("dev start storage-1 --dir .")
+    };
+    ["a", "b", "c"].iter().for_each(|dir| fs::create_dir(node.dir().join(dir)).unwrap());
+    assert_says(restart_with("0 = 'a'"), 1, &["from 1 to 127"]);
+    assert_says(restart_with("1 = 'a'\n2 = 'a/b'"), 1, &["overlaps"]);
+    assert_says(restart_with("1 = 'a'\n2 = 'b'"), 0, &[]);
+    until_disk(&cluster, 2, "up", true);
+    until_disk(&cluster, 0, "groups", 0);
+    assert_filled(&client).await;
+
+    cluster.run("node evict storage-1 --yes --wait");
+    assert!((0..3).all(|number| disk(&cluster, number)["state"] == "evicted"));
+    restart_with("1 = 'a'\n2 = 'b'\n3 = 'c'");
+    let log = || fs::read_to_string(node.dir().join("keyfall.log")).unwrap();
+    eventually("the refusal", || log().contains("gets no new disk").then_some(()));
+    assert_eq!(disk(&cluster, 3), Value::Null);
+}
