@@ -62,6 +62,8 @@ struct Load {
     ticks: [Tick; TICKS],
     /// All that are admitted: at work, stalled, or waiting for their clients.
     held: u64,
+    /// Those at work or stalled.
+    in_cluster: u64,
     /// What has arrived since the queue began to grow.
     ticks_of_work: f32,
     /// The most that were admitted in `TICKS`, of late.
@@ -163,7 +165,13 @@ impl Load {
         usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate(TARGET) + self.not_working()
     }
 
+    fn begin_work(&mut self) {
+        self.tick(self.now).working += 1;
+        self.in_cluster += 1;
+    }
+
     fn end_work(&mut self, since_tick: Option<u64>) {
+        self.in_cluster -= u64::from(since_tick.is_some());
         match since_tick {
             Some(since) if since + TICKS as u64 > self.now => self.tick(since).working -= 1,
             Some(_) => self.tick(self.now).stalled -= 1,
@@ -177,9 +185,17 @@ struct Loads {
     all: Load,
     tenants: BTreeMap<TenantId, (Load, Curb)>,
     forget_tenants_at: u64,
+    /// From control, while the cluster is congested. Stalled requests then count too.
+    most_at_work: Option<u32>,
 }
 
 impl Loads {
+    fn most_held(&self) -> u64 {
+        let with_clients = self.all.held - self.all.in_cluster;
+        let allowed = self.most_at_work.map_or(u64::MAX, |most| u64::from(most) + with_clients);
+        self.all.most_held().min(allowed)
+    }
+
     fn advance_to(&mut self, now: u64) {
         self.all.advance_to(now);
         if now >= self.forget_tenants_at {
@@ -215,6 +231,10 @@ impl Gate {
         Arc::new(Self { budget, most_requests, opened, loads: Mutex::default() })
     }
 
+    pub fn set_most_at_work(&self, most: Option<u32>) {
+        self.loads.lock().most_at_work = most;
+    }
+
     /// Changes the gateway's load and the tenant's alike. `work` is that of a request that has ended.
     /// Returns the tick.
     fn update(&self, tenant: TenantId, work: Option<Duration>, change: impl Fn(&mut Load)) -> u64 {
@@ -222,7 +242,7 @@ impl Gate {
         let now = (self.opened.elapsed().as_millis() / TICK.as_millis()) as u64;
         loads.advance_to(now);
         change(&mut loads.all);
-        let (most_held, has_company) = (loads.all.most_held(), loads.tenants.len() > 1);
+        let (most_held, has_company) = (loads.most_held(), loads.tenants.len() > 1);
         let (its, curb) = loads.tenants.entry(tenant).or_default();
         its.advance_to(now);
         change(its);
@@ -253,7 +273,7 @@ impl Gate {
             load.waiting -= 1;
             load.held += 1;
             load.tick(load.now).admitted += 1;
-            load.tick(load.now).working += 1;
+            load.begin_work();
         });
         pass.working_since = Some((now, Instant::now()));
         Ok(pass)
@@ -267,7 +287,9 @@ impl Pass {
             let since = self.stop_working();
             let now = self.gate.update(self.tenant, None, |load| {
                 load.end_work(since);
-                load.tick(load.now).working += u64::from(is_working);
+                if is_working {
+                    load.begin_work();
+                }
             });
             self.working_since = is_working.then(|| (now, Instant::now()));
         }

@@ -133,6 +133,21 @@ async fn requests_that_wait_for_their_clients_keep_nobody_out() {
     assert_eq!(began.elapsed(), Duration::ZERO);
 }
 
+#[tokio::test(start_paused = true)]
+async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_clients_do_not() {
+    let gate = Gate::new(2048);
+    gate.set_most_at_work(Some(4));
+    let mut passes = join_all((0..4).map(|_| async { gate.admit(GREEDY).await.unwrap() })).await;
+    assert!(gate.admit(GREEDY).await.is_err());
+    let began = Instant::now();
+    assert!(gate.admit(GREEDY).await.is_err() && began.elapsed() <= TICK);
+    assert!(gate.admit(QUIET).await.is_ok());
+    passes[0].set_working(false);
+    passes.push(gate.admit(GREEDY).await.unwrap());
+    gate.set_most_at_work(None);
+    assert!(gate.admit(GREEDY).await.is_ok());
+}
+
 /// Gateways before one cluster, which works on `CORES` requests at a time for a millisecond each.
 struct Site {
     gates: Vec<Arc<Gate>>,
