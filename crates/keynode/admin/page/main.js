@@ -2,6 +2,7 @@
 
 import { byId, bytes, element, quoted, show, withCommands } from "./dom.js";
 import { showNodes } from "./nodes.js";
+import { Reads } from "./reads.js";
 import { showTimeline } from "./timeline.js";
 import * as views from "./views.js";
 
@@ -10,6 +11,7 @@ const ANSWER_TIMEOUT_MS = 20_000;
 const HEALTH_TIMEOUT_MS = 1500;
 const OLD_AFTER_MS = 4000;
 const MAX_EXPOSED = 500_000;
+const MAX_LOGGED = 5_000_000;
 const JOBS_SHOWN = 5;
 const AUDIT_ENTRIES = 15;
 /** For what may be costly, such as a search for orders in the audit. */
@@ -131,6 +133,25 @@ async function saveCertificate({ tenant, serial }, html) {
 }
 
 /**
+ * What is not searched counts as a gap: a deleted tenant's log, or the rest of a long one.
+ * @type {(tenant: string, since: string | null) => Promise<Reads>}
+ */
+async function findReads(tenant, since) {
+  const reads = new Reads();
+  for (let cursor = "", records = 0; since !== null && records < MAX_LOGGED;) {
+    const query = new URLSearchParams({ since, cursor });
+    /** @type {AccessLogPage | undefined} */
+    const page = await get(`/tenants/${encodeURIComponent(tenant)}/access-log?${query}`).catch(unlessNotFound);
+    if (!page) break;
+    reads.note(page);
+    if (page.next === null) return reads;
+    [cursor, records] = [page.next, records + page.records.length];
+  }
+  reads.hasGaps = true;
+  return reads;
+}
+
+/**
  * The browser holds the whole list, so a long one is left to the command line.
  * @param {string} tenant
  */
@@ -138,18 +159,24 @@ async function saveExposure(tenant) {
   /** @type {ExposurePage["versions"]} */
   const versions = [];
   let job;
+  let /** @type {string | null} */ since = null;
   for (let /** @type {string | null} */ cursor = ""; cursor !== null;) {
     /** @type {ExposurePage} */
     const page = await get(`/tenants/${encodeURIComponent(tenant)}/exposure?${new URLSearchParams({ cursor })}`);
     if (versions.push(...page.versions) > MAX_EXPOSED) {
       return `The list is too long for a browser. Run \`keyfall exposure ${quoted(tenant)}\`.`;
     }
-    [cursor, job] = [page.next, page.job];
+    [cursor, job, since] = [page.next, page.job, since ?? page.since];
   }
-  const href = URL.createObjectURL(new Blob(versions.map((version) => `${JSON.stringify(version)}\n`)));
+  const reads = await findReads(tenant, since);
+  const lines = versions.map((version) => ({ ...version, read: reads.include(version) }));
+  const href = URL.createObjectURL(new Blob(lines.map((line) => `${JSON.stringify(line)}\n`)));
   element("a", { href, download: `exposure-${tenant}-job-${job}.jsonl` }).click();
   const [size, held] = [versions.reduce((sum, one) => sum + one.size, 0), versions.filter((one) => one.held).length];
-  return `${versions.length} object versions were exposed, with ${bytes(size)}. Of those, ${held} were held.`;
+  const read = lines.filter((line) => line.read).length;
+  const doubt = reads.hasGaps ? ` More may have been read: see \`keyfall exposure ${quoted(tenant)}\`.` : "";
+  const exposed = `${versions.length} object versions were exposed, with ${bytes(size)}.`;
+  return `${exposed} Of those, ${held} were held, and ${read} have been read since.${doubt}`;
 }
 
 /**

@@ -225,9 +225,10 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
     lines
       .trim()
       .split("\n")
-      .map((line) => JSON.parse(line).key);
+      .map((line) => JSON.parse(line))
+      .map(({ key, read }) => ({ key, read }));
   const saved = keys(readFileSync(await download.path(), "utf8"));
-  assert.ok(saved.length >= 600);
+  assert.ok(saved.length >= 600 && saved.some(({ read }) => read));
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
   await page.getByLabel("Find a tenant").fill("0".repeat(32));
   await page.getByText("has that fingerprint").waitFor();
@@ -291,15 +292,22 @@ test("of a thousand nodes, those come first that need a look", async () => {
   const page = await signIn();
   await page.route("**/v1/nodes", async (route) => {
     const healthy = { ...(await (await route.fetch()).json()).at(-1), foreground_p99_us: 0, groups_unfilled: 0 };
-    const json = Array.from({ length: 997 }, (_, index) => ({ ...healthy, name: `node-${index}` }));
+    const json = Array.from({ length: 996 }, (_, index) => ({ ...healthy, name: `node-${index}` }));
+    const disks = [true, false, true].map((up, index) => ({ ...healthy, name: `server/${index}`, up }));
+    json.push({ ...healthy, name: "server", disks });
     json.push({ ...healthy, name: "stalling", foreground_p99_us: 1_800_000 });
     json.push({ ...healthy, name: "frozen", silent_s: 4, settled: false }, { ...healthy, name: "dead", up: false });
     await route.fulfill({ json });
   });
   await page.getByText("Not shown: 991 up").waitFor();
-  assert.match(await page.locator("#nodes").innerText(), /^frozen\s+silent 4 s\s+dead\s+down.*stalling\s+p99 1800 ms/s);
-  await page.getByLabel("Find a node").fill("node-996");
-  await page.locator("#nodes").getByText("node-996").waitFor();
+  assert.match(
+    await page.locator("#nodes").innerText(),
+    /^server\s+in trouble.*frozen\s+silent 4 s\s+dead\s+down.*stalling\s+p99 1800 ms/s,
+  );
+  await page.getByText("2 of 3 disks up").click();
+  await page.getByText("server/1: down").waitFor();
+  await page.getByLabel("Find a node").fill("node-995");
+  await page.locator("#nodes").getByText("node-995").waitFor();
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 

@@ -80,6 +80,7 @@ interface NodeInfo {
   stored_bytes: number;
   foreground_p99_us: number;
   troubles: Record<string, string>;
+  disks?: NodeInfo[];
   blockers: Blocker[];
 }
 
@@ -158,10 +159,36 @@ interface Usage {
   quota: { bytes: number | null; objects: number | null; requests_per_s?: number; bytes_per_s?: number };
 }
 
+interface LoggedObject {
+  bucket: string | null;
+  key: string | null;
+  version_id: string | null;
+}
+
+interface AccessRecord extends LoggedObject {
+  operation: string | null;
+  status: number;
+  modified: string | null;
+  objects: LoggedObject[];
+}
+
+interface AccessLogPage {
+  records: AccessRecord[];
+  gaps: unknown[];
+  next: string | null;
+}
+
+interface ExposedVersion extends LoggedObject {
+  modified: string;
+  size: number;
+  held: boolean;
+}
+
 interface ExposurePage {
   job: number;
   next: string | null;
-  versions: { size: number; held: boolean }[];
+  since: string | null;
+  versions: ExposedVersion[];
 }
 
 interface FoundKey {
@@ -169,7 +196,7 @@ interface FoundKey {
   key: KeyInfo;
 }
 
-// What the page's charts are drawn from.
+// What the page's charts and tiles are drawn from.
 
 interface Scale {
   ticks: number[];
@@ -182,4 +209,13 @@ interface Chart {
   scale: (most: number) => Scale;
   series: { name: string; tone: Tone; value: (sample: Sample) => number | null }[];
   limit?: number;
+}
+
+interface Tile {
+  node: NodeInfo;
+  state: string;
+  tone: Tone;
+  text: string;
+  rank: number;
+  disks: Tile[];
 }

@@ -6,13 +6,14 @@ use axum::response::Response;
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/page/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/page/views.js", SCRIPT, include_str!("../page/views.js")),
     ("/page/nodes.js", SCRIPT, include_str!("../page/nodes.js")),
     ("/page/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
+    ("/page/reads.js", SCRIPT, include_str!("../page/reads.js")),
     ("/page/chart.js", SCRIPT, include_str!("../page/chart.js")),
     ("/page/dom.js", SCRIPT, include_str!("../page/dom.js")),
     ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
