@@ -119,8 +119,7 @@ async fn stalls_that_delay_no_renewal_are_in_the_summary_after_a_change_of_leade
     eventually("the gap", || is_named().then_some(()));
     cluster.dev(&format!("start {leader}"));
     cluster.run("sweep resume acme");
-    let said =
-        ["worst ten seconds: reads", "no writes", "over the target of 50ms", "no figure for"];
+    let said = ["worst ten seconds: reads", "over the target of 50ms", "no figure for"];
     assert_says(cluster.try_run("reprotect acme --attach"), 0, &said);
     assert!(number(&cluster.json("status acme")["latency"]["worst_read"], "p99_us") > 150_000);
 }

@@ -8,7 +8,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_types::{KeyVersion, Timestamp};
 
-use crate::world::{World, order};
+use crate::world::{KEY_NODES, World, order};
 
 fn change(world: &mut World, change: WebhookChange) {
     let change = Administration::Webhook(change);
@@ -40,6 +40,7 @@ fn watch(world: &mut World, seconds: u64) {
 fn each_turn_of_a_job_is_announced_once_whoever_leads() {
     let mut world = with_webhook();
     world.reprotect();
+    world.report_keys(&KEY_NODES);
     world.report_clean(&[11, 12]);
     watch(&mut world, 60);
     world.kill(13);
