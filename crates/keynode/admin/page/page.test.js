@@ -198,10 +198,10 @@ test("on a phone, who revoked a key and when is found behind any number of newer
   await audit.getByText("sweep-resume").first().waitFor({ state: "detached" });
   assert.match(await audit.innerText(), /admin\s+revoke\s+version 2.*admin\s+revoke\s+version 1/s);
   await page.getByLabel("Find entries").fill("version 1");
-  await audit.getByText("version 2").first().waitFor({ state: "detached" });
+  await audit.getByText("version 2", { exact: true }).first().waitFor({ state: "detached" });
   assert.match(await audit.innerText(), /revoke\s+version 1/);
   await page.getByLabel("Find entries").fill(revokedAt);
-  await audit.getByText("version 2").first().waitFor();
+  await audit.getByText("version 2", { exact: true }).first().waitFor();
 
   await page.locator("#tenants").getByRole("link", { name: "initech" }).click();
   const top = (await page.locator("#job h2", { hasText: "initech" }).boundingBox())?.y ?? -1;
