@@ -28,5 +28,5 @@ The runs are too few and too noisy to show a small cost. They do show that no jo
 
 ## A wrong guess
 
-A report of a failed delivery at first did not say which webhook it was about. In the second round, an attempt on the silent receiver timed out after the address had changed, and `webhook test` blamed the new one.
-A report now names its webhook.
+The sender at first reported every failure. In the second round, an attempt on the silent receiver timed out after the address had changed, and `webhook test` blamed the new one.
+It now checks that the webhook is still the same.

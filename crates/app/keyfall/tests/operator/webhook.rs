@@ -134,6 +134,18 @@ async fn events_outlast_a_restart_of_every_node_and_hold_up_no_job() {
     assert_eq!(cluster.json("webhook show")["url"], Value::Null);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_webhook_is_not_blamed_for_the_silence_of_the_old() {
+    let cluster = Cluster::up(3);
+    let receiver = Receiver::start(&cluster).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.run(&format!("webhook set http://{}", silent.local_addr().unwrap()));
+    assert_eq!(Http::to(&cluster, "key-1", true).send("POST", "/v1/webhook/test", "").0, 200);
+    let _attempt = silent.accept().unwrap();
+    cluster.run(&format!("webhook set {} --ca receiver.pem", receiver.url));
+    cluster.run("webhook test");
+}
+
 fn assert_has_metrics_for(cluster: &Cluster, kinds: &[&str]) {
     let (status, http) = (cluster.run("status"), Http::to(cluster, "key-1", false));
     assert!(!status.contains("private-path"), "{status}");

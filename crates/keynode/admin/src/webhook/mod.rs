@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_proto::operator::{AwaitEvents, Event, ReportDelivery, Webhook, WebhookState};
+use keyfall_proto::operator::{
+    AwaitEvents, Event, GetWebhook, ReportDelivery, Webhook, WebhookState,
+};
 use keyfall_types::Backoff;
 use tokio::time::{Instant, sleep};
 
@@ -32,7 +34,11 @@ pub(crate) async fn keep_delivering(net: Net, member: Member) {
             continue;
         };
         let mut accepted = None;
-        let failure = deliver(&net, &webhook, &next, &mut accepted).await.err();
+        let mut failure = deliver(&net, &webhook, &next, &mut accepted).await.err();
+        let is_replaced = |now: WebhookState| now.webhook != Some(webhook);
+        if failure.is_some() && member.call_control(GetWebhook).await.is_ok_and(is_replaced) {
+            failure = None;
+        }
         if accepted.is_some() || earlier.is_none() {
             retries = RETRIES;
         }

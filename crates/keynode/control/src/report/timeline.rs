@@ -19,12 +19,15 @@ pub fn timeline(state: &State, sampler: &Sampler, tenant: TenantId, now: Timesta
     sampler.newest(state, tenant, job).into_iter().for_each(|sample| timeline.add(sample));
     let Timeline { samples, worst_read, worst_write, over_target_ms, .. } = timeline;
     let measured_ms: u64 = samples.iter().map(|sample| sample.measured_ms).sum();
+    // Samples reach a little beyond the job, which must not make up for a gap.
+    let first = samples.first().map_or(from, |sample| sample.from.min(from));
+    let last = samples.last().map_or(until, |sample| sample.until.max(until));
     let latency = JobLatency {
         worst_read,
         worst_write,
         measured_s: measured_ms / 1000,
         over_target_s: over_target_ms / 1000,
-        unmeasured_s: until.since(from).as_secs().saturating_sub(measured_ms.div_ceil(1000)),
+        unmeasured_s: last.since(first).as_secs().saturating_sub(measured_ms.div_ceil(1000)),
     };
     JobTimeline { job: Some(job), from: Some(from), until: Some(until), latency, samples }
 }
