@@ -290,12 +290,18 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
     }
 }
 
-pub(crate) async fn resume_nodes(cluster: Arc<Cluster>) {
+/// Whether an order sent the node away, and not the cluster by itself.
+pub(crate) fn is_sent_away(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.state().nodes.get(&node).is_some_and(|record| record.stays_out)
+}
+
+pub(crate) async fn resume_nodes(cluster: Arc<Cluster>, is_meant: fn(&Cluster, NodeId) -> bool) {
     loop {
         let view = cluster.control.view();
         for (id, node) in &view.nodes {
             if node.kind == NodeKind::Storage
                 && node.membership != keyfall_proto::view::Membership::Member
+                && is_meant(&cluster, *id)
             {
                 _ = change_node(&cluster, *id, NodeChange::Resume).await;
             }

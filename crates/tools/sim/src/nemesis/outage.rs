@@ -1,6 +1,7 @@
 //! Two storage nodes, or a zone, stay down until the cluster has done without them. Or one half
 //! works, alone or beside a dead one, until a job has ended.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,10 +53,13 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
     }
     cluster.trace.note(if dead.is_some() { "defect-beside-dead" } else { "lasting-defect" }, ());
     dead.iter().for_each(|node| node.crash(cluster, Crash::random()));
+    let mut sent_away = BTreeSet::new();
     let has_ended = || {
         let view = cluster.control.view();
         for node in cluster.storage_nodes() {
-            let stays = view.nodes[&node.id].membership == Membership::Member
+            sent_away.extend(operator::is_sent_away(cluster, node.id).then_some(node.id));
+            let is_member = view.nodes[&node.id].membership == Membership::Member;
+            let stays = (is_member || sent_away.contains(&node.id))
                 && view.condition(node.id).limp.is_none_or(|limp| !limp.is_sickness);
             let is_victim = victims.iter().any(|victim| victim.id == node.id);
             assert!(stays || is_victim, "P6: the sound node {} is given up", node.id);

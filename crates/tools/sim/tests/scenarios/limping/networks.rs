@@ -61,6 +61,26 @@ fn a_job_ends_though_the_only_heir_of_a_dead_voter_is_cut_from_two_others() {
         voters[2].crash(&scene.cluster, Crash::Kill);
         scene.reprotect().await;
         assert_job_ends(&scene).await;
+        // The heir's new replica still waits, but no request does.
+        assert_eq!(advised_to_abandon(&scene.cluster).await, [].into());
+    });
+}
+
+#[test]
+fn a_cut_link_is_named_if_an_eviction_waits_for_it() {
+    simulate(async {
+        let scene = with_objects(4, None).await;
+        let (cluster, voters) = (&scene.cluster, voters_of_a_range(&scene));
+        cluster.network.cut(voters[0].id, voters[1].id);
+        operator::change_node(cluster, voters[2].id, NodeChange::Evict).await.unwrap();
+        scene.reprotect().await;
+        assert!(!until(LONG, || scene.is_destroyed()).await);
+        let problems = problems(&scene).await;
+        let cut = problems.iter().find(|it| it.kind == "link-cut");
+        let names = |node: &Arc<Node>| format!("{cut:?}").contains(&node.name());
+        assert!(voters[..2].iter().all(names), "{problems:#?}");
+        cluster.network.heal();
+        assert_job_ends(&scene).await;
     });
 }
 
