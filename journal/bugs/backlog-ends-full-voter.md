@@ -23,3 +23,6 @@ Two ways were thought through, and neither was built:
 
 **Later.** In [the ledger](../space-ledger.md), every command counts against the log's own allowance, which replaces the one for backlogs. The outage is still left. A third way was weighed: a range of three could refuse new objects rather than leave
 a full voter behind. Then one full disk would stop every PUT in a cluster of three, to spare an outage that takes two faults. `a_voter_that_is_full_alone_falls_behind_and_later_catches_up` demands the opposite.
+
+**What `status` says.** It lists `full-voter-needed`, with the node to start and the one to give space. The outage itself is still left.
+The ballast was weighed as space for the backlog, and not used: a backlog has no bound, and the node's sweep needs that space.

@@ -8,4 +8,17 @@
 
 **Test.** `the_silence_of_limping_partners_does_not_count_against_a_node` failed without the check. The run was not repeated.
 
-**Open.** Control marks nobody at format 4, or if over a third of the nodes stand out, so the fix does nothing then. The `no-good-copy` advice is unchanged.
+## With over a third of the nodes
+
+Control then marked nobody, so the fix did nothing. Now a node is marked whenever its watchers' probes go unanswered, however many such nodes there are. It is still not sick by that.
+`no_sound_node_is_given_up_however_many_others_take_no_calls` failed before with six of twelve, and passes with four to ten.
+
+A partition could then mark every node, and keep a load balancer away from all of them for 15 s after it had ended. So the mark fails `/readyz` only while at most half limp.
+`status` no longer advises an eviction while over a quarter limp.
+
+## Ranges that were stuck after 23 evictions
+
+This was not reproduced. `half_the_nodes_can_be_evicted_while_a_zone_takes_no_calls` orders seven of twelve evicted, some of which control refuses. With nine scenario seeds the job ended unaided once the network was mended.
+A first version passed on the earlier code too. By reading, a range with a dead voter and two barred ones waits for `--share-names`, which `status` then advises.
+
+**Open.** Control marks nobody at format 4.

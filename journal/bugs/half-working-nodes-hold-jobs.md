@@ -8,8 +8,8 @@
 | A dead node's range never got its new voter | That node was cut from two voters, so its new replica could not recover (rule 11) | A limping node gets a new replica only if no other can | The first test, seen failing with scenario seed 2; `a_node_with_broken_links_gets_no_new_replica_while_another_could` |
 | My first guess at that cause, which was wrong there but a fault too | The leader could not reach the new voter | It hands the range over | `a_range_gets_a_new_voter_that_its_leader_cannot_reach`, seen failing |
 
-**Still open.** A job waits if two members of a group both take no calls, or if the only node that could take a dead one's ranges is cut from two of their voters. Neither was run.
-`status` should list those nodes as `node-limping`, and mending or stopping one should end the wait.
+**What still waits.** A job waits if two members of a group both take no calls, since they could still acknowledge a write together. `status` used to advise evicting them, and now advises mending or stopping them.
+`two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_the_job` follows that. A dead node's ranges [no longer wait](seeds-from-200000.md) for a successor that is cut off, unless they have only three voters.
 
 ## Runs
 
