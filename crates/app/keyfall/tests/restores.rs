@@ -158,6 +158,33 @@ async fn groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rule_15_a_backup_from_before_a_split_gets_the_halves_from_the_disks() {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let names: Vec<_> = (0..60).map(|index| format!("object-{index}")).collect();
+    for name in &names[..30] {
+        write(&s3[0], name).await;
+    }
+    cluster.dev("add --count 3");
+    let has_split = || cluster.json("status")["groups"] == 60;
+    eventually("the split", || has_split().then_some(()));
+    cluster.wait_until_settled();
+    for name in &names[30..] {
+        write(&s3[0], name).await;
+    }
+    cluster.dev("down");
+
+    restore(&cluster, &cluster.key_nodes());
+    start(&cluster, &cluster.storage_nodes());
+    insist(&cluster, "reprotect acme --no-wait --yes");
+    eventually("the job", || (cluster.key_states("acme") == ["destroyed", "active"]).then_some(()));
+    assert!(has_split());
+    for name in &names {
+        read(&s3[0], name).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     let (cluster, s3) = with_an_object(3).await;
     back_up(&cluster, "old");

@@ -30,8 +30,8 @@ const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
 
-/// Ends once the group is neither kept on this node nor on its disk. Because one task does all of
-/// a group's work, a drop never runs beside a fill.
+/// Ends once the group has split, or is neither kept on this node nor on its disk. No two tasks
+/// have a chunk in common, so a drop never runs beside a fill (rule 15).
 struct GroupTask {
     repair: Repair,
     id: GroupId,
@@ -58,7 +58,9 @@ impl Task for GroupTask {
     async fn step(&mut self) -> Result<Next, RepairError> {
         let (repair, id, view) = (&self.repair, self.id, self.repair.member.view());
         self.seen = view.groups.get(&id).cloned();
-        let Some(group) = &self.seen else { return Ok(Next::Wait) };
+        let Some(group) = &self.seen else {
+            return Ok(if heirs(&view, id).next().is_some() { Next::Done } else { Next::Wait });
+        };
         self.was_due_back = is_due_back(&view, repair.net.me(), id);
         match duty(repair.net.me(), group) {
             // The members may lack a write that this node has, so the offer does not wait.
@@ -102,6 +104,7 @@ impl Task for GroupTask {
         let pause = self.until_comparison.min(period);
         let has_changed = |view: &ClusterView| {
             view.groups.get(&id) != seen
+                || seen.is_none() && heirs(view, id).next().is_some()
                 || is_due_back(view, member.me(), id) != self.was_due_back
                 || view.settings.compare_every != period
         };
@@ -119,7 +122,7 @@ impl Repair {
     pub(crate) async fn tend_groups(&self) {
         let mut views = self.member.watch();
         let mut tasks = JoinSet::new();
-        let mut tended = BTreeSet::new();
+        let (mut tended, mut ended) = (BTreeSet::<GroupId>::new(), None);
         let period = self.member.view().settings.compare_every;
         let mut look_again = interval(period.clamp(FIRST_RETRY, SLOWEST_LOOK));
         let (mut seen, mut has_rejoined) = (None, false);
@@ -127,14 +130,18 @@ impl Repair {
             let view = views.borrow_and_update().clone();
             if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
                 let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(self.net.me()));
-                let stored = self.store.groups();
+                let stored = self.store.groups_in(&view);
                 let is_stray = |id: &GroupId| {
                     view.groups.get(id).is_none_or(|group| !group.is_kept_on(self.net.me()))
                 };
-                let stray_group = stored.iter().copied().filter(is_stray).max();
+                let stray_group =
+                    stored.iter().copied().filter(is_stray).max().map(GroupId::origin);
                 self.member.update_load(|load| load.stray_group = stray_group);
-                for id in kept.map(|(id, _)| *id).chain(stored) {
-                    if tended.insert(id) {
+                // A write to one of these may still be on its way to the disk.
+                let inherited = ended.take().into_iter().flat_map(|id| heirs(&view, id));
+                for id in kept.map(|(id, _)| *id).chain(stored).chain(inherited) {
+                    if !tended.contains(&id) && !tended.iter().any(|other| other.overlaps(id)) {
+                        tended.insert(id);
                         tasks.spawn(self.clone().tend(id));
                     }
                 }
@@ -162,7 +169,7 @@ impl Repair {
                 Ok(()) = views.changed() => {}
                 Some(Ok(id)) = tasks.join_next() => {
                     tended.remove(&id);
-                    seen = None;
+                    (seen, ended) = (None, Some(id));
                 }
                 // A segment that could not be read at the start may bring its groups back later.
                 _ = look_again.tick() => seen = None,
@@ -307,7 +314,7 @@ impl Repair {
         let restarted = BTreeSet::from_iter((!self.has_recovered(id)).then(|| self.net.me()));
         let is_known = covers_a_rollback(group, &heard, &restarted);
         if is_known && missing.is_empty() {
-            self.recovering.lock().remove(&id);
+            self.recovered.lock().insert(id);
         }
         if is_known {
             self.member.report_comparison(id, began, missing.len() as u64);
@@ -420,6 +427,11 @@ impl Repair {
             sleep(SLOWEST_RETRY).await;
         }
     }
+}
+
+/// The groups that have taken this one's place: its parts, or the whole if control has lost a split.
+fn heirs(view: &ClusterView, id: GroupId) -> impl Iterator<Item = GroupId> {
+    view.groups_overlapping(id).map(|(heir, _)| heir).filter(move |heir| *heir != id)
 }
 
 /// Whether control means to move the group back to this node, which then keeps its copies.

@@ -76,9 +76,10 @@ pub struct Repair {
     catalog: Catalog,
     fetches: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
-    /// The groups that this node had as it started, and has not compared with all their witnesses
-    /// since. Its disk may have forgotten writes to them (rule 11).
-    recovering: Arc<Mutex<BTreeSet<GroupId>>>,
+    /// This node's disk may have forgotten writes to these (rule 11).
+    groups_at_start: Arc<[GroupId]>,
+    /// The groups that it has compared with all their witnesses since.
+    recovered: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
 impl Repair {
@@ -87,9 +88,19 @@ impl Repair {
         let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
-        let recovering = Arc::new(Mutex::new(kept.map(|(id, _)| *id).collect()));
-        let fetch_size = Arc::default();
-        let repair = Self { net, member, store, opener, catalog, fetches, fetch_size, recovering };
+        let groups_at_start = kept.map(|(id, _)| *id).collect();
+        let (fetch_size, recovered) = Default::default();
+        let repair = Self {
+            net,
+            member,
+            store,
+            opener,
+            catalog,
+            fetches,
+            fetch_size,
+            groups_at_start,
+            recovered,
+        };
         repair.serve();
         repair
     }
@@ -107,7 +118,8 @@ impl Repair {
     }
 
     fn has_recovered(&self, group: GroupId) -> bool {
-        !self.recovering.lock().contains(&group)
+        !self.groups_at_start.iter().any(|held| held.overlaps(group))
+            || group.lineage().any(|id| self.recovered.lock().contains(&id))
     }
 
     /// Those of `nodes` that are worth a call.

@@ -11,6 +11,7 @@ mod ranges;
 mod relief;
 mod retired;
 mod space;
+mod splits;
 mod triples;
 mod zones;
 
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
-use keyfall_types::{GroupId, NodeId};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 pub use balance::shares;
 pub use common_rate::slow_share;
@@ -49,7 +50,10 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
     steps.extend(retired::replacements(state));
-    steps.extend(more_groups(state, |node| state.view.has_space(node)));
+    steps.extend(match state.format() < FormatVersion::V5 {
+        true => more_groups(state, |node| state.view.has_space(node)),
+        false => splits::splits(state),
+    });
     if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
 }
 

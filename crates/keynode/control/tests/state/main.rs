@@ -7,6 +7,8 @@ mod disks;
 mod early_surveys;
 mod events;
 mod finish_line;
+mod growth;
+mod growth_model;
 mod health;
 mod heirs;
 mod job_model;

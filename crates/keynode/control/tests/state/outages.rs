@@ -294,6 +294,14 @@ fn rebuilt_early(format: FormatVersion) -> World {
 }
 
 #[test]
+fn rule_15_both_halves_of_a_group_are_due_back() {
+    let mut world = rebuilt_early(FormatVersion::NEWEST);
+    let halves = groups_due_back(&world, 11).into_iter().flat_map(|id| id.halves().unwrap());
+    crate::growth::split_all(&mut world);
+    assert_eq!(groups_due_back(&world, 11), halves.collect());
+}
+
+#[test]
 fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
     // Each node has 30 groups, and would have 45.
     for (disk_bytes, moves) in [(43, 0), (48, 0), (50, 120)] {

@@ -75,7 +75,7 @@ fn growing_and_shrinking_keeps_every_cohort_even() {
             }
         }
         world.finish_departures();
-        assert_eq!(unevenness(&world), 1);
+        assert_eq!(unevenness(&world), 0);
         assert!((20 * 20..=20 * 30).contains(&(world.state.view.groups.len() * 3)));
         assert!(
             world.state.staying_storage().all(|(id, _)| world.state.directory.ranges_on(id) == 1)

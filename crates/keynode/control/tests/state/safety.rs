@@ -163,6 +163,17 @@ fn a_group_that_moved_in_doubt_is_not_settled_until_its_chunks_are_confirmed() {
 }
 
 #[test]
+fn rule_15_both_halves_of_a_group_in_doubt_are_in_doubt() {
+    let mut world = World::new(6);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    move_off_in_doubt(&mut world);
+    let before = gaps(&world);
+    assert!(before.iter().any(|gap| matches!(gap, Gap::InDoubt(..))));
+    crate::growth::split_all(&mut world);
+    assert_eq!(gaps(&world), before);
+}
+
+#[test]
 fn a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
     let mut world = World::new(5);
     let too_early = Some(world.state.view.revision);

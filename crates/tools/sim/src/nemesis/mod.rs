@@ -4,6 +4,7 @@ mod losses;
 mod outage;
 mod passing;
 mod power_cut;
+mod splits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,7 @@ pub async fn inject_faults(cluster: Arc<Cluster>) {
     let troubles = |node: &Arc<Node>| strike(node, one_of([0, 0, 1, 2]));
     tokio::join!(
         inject_passing,
+        splits::keep_splitting(&cluster),
         Losses::new(&cluster, key_share, &troubles).keep_injecting(&losses, longest_gap_ms)
     );
 }

@@ -60,7 +60,7 @@ fn is_in_doubt(state: &State, group: GroupId) -> bool {
         state.surveys.iter().filter(|(_, it)| matches!(it.purpose, SurveyPurpose::Doubt(())));
     doubts.any(|(id, _)| {
         let survey = state.view.surveys.get(id);
-        survey.is_some_and(|survey| survey.groups.iter().any(|ids| ids.contains(&group)))
+        survey.is_some_and(|survey| survey.groups.iter().flatten().any(|id| id.contains(group)))
     })
 }
 
@@ -69,22 +69,23 @@ fn check_majority(
     cluster: &Cluster,
     copies: &Copies,
     piece: Piece,
-    asked: impl Fn(GroupId) -> bool,
+    asked: impl Fn(&ChunkRef) -> bool,
 ) {
     let (view, chunks) = (cluster.control.view(), copies.chunks_of(piece));
     assert!(!chunks.is_empty(), "P1: no disk has a good copy of {piece:?}");
     let lacking = |chunk: &ChunkRef| -> Vec<NodeId> {
         let lacks =
             |id: &NodeId| !may_lack_copies(cluster, *id) && !copies.is_kept(cluster, *id, chunk);
-        view.groups[&chunk.group].witnesses().filter(lacks).collect()
+        view.group_of(chunk).unwrap().witnesses().filter(lacks).collect()
     };
     // A fill goes on without a copy that no node that is up can read. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
         let mut left_behind = cluster.left_behind.lock();
         let had_cause = !cluster.failed_readers.lock().is_empty()
-            || cluster.moved_from_few.lock().contains(&chunk.group);
+            || cluster.moved_from_few.lock().iter().any(|id| id.contains(chunk.narrowest_group()));
         let is_so = had_cause
-            && (left_behind.contains(&chunk.id) || is_in_doubt(&cluster.state(), chunk.group))
+            && (left_behind.contains(&chunk.id)
+                || is_in_doubt(&cluster.state(), chunk.narrowest_group()))
             && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
         if is_so {
             left_behind.insert(chunk.id);
@@ -92,7 +93,7 @@ fn check_majority(
         is_so
     };
     let is_safe = |chunk: &ChunkRef| {
-        !asked(chunk.group)
+        !asked(chunk)
             || lacking(chunk).len() <= COPIES - MAJORITY
             || cluster.rotted.lock().contains(&chunk.id)
             || is_left_behind(chunk)
@@ -103,7 +104,7 @@ fn check_majority(
         chunks.iter().any(is_safe),
         "P1: {:?} lack {chunk:?} of {:?}",
         lacking(chunk),
-        view.groups[&chunk.group]
+        view.group_of(chunk).unwrap()
     );
 }
 
@@ -159,18 +160,29 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         }
     }
     note_overdue_moves(cluster, old, new);
-    let has_other_members =
-        |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
+    let has_other_members = |id| {
+        let both = old.group_containing(id).zip(new.group_containing(id));
+        both.is_some_and(|((_, was), (_, is))| was.members != is.members)
+    };
     if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
         let copies = Copies::of(cluster);
         cluster.excuses.note_move(cluster, &copies);
         for (_, piece) in live_pieces(cluster) {
-            check_majority(cluster, &copies, piece, has_other_members);
+            check_majority(cluster, &copies, piece, |chunk| {
+                has_other_members(chunk.narrowest_group())
+            });
         }
     }
     let state = cluster.state();
-    let is_moving = |id| [new, &state.view].iter().any(|view| view.groups[&id].moving.is_some());
-    cluster.moved_from_few.lock().retain(|id| is_moving(*id) || is_in_doubt(&state, *id));
+    let is_moving = |id| {
+        let mut groups =
+            [new, &state.view].into_iter().flat_map(|view| view.groups_overlapping(id));
+        groups.any(|(_, group)| group.moving.is_some())
+    };
+    let (mut few, newest) =
+        (cluster.moved_from_few.lock(), std::cmp::max_by_key(new, &state.view, |it| it.revision));
+    let parts = few.iter().flat_map(|id| newest.groups_overlapping(*id)).map(|(id, _)| id);
+    *few = parts.filter(|id| is_moving(*id) || is_in_doubt(&state, *id)).collect();
 }
 
 /// A move off a member that is down passes over a source that has failed it for long.
@@ -204,7 +216,7 @@ fn check_destruction(
     }
     let copies = Copies::of(cluster);
     let is_safe = |chunk: &ChunkRef| {
-        let group = &view.groups[&chunk.group];
+        let group = view.group_of(chunk).unwrap();
         let good = copies.holders(chunk).filter(|node| group.has_member(*node)).count();
         // A fault may take one copy after the survey has counted it.
         let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)

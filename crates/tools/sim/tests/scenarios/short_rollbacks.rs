@@ -12,7 +12,7 @@ use crate::scene::{LONG, Scene, eventually, has, lose, name};
 
 /// Leaves a chunk on the first member alone, which no storage node reaches. The second member has
 /// forgotten the write, and the third has missed it.
-async fn forget_a_write(scene: &Scene) -> (ChunkRef, Vec<Arc<Node>>) {
+pub async fn forget_a_write(scene: &Scene) -> (ChunkRef, Vec<Arc<Node>>) {
     let cluster = &scene.cluster;
     scene.put_off_evictions().await;
     let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;

@@ -237,6 +237,23 @@ fn a_late_recall_bars_an_evicted_node_again_and_doubts_the_groups_that_left_it()
 }
 
 #[test]
+fn rule_15_a_late_recall_keeps_groups_whole_and_doubts_the_halves_that_moved() {
+    let mut world = World::new(4);
+    let before = world.state.view.groups.clone();
+    let lost = lose_and_build_on(&mut world, |world| {
+        crate::growth::split_all(world);
+        world.start(15);
+        world.finish_group_moves();
+    });
+    show_and_start(&mut world, &[11, 12, 13, 14], &lost);
+    assert!(world.state.view.groups.keys().eq(before.keys()) && world.state.cohorts.len() == 1);
+    let moved = lost.groups.iter().filter(|(_, half)| half.has_member(NodeId(15)));
+    let moved = Some(moved.map(|(id, _)| *id).collect());
+    assert!(world.state.view.surveys.values().any(|survey| survey.groups == moved));
+    assert!(world.state.gaps(Without::AnyDisk).iter().any(|gap| matches!(gap, Gap::InDoubt(..))));
+}
+
+#[test]
 fn a_late_recall_names_lost_settings_and_quotas_until_they_are_set_again() {
     let mut world = World::new(3);
     let size = |bytes| SettingsChange { range_split_bytes: Some(bytes), ..Default::default() };

@@ -1,0 +1,30 @@
+//! Splitting groups as the cluster grows, so that old data can spread over all nodes.
+
+use keyfall_proto::view::COPIES;
+
+use super::balance::groups_of;
+use super::new_groups::FEWEST_GROUPS_PER_NODE;
+use crate::state::{State, Step};
+
+/// One group more is then within a tenth of a node's share. Format 4 may have left many cohorts.
+const FEWEST_OF_EACH_COHORT: usize = 10;
+
+/// A cohort splits all at once, so that its groups stay of one size.
+pub(super) fn splits(state: &State) -> Option<Step> {
+    // The relief of a node that is behind follows its moves by their groups' ids.
+    if state.view.conditions.values().any(|condition| condition.behind) {
+        return None;
+    }
+    let per_node = (FEWEST_GROUPS_PER_NODE / state.cohorts.len().max(1)).max(FEWEST_OF_EACH_COHORT);
+    let fewest_copies = per_node * state.staying_disks().count();
+    let mut chosen = Vec::new();
+    for cohort in 1..=state.cohorts.len() {
+        let ids = || groups_of(state, cohort).map(|(id, _)| id);
+        if ids().count() * COPIES < fewest_copies {
+            // A restore can join cohorts that have not split equally often.
+            let least = ids().map(|id| id.splits()).min();
+            chosen.extend(ids().filter(|id| Some(id.splits()) == least && id.halves().is_some()));
+        }
+    }
+    (!chosen.is_empty()).then_some(Step::SplitGroups(chosen))
+}
