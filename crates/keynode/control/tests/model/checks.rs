@@ -21,7 +21,7 @@ impl World<'_> {
             self.fail("P4 old data on a member");
         }
         let is_short = |(n, chunk): (usize, &Chunk)| {
-            let group = &view.groups[&chunk.id];
+            let group = chunk.group_in(&view);
             let is_excused = chunk.flipped
                 || group.members.iter().any(|m| !m.filled || self.nodes[&m.node].hides_loss);
             let good = group.nodes().filter(|id| self.is_good(*id, n)).count();
@@ -43,7 +43,7 @@ impl World<'_> {
     pub(super) fn check(&mut self) {
         let is_on_a_minority = |(n, chunk): (usize, &Chunk)| {
             let lacks = |id: &NodeId| !self.is_good(*id, n) && !self.nodes[id].hides_loss;
-            let witnesses = self.state.view.groups[&chunk.id].witnesses();
+            let witnesses = chunk.group_in(&self.state.view).witnesses();
             let is_excused =
                 chunk.flipped || chunk.doubted && (!chunk.committed || self.is_in_doubt());
             chunk.acks >= 2 && !is_excused && witnesses.filter(lacks).count() > 1

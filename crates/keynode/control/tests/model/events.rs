@@ -12,6 +12,10 @@ impl World<'_> {
         let has_sources = |from| Outages::of(&self.state, &LongAgo).has_sources(group, from);
         let can_go_on = group.moving.map(|step| step.from).or(going).is_some_and(has_sources);
         let step = match (group.moving, going) {
+            _ if view.groups.len() < 4 && self.now.is_multiple_of(128) => {
+                self.seen.insert(if group.moving.is_some() { "split in a move" } else { "split" });
+                Step::SplitGroups(vec![*id])
+            }
             (Some(step), _) if !view.is_up(step.to) || !can_go_on || self.chance(0.02) => {
                 Step::AbortMove(*id, group.epoch)
             }
@@ -84,7 +88,7 @@ impl World<'_> {
 
     pub(super) fn mend_budget(&mut self) {
         for n in 0..self.chunks.len() {
-            let group = &self.state.view.groups[&self.chunks[n].id];
+            let group = self.chunks[n].group_in(&self.state.view);
             let is_whole = group.moving.is_none() && group.nodes().all(|id| self.is_good(id, n));
             self.chunks[n].flipped &= !is_whole;
         }

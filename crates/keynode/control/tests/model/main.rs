@@ -109,6 +109,7 @@ struct Node {
 }
 
 struct Chunk {
+    /// Its narrowest group.
     id: GroupId,
     group: Group,
     view: usize,
@@ -121,6 +122,12 @@ struct Chunk {
     missed_at: Option<usize>,
     /// Its group was filled in doubt.
     doubted: bool,
+}
+
+impl Chunk {
+    fn group_in<'a>(&self, view: &'a ClusterView) -> &'a Group {
+        view.group_containing(self.id).unwrap().1
+    }
 }
 
 struct Poll {
@@ -375,7 +382,7 @@ fn no_order_of_events_breaks_a_proof() {
     }
     assert!(broken.is_empty(), "{broken:?}");
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
-    assert!(seen.contains("fill from the last source"));
+    assert!(seen.contains("fill from the last source") && seen.contains("split in a move"));
     assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
 }
 

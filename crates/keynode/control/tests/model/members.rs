@@ -14,7 +14,7 @@ impl World<'_> {
                 self.seen.insert("fill in doubt");
                 self.chunks
                     .iter_mut()
-                    .filter(|c| c.id == filled.group)
+                    .filter(|c| filled.group.contains(c.id))
                     .for_each(|c| c.doubted = true);
                 None
             }

@@ -51,8 +51,8 @@ impl World<'_> {
                 continue;
             }
             self.process(id).into_iter().for_each(|process| process.unread.clear());
-            let groups = self.view_of(id).unwrap_or_default().groups;
-            groups.keys().for_each(|group| _ = self.tend_group(id, *group, true));
+            let groups = self.groups_to_tend(id).into_iter().flatten();
+            groups.for_each(|group| _ = self.tend_group(id, group, true));
             self.sweep(id);
             self.rejoin(id);
         }

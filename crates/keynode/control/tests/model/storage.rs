@@ -22,7 +22,7 @@ impl World<'_> {
         epoch: Option<GroupEpoch>,
     ) -> Option<()> {
         let view = self.view_of(id)?;
-        let group = &view.groups[&self.chunks[chunk].id];
+        let group = self.chunks[chunk].group_in(&view);
         let is_welcome = epoch.map_or(group.is_kept_on(id), |epoch| {
             self.flag("no-epoch-check")
                 || (group.epoch == epoch && group.moving.is_none() && group.has_member(id))
@@ -47,7 +47,7 @@ impl World<'_> {
             unsent.remove(self.rng.random_range(0..3));
         }
         self.chunks.push(Chunk {
-            id,
+            id: id.narrowed_to(*id.slice((self.chunks.len() as u8).reverse_bits()).start()),
             group,
             view,
             version,
@@ -84,7 +84,7 @@ impl World<'_> {
         // catalog/client/recheck.rs
         if let Some(at) = self.chunks[n].missed_at {
             let at = at.max(self.recent_view());
-            let group = self.views[at].groups[&self.chunks[n].id].clone();
+            let group = self.chunks[n].group_in(&self.views[at]).clone();
             let confirming = group.witnesses().filter(|node| self.confirms(*node, n, at, true));
             (confirming.count() >= 2).then_some(())?;
         }
@@ -105,7 +105,9 @@ impl World<'_> {
         let (theirs, mine) = (self.view_of(peer)?, self.view_of(me)?);
         (!theirs.is_evicted(me) && self.chance(0.9)).then_some(())?;
         let mut withheld = Vec::new();
-        for n in (0..self.chunks.len()).filter(|n| self.chunks[*n].id == group).collect::<Vec<_>>()
+        for n in (0..self.chunks.len())
+            .filter(|n| group.contains(self.chunks[*n].id))
+            .collect::<Vec<_>>()
         {
             let Some((mut version, health)) = self.entry(peer, n).filter(|_| !self.has(me, n))
             else {
@@ -134,8 +136,15 @@ impl World<'_> {
 
     /// One step of `tend` in repair/groups.rs.
     pub(super) fn tend(&mut self, me: NodeId, compares: bool) -> Option<()> {
-        let id = *self.view_of(me)?.groups.keys().choose(&mut self.rng)?;
+        let id = self.groups_to_tend(me)?.into_iter().choose(&mut self.rng)?;
         self.tend_group(me, id, compares)
+    }
+
+    /// The task of a group that has split runs on, and its halves wait.
+    pub(super) fn groups_to_tend(&mut self, me: NodeId) -> Option<BTreeSet<GroupId>> {
+        let (view, tasks) = (self.view_of(me)?, &self.process(me)?.tasks);
+        let task_for = |id: &GroupId| id.lineage().find(|it| tasks.contains_key(it)).unwrap_or(*id);
+        Some(view.groups.keys().map(task_for).collect())
     }
 
     pub(super) fn tend_group(&mut self, me: NodeId, id: GroupId, compares: bool) -> Option<()> {
@@ -144,7 +153,7 @@ impl World<'_> {
             let group = view.groups[&id].clone();
             let peers: Vec<_> = group.nodes().filter(|n| *n != me && view.is_up(*n)).collect();
             let here = (0..self.chunks.len())
-                .filter(|n| self.chunks[*n].id == id && self.entry(me, *n).is_some());
+                .filter(|n| id.contains(self.chunks[*n].id) && self.entry(me, *n).is_some());
             let offered = match duty::duty(me, &group) {
                 Duty::Keep => {
                     let peer = *peers.iter().choose(&mut self.rng).filter(|_| compares)?;
@@ -166,8 +175,8 @@ impl World<'_> {
         if task.offered.is_some() {
             let pulled =
                 self.catch_up(peer, task.view).and_then(|()| self.pull(peer, me, id, task.view));
-            if pulled.is_some() && duty::duty(peer, &self.view_of(peer)?.groups[&id]) == Duty::Keep
-            {
+            let keeps = |group| duty::duty(peer, group) == Duty::Keep;
+            if pulled.is_some() && self.view_of(peer)?.groups.get(&id).is_some_and(keeps) {
                 task.sources.copied.insert(peer);
             }
         } else if let Some(withheld) = self.pull(me, peer, id, task.view) {
@@ -282,8 +291,10 @@ impl World<'_> {
             .choose(&mut self.rng)
             .map(|(i, s)| (*i, Survey::clone(s)))?;
         let Some(mut poll) = self.polls.remove(&id) else {
-            let is_asked =
-                |c: &Chunk| c.committed && survey.groups.as_ref().is_none_or(|g| g.contains(&c.id));
+            let is_asked = |c: &Chunk| {
+                c.committed
+                    && survey.groups.as_ref().is_none_or(|g| g.iter().any(|id| id.contains(c.id)))
+            };
             let unchecked = (0..self.chunks.len()).filter(|n| is_asked(&self.chunks[*n])).collect();
             for chunk in self.chunks.iter_mut().filter(|chunk| !chunk.committed) {
                 chunk.missed_at = chunk.missed_at.max(Some(at));
@@ -306,9 +317,9 @@ impl World<'_> {
             }]));
             return Some(());
         };
-        let (view, group) = (self.views[poll.view].clone(), self.chunks[n].id);
+        let view = self.views[poll.view].clone();
         let asked = view
-            .witnesses_up(&view.groups[&group])
+            .witnesses_up(self.chunks[n].group_in(&view))
             .filter(|w| !poll.confirmed.contains(w))
             .choose(&mut self.rng);
         let confirms =
@@ -330,6 +341,6 @@ impl World<'_> {
         let is_usable = |(version, _)| accepts_revoked || !theirs.tenants[&T].is_fenced(version);
         self.has(node, n)
             && self.entry(node, n).is_some_and(is_usable)
-            && theirs.groups[&self.chunks[n].id].witnesses().any(|witness| witness == node)
+            && self.chunks[n].group_in(&theirs).witnesses().any(|witness| witness == node)
     }
 }

@@ -126,7 +126,7 @@ fn a_cluster_that_grows_fourfold_splits_its_groups_twice_and_keeps_every_chunk()
         for key in 0..60 {
             scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
         }
-        (0..9).for_each(|_| _ = scene.cluster.join(NodeKind::Storage));
+        (0..9).for_each(|_| scene.cluster.join(NodeKind::Storage));
         let groups = || scene.cluster.control.view().groups.clone();
         eventually("the splits", || groups().keys().all(|id| id.splits() == 2)).await;
         scene.reprotect().await;
