@@ -16,7 +16,7 @@ cohort hold like shares of every tenant. Each cohort is evened out to within one
 makes the two nodes more even, so planning ends. In the planner's tests, a 30th node takes 29 moves, all of them to itself, and growth
 from 5 to 20 nodes and back to 10 leaves every cohort within one.
 
-**Limit.** Groups never split. The first cohort of a five-node cluster is 150 copies of groups, so past 150 nodes its data cannot be even,
+**Limit,** until [groups could split](splitting-groups.md). The first cohort of a five-node cluster is 150 copies of groups, so past 150 nodes its data cannot be even,
 and at 100 nodes some hold twice as much of it as others.
 
 ## Eviction asks for two copies, not three
