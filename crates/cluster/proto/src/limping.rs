@@ -7,7 +7,7 @@ use keyfall_net::requests;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::view::ClusterView;
+use crate::view::{ClusterView, count_nodes};
 
 const NODES_PER_CULPRIT: usize = 4;
 
@@ -66,8 +66,8 @@ pub fn have_common_cause(suspects: usize, nodes: usize) -> bool {
 impl ClusterView {
     /// Of the storage nodes that are up: how many limp, and how many there are.
     pub fn limping_storage(&self) -> (usize, usize) {
-        let up = || self.nodes.keys().filter(|id| self.is_storage(**id) && self.is_up(**id));
-        (up().filter(|id| self.condition(**id).limp.is_some()).count(), up().count())
+        let up = || self.nodes.keys().copied().filter(|id| self.is_storage(*id) && self.is_up(*id));
+        (count_nodes(up().filter(|id| self.condition(*id).limp.is_some())), count_nodes(up()))
     }
 
     /// Why clients should go to another node. Once most limp, the rest could not take them all.

@@ -144,7 +144,12 @@ pub async fn steer(cluster: &Cluster, steer: Steer) -> ControlResult<()> {
 }
 
 pub async fn change_node(cluster: &Cluster, node: NodeId, change: NodeChange) -> ControlResult<()> {
-    ask(cluster, ChangeNode { order: order(), node: cluster.node(node).name(), change }).await?;
+    let mut name = cluster.node(node).name();
+    // That name of disk 0 means the whole node.
+    if cluster.shape().disks > 1 && rand::random() {
+        name = cluster.control.view().nodes.get(&node).map_or(name, |it| it.name.clone());
+    }
+    ask(cluster, ChangeNode { order: order(), node: name, change }).await?;
     cluster.trace.note("order-to-node", (node, change));
     Ok(())
 }
@@ -248,7 +253,7 @@ async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
             cluster.trace.note("rotate-root-key", ());
             Ok(())
         }
-        Kind::Join if nodes.len() < most_nodes => {
+        Kind::Join if cluster.gateways().len() < most_nodes => {
             cluster.join(NodeKind::Storage);
             Ok(())
         }

@@ -59,7 +59,8 @@ pub async fn keep_sharing_names(cluster: &Cluster) -> ! {
         let status = operator::ask(cluster, GetClusterStatus).await;
         for problem in status.into_iter().flat_map(|status| status.problems) {
             let advises = |node: &Node| {
-                problem.advice.contains(&format!("node evict {} --share-names", node.name()))
+                let advice = problem.advice.replace("/0 ", " ");
+                advice.contains(&format!("node evict {} --share-names", node.name()))
             };
             if let Some(node) = cluster.storage_nodes().iter().find(|node| advises(node)) {
                 cluster.trace.note("share-names", node.id);

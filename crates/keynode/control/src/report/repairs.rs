@@ -100,7 +100,9 @@ impl Reporter {
             overdue.contains(&node) || leaves && !state.view.is_fit(node)
         };
         let stuck = state.view.groups.values().filter(|group| {
-            group.nodes().any(is_lost) && takers.iter().all(|node| group.has_member(*node))
+            let (lost, kept): (Vec<_>, Vec<_>) = group.nodes().partition(|node| is_lost(*node));
+            let can_take = |node: &NodeId| node.is_apart_from(&kept) && !lost.contains(node);
+            !lost.is_empty() && !takers.iter().any(can_take)
         });
         let count = Some(stuck.count()).filter(|count| *count > 0)?;
         let advice = format!(

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use keyfall_control::planner::Outages;
+use keyfall_control::planner::{LimpJudge, Outages};
 use keyfall_control::state::{Command, Step};
+use keyfall_proto::control::{ControlError, NodeLoad};
+use keyfall_proto::limping::{PeerWaits, Symptom};
+use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::Move;
-use keyfall_types::NodeId;
+use keyfall_proto::view::{Membership, Move};
+use keyfall_types::{NodeId, Timestamp};
 
-use crate::world::World;
+use crate::world::{TENANT, World};
 
 fn disk(node: u32, number: u8) -> u32 {
     NodeId(node).with_disk(number).0
@@ -85,4 +88,58 @@ fn a_disk_for_the_catalog_gives_up_its_groups_and_keeps_its_ranges() {
     world.finish_range_moves();
     assert_eq!(groups_on(&world, 11), 0);
     assert!(world.ranges().iter().all(|range| range.voters.contains(&NodeId(11))));
+}
+
+#[test]
+fn an_order_for_a_node_holds_for_all_its_disks_or_for_none() {
+    let mut world = world_of(&[3, 3, 3, 3]);
+    let mut evict = |name| {
+        let outcome = world.change_node(world.state.addressee(name).unwrap().0, NodeChange::Evict);
+        let nodes = world.state.view.nodes.values();
+        (outcome.map(drop), nodes.filter(|it| it.membership == Membership::Leaving).count())
+    };
+    assert_eq!(evict("node-11/0"), (Ok(()), 1));
+    assert_eq!(evict("node-11"), (Ok(()), 3));
+    assert_eq!(evict("node-12"), (Err(ControlError::Blocked(Vec::new())), 3));
+    assert_eq!(evict("node-12/2"), (Ok(()), 4));
+    for (node, joins) in [(11, false), (12, true)] {
+        let new_disk = Command::Register(NodeId(disk(node, 7)), world.registration(disk(node, 7)));
+        assert_eq!(world.apply(new_disk).is_ok(), joins);
+    }
+}
+
+#[test]
+fn a_dead_node_is_named_once_and_abandoned_with_all_its_disks() {
+    let mut world = world_of(&[3, 3, 3, 3]);
+    (0..3).map(|number| disk(11, number)).chain([disk(12, 0)]).for_each(|id| world.kill(id));
+    world.revoke();
+    let mut blockers = world.reporter().destruction_blockers(TENANT);
+    blockers.retain(|blocker| blocker.kind == "node-down");
+    let named = Vec::from_iter(blockers.into_iter().filter_map(|blocker| blocker.node));
+    assert_eq!(named, ["node-11", "node-12/0"]);
+    assert_eq!(world.state.nodes_meant(&named, &[]).unwrap().len(), 4);
+}
+
+#[test]
+fn a_disk_limps_by_its_own_syncs_or_with_a_node_that_answers_late() {
+    let (world, mut judge) = (world_of(&[3; 12]), LimpJudge::default());
+    let load = |id: NodeId, time| {
+        let mut load = NodeLoad { time: Timestamp(time), ..NodeLoad::default() };
+        load.observations.disk_wait_ms = if [11, disk(12, 1)].contains(&id.0) { 900 } else { 1 };
+        for peer in (11..23).filter(|peer| !id.is_further_disk() && *peer != id.0) {
+            let waits =
+                PeerWaits { wait_ms: if peer == 13 { 300 } else { 1 }, ..Default::default() };
+            load.observations.peers.insert(NodeId(peer), waits);
+        }
+        (id, load.into())
+    };
+    let steps = [1, 2].map(|time| {
+        let loads = world.state.storage_members().map(|(id, _)| load(id, time)).collect();
+        judge.steps(&world.state.view, &loads, Duration::from_secs(1))
+    });
+    let [Step::SetLimping(limps)] = &steps[1][..] else { panic!("{steps:?}") };
+    let limps = Vec::from_iter(limps.iter().map(|(id, limp)| (id.0, limp.symptom)));
+    let (slow, late) = (Symptom::SlowDisk, Symptom::LateAnswers);
+    let further = [(disk(12, 1), slow), (disk(13, 1), late), (disk(13, 2), late)];
+    assert_eq!(limps, [&[(11, slow), (13, late)][..], &further].concat());
 }

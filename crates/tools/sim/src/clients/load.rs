@@ -21,7 +21,7 @@ impl Clients {
         let mut running = JoinSet::new();
         loop {
             sleep(random_ms(0..=150)).await;
-            let nodes = self.cluster.storage_nodes();
+            let nodes = self.cluster.gateways();
             if let Some(node) = pick(nodes.iter().filter_map(|node| node.serving())) {
                 if rand::random_bool(0.3) {
                     running.spawn(self.clone().read_a_live_chunk(node.clone()));

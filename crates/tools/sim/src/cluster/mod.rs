@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keyfall_net::memory::Network;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{NodeKind, disk_name};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -39,6 +39,8 @@ const FIRST_STORAGE_NODE: u32 = 11;
 pub struct Shape {
     pub key_nodes: u32,
     pub storage_nodes: u32,
+    /// Of each storage node. Each disk is a [`Node`] here, so every fault strikes single disks.
+    pub disks: u8,
     /// The nodes are dealt out to this many. Without it, each is a zone of its own.
     pub zones: Option<u32>,
     pub settings: Settings,
@@ -55,7 +57,7 @@ impl Shape {
             scrub_every: Duration::from_secs(16),
             ..Settings::default()
         };
-        Self { key_nodes: 3, storage_nodes, zones: None, settings }
+        Self { key_nodes: 3, storage_nodes, disks: 1, zones: None, settings }
     }
 }
 
@@ -90,6 +92,7 @@ pub struct Cluster {
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
     genesis: Genesis,
+    disks: u8,
     zones: Option<u32>,
     tenants: OnceLock<[Tenant; 2]>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
@@ -97,19 +100,25 @@ pub struct Cluster {
 
 fn founder(id: NodeId) -> Founder {
     let kind = if id.0 < FIRST_STORAGE_NODE { NodeKind::KeyVoter } else { NodeKind::Storage };
-    let name = format!("n{id}");
-    Founder { id, kind, address: format!("{name}:1"), zone: name.clone(), name }
+    let node = format!("n{}", id.node());
+    let name = if id.is_further_disk() { disk_name(&node, id.disk()) } else { node.clone() };
+    Founder { id, kind, address: format!("{node}:1"), zone: node, name }
 }
 
 fn zone_of(id: NodeId, zones: Option<u32>) -> String {
-    zones.map_or_else(|| founder(id).zone, |zones| format!("z{}", id.0 % zones))
+    zones.map_or_else(|| founder(id).zone, |zones| format!("z{}", id.node().0 % zones))
+}
+
+fn disks_of(node: u32, count: u8) -> impl Iterator<Item = NodeId> {
+    (0..count).map(move |disk| NodeId(node).with_disk(disk))
 }
 
 impl Cluster {
     /// Returns once every node serves, and two tenants exist. Call it inside a story.
     pub async fn start(shape: Shape) -> Arc<Self> {
         let storage = (FIRST_STORAGE_NODE..).take(shape.storage_nodes as usize);
-        let ids: Vec<_> = (1..=shape.key_nodes).chain(storage).map(NodeId).collect();
+        let storage = storage.flat_map(|node| disks_of(node, shape.disks));
+        let ids: Vec<_> = (1..=shape.key_nodes).map(NodeId).chain(storage).collect();
         let in_zone = |id: &NodeId| Founder { zone: zone_of(*id, shape.zones), ..founder(*id) };
         let nodes = ids.iter().map(in_zone).collect();
         let (trace, control, history, fences, keys) = Default::default();
@@ -137,6 +146,7 @@ impl Cluster {
             moves_begun: Mutex::default(),
             other_drives: OnceLock::new(),
             zones: shape.zones,
+            disks: shape.disks,
             genesis: Genesis { settings: shape.settings, nodes },
             tenants,
             nodes: Mutex::default(),
@@ -153,17 +163,19 @@ impl Cluster {
     }
 
     fn add(self: &Arc<Self>, id: NodeId) {
-        let node = Node::new(id);
+        let first = id.is_further_disk().then(|| self.node(id.node()));
+        let node = Node::new(id, self.disks, first.as_deref());
         self.nodes.lock().insert(id, node.clone());
         node.start(self);
     }
 
     /// Starts a node that the cluster has never had.
     pub fn join(self: &Arc<Self>, kind: NodeKind) {
-        let alike = if kind == NodeKind::Storage { self.storage_nodes() } else { self.key_nodes() };
+        let alike = if kind == NodeKind::Storage { self.gateways() } else { self.key_nodes() };
         let id = NodeId(alike.last().expect("there are founders").id.0 + 1);
         self.trace.note("join", id);
-        self.add(id);
+        let disks = if kind == NodeKind::Storage { self.disks } else { 1 };
+        disks_of(id.0, disks).for_each(|id| self.add(id));
     }
 
     pub fn tenants(&self) -> &[Tenant; 2] {
@@ -186,6 +198,11 @@ impl Cluster {
         self.nodes().into_iter().filter(|node| !node.is_key_node()).collect()
     }
 
+    /// Disk 0 of each storage node.
+    pub fn gateways(&self) -> Vec<Arc<Node>> {
+        self.storage_nodes().into_iter().filter(|node| !node.id.is_further_disk()).collect()
+    }
+
     /// The nodes of both kinds that share a zone with this one, and itself.
     pub fn zone_around(&self, id: NodeId) -> Vec<Arc<Node>> {
         let zone = zone_of(id, self.zones);
@@ -195,10 +212,11 @@ impl Cluster {
     /// The one that it was founded with.
     pub fn shape(&self) -> Shape {
         let key_nodes = self.founding_key_nodes() as u32;
-        let storage_nodes = self.genesis.nodes.len() as u32 - key_nodes;
+        let storage_nodes = (self.genesis.nodes.len() as u32 - key_nodes) / u32::from(self.disks);
         Shape {
             key_nodes,
             storage_nodes,
+            disks: self.disks,
             zones: self.zones,
             settings: self.genesis.settings.clone(),
         }

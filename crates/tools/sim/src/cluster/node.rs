@@ -10,7 +10,7 @@ use keyfall_catalog::Catalog;
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_gateway::{Gateway, Limits};
 use keyfall_keys::RootKeyFile;
-use keyfall_member::Member;
+use keyfall_member::{Disks, Member};
 use keyfall_net::{Net, Role};
 use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
@@ -61,6 +61,8 @@ pub struct Node {
     pub slowest_other_job_ms: Mutex<u64>,
     /// The least that each of those other jobs takes.
     pub other_jobs_wait: Mutex<Duration>,
+    /// What it shares with the other disks of its node.
+    disks: Option<Arc<Disks>>,
     life: Mutex<Life>,
 }
 
@@ -107,20 +109,37 @@ pub struct Storage {
     pub process: Process,
     pub member: Member,
     pub store: Store,
+    front: Option<Front>,
+}
+
+impl std::ops::Deref for Storage {
+    type Target = Front;
+
+    fn deref(&self) -> &Front {
+        self.front.as_ref().expect("a further disk has no gateway")
+    }
+}
+
+/// Those that only disk 0 has.
+#[derive(Clone)]
+pub struct Front {
     pub catalog: Catalog,
     pub replicas: Replicas,
     pub gateway: Gateway,
 }
 
 impl Node {
-    pub(super) fn new(id: NodeId) -> Arc<Self> {
+    pub(super) fn new(id: NodeId, disks: u8, first_disk: Option<&Self>) -> Arc<Self> {
+        let has_several = disks > 1 && founder(id).kind == NodeKind::Storage;
+        let new = || has_several.then(|| Disks::new(0..disks));
         let node = Self {
             id,
             drive: Mutex::default(),
             wrong_drive: Mutex::default(),
             system_disk: Mutex::new(MemoryDisk::new(1 << 20)),
             memory: Mutex::new(MemoryDisk::new(1 << 20)),
-            wall: WallClock::default(),
+            wall: first_disk.map(|it| it.wall.clone()).unwrap_or_default(),
+            disks: first_disk.map_or_else(new, |it| it.disks.clone()),
             slowest_job_ms: Mutex::new(2),
             stalled_until: Mutex::new(Instant::now()),
             slowest_other_job_ms: Mutex::new(1),
@@ -174,15 +193,17 @@ impl Node {
 
     pub fn storage(&self) -> Option<Storage> {
         let Started { process, node, .. } = self.started()?;
-        let parts = node.storage()?;
-        Some(Storage {
-            process,
-            member: node.member().clone(),
-            store: parts.store.clone(),
+        let front = node.storage().map(|parts| Front {
             catalog: parts.catalog.clone(),
             replicas: parts.replicas.clone(),
             gateway: parts.gateway.clone(),
-        })
+        });
+        let store = match &*node {
+            keyfall_node::Node::Storage(parts) => parts.store.clone(),
+            keyfall_node::Node::FurtherDisk(parts) => parts.store.clone(),
+            keyfall_node::Node::Key(_) => return None,
+        };
+        Some(Storage { process, member: node.member().clone(), store, front })
     }
 
     /// Whether it runs, and holds a lease by its own clock.
@@ -358,7 +379,7 @@ impl Node {
             data: Arc::new(data),
             memory: Some(Arc::new(self.memory.lock().clone())),
             segments,
-            disks: None,
+            disks: self.disks.clone(),
             chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
             root_key: self

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::ValueEnum;
 use keyfall_disk::Disk;
 use keyfall_member::read_disk_mark;
-use keyfall_proto::operator::{ListNodes, NodeChange, NodeState};
+use keyfall_proto::operator::{ListNodes, NodeChange, NodeInfo, NodeState};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_store::SegmentName;
 use keyfall_types::NodeId;
@@ -102,7 +102,9 @@ impl<'a> Losses<'a> {
             // A voter that is down may have entries of the audit that the rest have yet to copy.
             let mut members = listed.iter().filter(|node| node.state != NodeState::Evicted);
             let voters_are_up = members.all(|node| node.kind == NodeKind::Storage || node.up);
-            for info in listed {
+            for info in
+                listed.iter().flat_map(NodeInfo::with_disks).filter(|it| it.disks.is_empty())
+            {
                 let node = cluster.node(info.id);
                 let is_settled = info.settled
                     && !hidden.iter().any(|node| node.id == info.id)
@@ -443,7 +445,7 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
 }
 
 async fn flip_last_frames(cluster: &Arc<Cluster>) -> Option<()> {
-    let mut nodes = Some(cluster.storage_nodes()).filter(|nodes| nodes.len() >= 5)?;
+    let mut nodes = Some(cluster.gateways()).filter(|nodes| nodes.len() >= 5)?;
     for node in &nodes {
         let hosted = node.started()?.node.storage()?.ranges.hosted();
         hosted.iter().all(|(_, status)| status.voters.len() == 5).then_some(())?;

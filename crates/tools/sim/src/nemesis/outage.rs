@@ -61,7 +61,8 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
             let is_member = view.nodes[&node.id].membership == Membership::Member;
             let stays = (is_member || sent_away.contains(&node.id))
                 && view.condition(node.id).limp.is_none_or(|limp| !limp.is_sickness);
-            let is_victim = victims.iter().any(|victim| victim.id == node.id);
+            let is_victim =
+                victims.iter().any(|victim| [node.id, node.id.node()].contains(&victim.id));
             assert!(stays || is_victim, "P6: the sound node {} is given up", node.id);
         }
         view.tenants[&tenant].job.is_none()
@@ -87,7 +88,7 @@ fn can_do_without(cluster: &Cluster, lost: &[Arc<Node>]) -> bool {
     let state = cluster.state();
     let stays = |id| lost.iter().all(|node| node.id != id);
     let mut ranges = state.directory.onward_from(&Default::default());
-    cluster.storage_nodes().len() - lost.len() >= COPIES
+    cluster.gateways().iter().filter(|node| stays(node.id)).count() >= COPIES
         && state.view.groups.values().all(|group| group.nodes().any(stays))
         && ranges.all(|range| {
             range.voters.iter().filter(|id| stays(**id)).count() * 2 > range.voters.len()

@@ -35,7 +35,7 @@ pub async fn come_to_rest(cluster: &Cluster, clients: &Clients, limit: Duration)
             .or_else(|| flaw_in_copies(cluster))
     };
     loop {
-        let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
+        let node = pick(cluster.gateways().iter().filter_map(|node| node.serving()));
         let read = clients.read_everything(&node.expect("every node serves")).await;
         read.expect("P1: a cluster at rest answers every read");
         let next_read = Instant::now() + READ_EVERY;

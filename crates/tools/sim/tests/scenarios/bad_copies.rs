@@ -259,15 +259,14 @@ fn a_node_gets_judgements_whichever_one_link_is_cut() {
     simulate(async {
         let (scene, chunk, [node, others @ ..]) = one_chunk().await;
         scene.put_off_evictions().await;
-        let Storage { process, catalog, store, .. } = node.storage().unwrap();
-        let owner = store.read(chunk.group, chunk.id).await.unwrap().header.owner;
+        let own = node.storage().unwrap();
+        let owner = own.store.read(chunk.group, chunk.id).await.unwrap().header.owner;
         // Time for the leaders to find their places.
         sleep(LONG).await;
         // Whoever leads the range, one of these two is cut off from it in turn.
         let other = others[0].storage().unwrap();
-        for (asker, process, catalog) in
-            [(&node, process, catalog), (&others[0], other.process, other.catalog)]
-        {
+        for (asker, storage) in [(&node, own), (&others[0], other)] {
+            let (catalog, process) = (storage.catalog.clone(), storage.process);
             for peer in scene.nodes.iter().filter(|peer| peer.id != asker.id) {
                 scene.cluster.network.cut(asker.id, peer.id);
                 let (catalog, asked) = (catalog.clone(), vec![(chunk, owner.clone())]);

@@ -35,7 +35,7 @@ fn with_no_lease_on_either_side_wall_clocks_end_no_retention_of_the_first_releas
         scene.put_off_evictions().await;
         let put = send(&scene, request(Method::PUT, &object).digested_body("kept")).await.unwrap();
         let version = put.meta.version_id.map(|id| id.parse().unwrap());
-        let Storage { process, catalog, .. } = scene.gateway();
+        let (Storage { process, .. }, catalog) = (scene.gateway(), scene.gateway().catalog.clone());
         let write = async |change| {
             let (catalog, command) = (catalog.clone(), Command::Object(object.clone(), change));
             process.run(async move { catalog.write(command).await }).await.unwrap()

@@ -1,5 +1,7 @@
 //! Several storage nodes are down at once.
 
+mod disks;
+
 use std::time::Duration;
 
 use keyfall_proto::operator::GetClusterStatus;

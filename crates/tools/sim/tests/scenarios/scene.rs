@@ -121,7 +121,8 @@ impl Scene {
 
     /// Those of its newest version, as the catalog has them.
     pub async fn chunks_of(&self, name: &ObjectName) -> Vec<ChunkRef> {
-        let (Storage { process, catalog, .. }, name) = (self.gateway(), name.clone());
+        let (gateway, name) = (self.gateway(), name.clone());
+        let (catalog, process) = (gateway.catalog.clone(), gateway.process);
         let query = Query::Version { name, version: None, bytes: Wanted::Chunks(Selection::All) };
         let reply = process.run(async move { catalog.read(query).await }).await.unwrap().unwrap();
         let selected = reply.ok().and_then(|answer| Found::try_from(answer).unwrap().selected);

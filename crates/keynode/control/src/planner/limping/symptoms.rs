@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::limping::{Observations, PeerWaits, Symptom, have_common_cause};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, count_nodes};
 use keyfall_types::NodeId;
 
 /// A node stands out if it waits this many times as long as the median node.
@@ -100,9 +100,35 @@ fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
 /// `reports` are of the nodes that still renew. One that has stopped is down, or soon will be.
 pub fn findings(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, Finding> {
     let testimony = testimony(reports);
-    let (storage, key_nodes) = reports.iter().partition(|(id, _)| view.is_storage(**id));
+    let nodes = reports.iter().filter(|(id, _)| !id.is_further_disk());
+    let (storage, key_nodes) = nodes.partition(|(id, _)| view.is_storage(**id));
     let kinds: [Reports; 2] = [storage, key_nodes];
-    kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony)).collect()
+    let mut findings =
+        kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony)).collect();
+    add_further_disks(view, reports, &mut findings);
+    findings
+}
+
+/// A further disk limps with its node, unless only the node's disk 0 is slow, or else by its own syncs.
+fn add_further_disks(
+    view: &ClusterView,
+    reports: &Reports,
+    findings: &mut BTreeMap<NodeId, Finding>,
+) {
+    let disks = reports.iter().filter(|(id, _)| view.is_storage(**id));
+    let syncs = BTreeMap::from_iter(disks.map(|(id, report)| (*id, report.disk_wait_ms)));
+    let slow = BTreeMap::from_iter(SYNCS.outliers(view, &syncs));
+    let (suspects, all) = (count_nodes(slow.keys().copied()), count_nodes(syncs.keys().copied()));
+    let are_few = !have_common_cause(suspects, all);
+    for id in syncs.keys().filter(|id| id.is_further_disk()) {
+        let of_node = findings.get(&id.node()).filter(|it| it.symptom != Symptom::SlowDisk);
+        let own = slow.get(id).filter(|_| suspects <= all.div_ceil(NODES_PER_SUSPECT));
+        let own = own.map(|is_grave| Finding {
+            symptom: Symptom::SlowDisk,
+            is_to_blame: *is_grave && are_few && !reports[id].is_busy,
+        });
+        findings.extend(of_node.copied().or(own).map(|finding| (*id, finding)));
+    }
 }
 
 fn findings_among(

@@ -48,7 +48,8 @@ impl Reporter {
         if state.format() >= FormatVersion::V5 {
             let (as_long, lately) = self.down_beside(&missed);
             missed.extend(deaf.into_iter().chain(as_long));
-            let command = abandon_command(missed.iter().map(|node| self.name(*node)));
+            let command =
+                abandon_command(missed.iter().map(|node| self.name_of_what_is_down(*node)));
             advice += &format!(" If that cannot be done, {stop}run `{command}`.");
             if !lately.is_empty() {
                 let names = self.listed(&lately);
@@ -66,9 +67,10 @@ impl Reporter {
         let shortest =
             missed.iter().map(|node| state.unfit_for(*node).saturating_sub(settings.lease));
         let long = shortest.fold(settings.evict_after, Ord::min);
-        let started = state.storage_members().filter(|(_, node)| node.start > Start(0));
+        let started = state.view.gateways().filter(|(id, _)| !state.view.is_evicted(**id));
+        let started = started.filter(|(_, node)| node.start > Start(0));
         let others =
-            started.map(|(id, _)| id).filter(|id| self.is_missed(*id) && !missed.contains(id));
+            started.map(|(id, _)| *id).filter(|id| self.is_missed(*id) && !missed.contains(id));
         others.partition(|id| state.unfit_for(*id) >= long)
     }
 
@@ -107,6 +109,6 @@ impl Reporter {
     }
 
     fn listed(&self, nodes: &BTreeSet<NodeId>) -> String {
-        Vec::from_iter(nodes.iter().map(|node| self.name(*node))).join(", ")
+        Vec::from_iter(nodes.iter().map(|node| self.name_of_what_is_down(*node))).join(", ")
     }
 }
