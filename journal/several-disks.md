@@ -1,0 +1,41 @@
+# Several disks to a node
+
+## The problem
+
+A sweep ran at one disk's limit, and a node had one data directory. Real servers have 4 to 24 disks.
+
+## The design
+
+Each disk is a member, so every rule about a node's lease, fence, incarnation and report holds for a disk with no new code. Its id is its node's plus a million times its number.
+So any code can tell a disk's node from the id alone: the network does, to check a certificate, and the planner does, to keep a group's members apart.
+
+| Question | Taken | Not taken |
+|---|---|---|
+| What is a member | Each disk | The node, with several folders. One dead disk would void the whole node's word |
+| Processes | One | One for each disk. Twelve disks would make 144 times the connections, and need twelve certificates |
+| Identity | The node's certificate, and two disk numbers in each call | An id from control for each disk. Calls could not be checked before a view arrives |
+| A disk's failure | Each start has a runtime, which is dropped. The next start waits for the last one's disk jobs | One runtime, with each part stopping its own tasks. One task that was missed would write beside the next start |
+| Disk 0's failure | As any other's | Restarting the process, which would cost all disks |
+| Leases | One for each disk, sent in one call | One for the node. A hung disk would hold up its counter |
+| Views | One disk polls, and another only when its view is overdue | A task of the node. It would need a member's address book and era |
+| Disks in the config | A table by number | A list, in which removing one would renumber the rest |
+| An order for a node | Expanded by the state machine | One order for each disk. A disk could join in between, and a refusal would leave half done |
+
+Only the first column was built, so the others have no figures.
+
+## Figures
+
+`bench/disks`, at 40 MB/s for each disk: one disk took 55.9, 55.6 and 55.7 s, and eight took 8.0, 7.9 and 8.5 s. The limits allow 53 and 6.7 s.
+The machine had a load of over 100 on 32 cores. What costs the eight their last 1.3 s was not measured. Each had only four segments.
+
+## Wrong guesses
+
+- Each disk's end of the network began with a clock of its own. A server takes the quickest call on a connection as its measure, so the calls of a disk that had restarted ten seconds
+  after the others all seemed ten seconds late, and were dropped for good. The simulation has no shared connections. The first test with real processes found it.
+- The first metrics were new ones, such as `disk_free_bytes`, which no alert knew. The usual ones now have a label.
+
+## Left
+
+- A call to a node with several disks changes threads twice more than a call to another. That cost was not measured.
+- Each disk's scheduler takes the node's cores for its own, so the least rate that lag can cut a node to grows with its disks.
+- Adding a disk needs a restart of its node.
