@@ -64,6 +64,11 @@ const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// A hard disk's least transfer, for each second of a seek. At a usual 150 MB/s, seeks then take a
 /// sixth of its time.
 const BYTES_PER_SEEK_S: f64 = 750e6;
+/// Each step of a sync waits behind one of those, so writes may come faster than they end. After a wait
+/// this long, a hard disk rests between its transfers, and several steps pass in each rest.
+const OVERLONG_WAIT: Duration = ms(500);
+const HARD_DISK_RESTS_FOR: Duration = Duration::from_secs(2);
+const LONGEST_HARD_DISK_REST: Duration = ms(60);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
 
@@ -103,6 +108,7 @@ pub struct Pace {
     signs_of_a_cap: u32,
     requests_per_s: f64,
     since_request: Duration,
+    since_overlong_wait: Duration,
     /// The longest of late, which fades as fast as time passes.
     recent_lag: Duration,
     /// Averaged over the rests, so it may be less than the smallest transfer.
@@ -126,6 +132,7 @@ impl Pace {
             signs_of_a_cap: 0,
             requests_per_s: 0.0,
             since_request: CLIENTS_STAY_FOR,
+            since_overlong_wait: HARD_DISK_RESTS_FOR,
             recent_lag: Duration::ZERO,
             transfer_bytes: *BYTES_AT_ONCE.start(),
             transfer_takes: *TRANSFER_TAKES.start(),
@@ -197,6 +204,9 @@ impl Pace {
     }
 
     pub fn rest_after(&self, took: Duration) -> Duration {
+        if self.seeks.time().is_some() && self.since_overlong_wait < HARD_DISK_RESTS_FOR {
+            return took.min(LONGEST_HARD_DISK_REST);
+        }
         took.mul_f64((BYTES_AT_ONCE.start() / self.transfer_bytes - 1.0).max(0.0)).min(LONGEST_REST)
     }
 
@@ -209,6 +219,9 @@ impl Pace {
         follow(&mut self.requests_per_s, seen.requests);
         self.since_request =
             if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
+        let is_overlong = seen.long_waits.iter().any(|wait| *wait > OVERLONG_WAIT);
+        self.since_overlong_wait =
+            if is_overlong { Duration::ZERO } else { self.since_overlong_wait + seen.elapsed };
         let harm = self.harm_in(seen);
         let growth = seen.requests as f64 / 1000.0 - seen.long_waits.len() as f64 / 10.0;
         self.transfer_takes = (self.transfer_takes.mul_f64(growth.min(1.0).exp()))

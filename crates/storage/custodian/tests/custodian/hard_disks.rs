@@ -44,3 +44,17 @@ async fn a_hard_disk_is_swept_whole_and_a_wrong_finding_does_not_last() {
         sleep(Duration::from_secs(3)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hard_disk_rests_between_transfers_only_while_clients_wait_very_long() {
+    let (scheduler, took) = (Scheduler::default(), Duration::from_millis(40));
+    show_seeks(&scheduler).await;
+    for (wait_ms, rest) in [(100, Duration::ZERO), (900, took), (100, Duration::ZERO)] {
+        for _ in 0..30 {
+            scheduler.turn(Class::Sweep, 1).await;
+            scheduler.record_request(Duration::from_millis(wait_ms));
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(scheduler.turn(Class::Sweep, 1).await.record_transfer(4 << 20, took), rest);
+    }
+}
