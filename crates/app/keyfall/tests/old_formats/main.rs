@@ -11,6 +11,7 @@ mod aging;
 #[path = "../common/mod.rs"]
 mod common;
 mod migration;
+mod new_features;
 mod purged;
 mod records;
 mod strangers;
