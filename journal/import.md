@@ -12,8 +12,12 @@ Only the chosen options were built.
 | Foreign ids | A hash of the text is the version's id, found through the row that [long copies](bugs/long-copy-is-silent.md) use. The text is kept to be shown | A wider id type in every row and call |
 | Which client? | The project's own, which the binary already had, with a streamed body, session tokens and encoded listings | See below |
 
-`aws-sdk-s3` would bring roles, SSO and AWS's own testing. But it is one very large crate, dependencies are built at `opt-level = 3` and releases with one codegen unit, and CI has 12 minutes. Its build was not timed, so that
-is a judgement. The cost of the choice is that only keys in variables or a profile work, and that nothing has been run against AWS.
+`aws-sdk-s3` would bring roles, SSO and AWS's own testing. Its cost would be bearable: version 1.168 with `aws-config` adds 35 crates, and about half of a build of 685 CPU-seconds.
+
+What decides against it is that it loses the order of a history. Its `ListObjectVersions` gives versions and delete markers as two lists, so only their dates could join them, and S3's dates are whole seconds. A key that was written, deleted and written within a second could arrive in
+another order. The importer would have to catch the raw XML and parse it as it does now, and the load tools would keep the other client. `test_every_bucket_comes_from_another_keyfall_over_https` has such a key.
+
+The cost of the choice is that only keys in variables or a profile work, that a run stops when temporary ones expire, and that nothing has been run against AWS.
 
 At first only an id with its top bit set had a row for its sequence number. Another Keyfall's ids look like this one's own but name other numbers, so now any id that does not start with its number has one.
 
@@ -29,8 +33,13 @@ The first version audited a lifted hold under the hash, and logged a copy's sour
 | 4 of 64 MiB | 3.13, 0.84, 0.63 | 0.88, 0.55, 0.50 | 0.57, 0.51, 0.45 |
 | 24 of 64 MiB | 4.90, 3.56, 3.01 | 2.68, 4.86, 2.70 | 3.98, 3.92, 2.54 |
 
-So it is quicker on small objects. On large ones it has not been shown to be as quick: its median is a third slower than plain `rclone copy`, within a spread of nearly two to one. It always ran first, on a cold cluster, and it
-keeps the source's parts of 8 MiB where rclone sends one PUT. A release build on a quiet machine must decide that.
+So it was quicker on small objects, and seemed slower on large ones. But it always ran first, on a cold cluster. With a release build without link-time optimisation, memory disks, one untimed copy first, and a load of over 100:
+
+| Seconds, by turns | `keyfall import` | `rclone copy` | With `--transfers 64` |
+|---|---|---|---|
+| 24 of 64 MiB | 7.21, 5.17, 4.48, 4.14, 4.13 | 10.03, 8.24, 6.21, 5.34, 7.12 | 6.56, 5.90, 5.59, 6.34, 4.67 |
+
+It beat plain `rclone copy` in all five rounds, and the one with 64 transfers in four.
 
 100,000 versions with mixed locks were imported in 24 s, through a killed node and a job. `--verify` then found every one the same.
 
