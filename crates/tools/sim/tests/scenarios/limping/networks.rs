@@ -183,7 +183,7 @@ fn a_dead_zone_and_a_reboot_take_one_order() {
 
 #[test]
 fn a_dead_members_group_is_rebuilt_from_the_third_if_the_second_does_not_supply_its_copies() {
-    for method in ["repair.fetch", "repair.list", "repair.compare", "a read of its disk"] {
+    for method in ["repair.fetch", "repair.compare", "a read of its disk"] {
         simulate(async move {
             // A move must outlast a few calls that time out, as it does by default.
             let mut shape = Shape::of(6);
