@@ -64,3 +64,31 @@ So each gateway meters a share, and twice a second claims its next one from a ga
 `rates_hold_across_gateways_and_within_one_body` checks real nodes.
 
 **On idle cores the script still fails.** With a release build of c0a8897b, the quiet p99 was 115 and 94 ms in two runs, though a usual second had about 50. `large-zones_10_ms_apart` held on that build, with 34 and 45 ms.
+
+## Why the model and the script differed
+
+| The model | Real nodes |
+|---|---|
+| Every request takes as long, so the p99 is the mean | With 24 to 512 PUTs under way, the p99 was 2.6 to 2.9 times the median. A mean of 20 ms, which the curb aimed at, is then a p99 over 50 |
+| It ran for 50 s, so a slow half second at the start fell outside the p99 | The script runs for 25 s. The curb waited 200 ms, and then only halved the margin at each step |
+
+Now one slow request of a surge stops the tenant until its queue has drained. Its margin starts at two, and its target is 5 ms in place of 15. Both come back as far as its requests stay slow without a queue.
+`a_surge_slows_others_only_until_its_first_requests_have_drained` had 22 slow requests with the old curb, where it allows 11.
+
+Release builds ran alternately on six cores of a busy machine, at a raised priority. The two builds also differ in other changes.
+
+| Curb | Quiet p99, ms | Noisy PUTs a second |
+|---|---|---|
+| Old | 111, 86, 80 | 2,122, 1,907, 2,215 |
+| New | 47, 38, 40 | 1,630, 1,696, 1,653 |
+
+So the noisy tenant loses a fifth of its rate, probably since its batches are smaller. Nothing was refused. The earlier start and the lower target were not measured apart.
+
+**Without that priority the script fails:** 303 ms with the new curb and 459 with the old, at a load average over 100. The new one took eleven seconds to bring the queue down.
+The likely cause is that requests which are slow for other programs' sake get their margin back.
+
+These failed in the model:
+
+- A margin of 55% of what Little's law gives for the first queue. A slow tenant kept 358 of its 1,337 requests a second.
+- Letting a curb's backlog count as an overload after its first second. A curb from the start hides the gateway's best rate, so steady loads were refused.
+- Timing 8 or 16 requests before any margin comes back, and remembering the first queue for a minute. A new steady load's p99 was 503 ms, where its test allows 500.
