@@ -25,3 +25,9 @@ So writes gain 9 to 19% at p99, reads less, and p99.9 nothing clear. One leader 
 
 **That is the best case,** since the model is given the true grades. The real probes and grading are tested only by `a_node_with_many_short_stalls_gives_its_ranges_to_calm_ones_which_keep_them`,
 whose restless node stalls seven times as often as the rest. Grades take up to a minute. Other weights were not tried. The model has no chunks, so the order of chunk reads and the sparing of new copies are unmeasured.
+
+## Grades by chance
+
+`a_node_with_many_short_stalls_gives_its_ranges_to_calm_ones_which_keep_them` came to fail with 5 of 20 scenario seeds. In the three that were read, a calm node had been graded. A build from an hour before passed 16 of 16, and what changed was not found.
+Where about one probe in a hundred meets a stall, a node's figure rests on some 30 stalls, and 1.6 times the median is within reach of chance. A new grade now also takes five standard deviations. The unchanged test then passed with all 20.
+From 28 stalls in a thousand upward the bar is as it was. The effect on real machines was not measured.

@@ -221,3 +221,16 @@ fn status_names_a_single_cut_link() {
     let cut = problems.iter().find(|it| it.kind == "link-cut").unwrap();
     assert!(cut.node.as_deref() == Some("node-11") && cut.advice.contains("node-12"), "{cut:?}");
 }
+
+#[test]
+fn where_stalls_are_rare_a_few_more_give_no_grade() {
+    let mut watch = Watch::in_zones(3);
+    watch.after(10, |watcher| {
+        let mut report = probing(|_, _| 1)(watcher);
+        for (id, waits) in &mut report.peers {
+            waits.stalled_per_mille = if id.0 == BAD { 17 } else { 10 };
+        }
+        report
+    });
+    assert_eq!(watch.world.state.view.condition(NodeId(BAD)).restlessness, 0);
+}

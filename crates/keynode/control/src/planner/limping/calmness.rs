@@ -13,6 +13,9 @@ use super::symptoms::{Reports, lower_median};
 const GRADES: [(u32, u32); 2] = [(160, 120), (320, 240)];
 /// Stalls that are rarer than this leave p99 alone, so the median counts as no less.
 const LEAST_USUAL_PER_MILLE: u32 = 8;
+/// The watchers' figures rest on about 2,400 probes. So the root of this many times the median is five
+/// standard deviations, which chance hardly reaches.
+const CHANCE: u32 = 10;
 
 /// The grades above zero.
 pub fn grades(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, u8> {
@@ -39,7 +42,11 @@ fn grades_among(
     stalls.into_iter().filter_map(move |(id, stalls)| {
         let held = view.condition(id).restlessness;
         let deserves = |(grade, (gets, loses)): &(u8, (u32, u32))| {
-            stalls * 100 > usual * if held >= *grade { loses } else { gets }
+            if held >= *grade {
+                stalls * 100 > usual * loses
+            } else {
+                stalls * 100 > usual * gets && stalls > usual + (usual * CHANCE).isqrt()
+            }
         };
         (1..).zip(GRADES).filter(deserves).last().map(|(grade, _)| (id, grade))
     })

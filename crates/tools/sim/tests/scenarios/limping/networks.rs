@@ -183,7 +183,7 @@ fn a_dead_zone_and_a_reboot_take_one_order() {
 
 #[test]
 fn a_dead_members_group_is_rebuilt_from_the_third_if_the_second_does_not_supply_its_copies() {
-    for method in ["repair.fetch", "repair.compare", "a read of its disk"] {
+    for method in ["repair.fetch", "repair.list", "repair.compare", "a read of its disk"] {
         simulate(async move {
             // A move must outlast a few calls that time out, as it does by default.
             let mut shape = Shape::of(6);
@@ -203,7 +203,10 @@ fn a_dead_members_group_is_rebuilt_from_the_third_if_the_second_does_not_supply_
             scene.reprotect().await;
             let has_moved = || !cluster.control.view().groups[&chunk.group].has_member(dead.id);
             assert!(until(LONG * 5, has_moved).await, "it waits for {method}");
-            assert!(!until(LONG, || scene.is_destroyed()).await, "{method}");
+            // If fetches work, the chunk gets its second copy after all.
+            let copies = || scene.nodes.iter().filter(|node| has(node, &chunk)).count();
+            let ends_early = || scene.is_destroyed() && copies() < 2;
+            assert!(!until(LONG, ends_early).await, "{method}");
 
             drop(affliction);
             cluster.network.watch(|_| Duration::ZERO);
