@@ -71,9 +71,8 @@ struct Deal<'a> {
 }
 
 impl Deal<'_> {
-    /// A node's disks have their turns together, so that whole nodes are in few triples too.
     fn turn(&self, node: NodeId, count: u32) -> Turn {
-        (cost(count + 1, self.shares[&node]), shuffle(node.node(), count), node)
+        (cost(count + 1, self.shares[&node]), shuffle(node, count), node)
     }
 
     fn give(&mut self, node: NodeId, groups: i32) {

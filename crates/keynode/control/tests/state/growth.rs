@@ -1,10 +1,12 @@
 //! Splits of groups, and how even a cluster stays on few triples as it grows.
 
+use std::collections::BTreeSet;
+
 use keyfall_control::planner::forgotten_groups;
 use keyfall_control::state::{Command, Step};
 use keyfall_proto::control::GroupFilled;
 use keyfall_proto::operator::NodeChange;
-use keyfall_types::{FormatVersion, GroupId};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use crate::growth_model::{figures, resize};
 use crate::world::World;
@@ -39,6 +41,18 @@ fn eight_of_150_nodes_seldom_include_a_whole_group_even_after_replacements() {
     }
     let figures = figures(&world, 150);
     assert!(figures.odds_of_loss <= 0.05, "{figures:?}");
+}
+
+#[test]
+fn further_disks_leave_whole_nodes_in_their_few_triples() {
+    let mut world = World::new(30);
+    for node in (11..41).map(NodeId) {
+        (1..6).for_each(|disk| _ = world.start(node.with_disk(disk).0));
+    }
+    world.finish_group_moves();
+    let groups = world.state.view.groups.values();
+    let triples = groups.map(|group| BTreeSet::from_iter(group.nodes().map(NodeId::node)));
+    assert_eq!((BTreeSet::from_iter(triples).len(), figures(&world, 30).fullest), (100, 1.0));
 }
 
 #[test]

@@ -90,13 +90,14 @@ impl Mover<'_> {
             [&targets.able, &targets.free].map(|nodes| &nodes[..nodes.partition_point(is_lighter)]);
         let fits = |triple: Triple, to| to != from && self.zones.fits(&triple.without(from), to);
         let emptiest = able.iter().copied().find(|to| idle.keys().any(|it| fits(*it, *to)));
+        let own_disk = free.iter().copied().find(|to| to.node() == from.node());
         let batches = idle.iter().flat_map(|(&triple, ids)| {
             let (staying, fits) = (triple.without(from), move |to: &NodeId| fits(triple, *to));
             // Members share a zone only if the cluster once had too few zones.
             let is_crowded = !self.zones.fits(&staying, from);
             let emptiest_free =
                 if is_crowded { &targets.free } else { free }.iter().copied().find(fits);
-            let known = self.balance.triples.completing(staying).filter(fits);
+            let known = self.balance.triples.completing(staying).chain(own_disk).filter(fits);
             known.filter(|to| self.takes_more(*to)).chain(emptiest_free).filter_map(move |to| {
                 let step = Move { from, to };
                 let size = match is_crowded && Some(to) == emptiest_free {
@@ -141,6 +142,8 @@ impl Mover<'_> {
         // A rebuild leaves a pair with several thirds, which one node can replace.
         let thirds = self.balance.triples.completing(triple.without(step.from)).count();
         (
+            // A move between a node's own disks makes no new triple of whole nodes.
+            step.to.node() != step.from.node(),
             excess(target + size),
             Reverse(excess(source)),
             triples_added,
