@@ -159,6 +159,7 @@ impl Keeper {
         if self.stop.run_until_cancelled(last_start_has_ended).await.is_none() {
             return Ok(Exit::Stopped);
         }
+        server.disks.note_quiet(self.number);
         self.check_folder(&config.data_dir, self.number == 0 && pause.is_zero())?;
         let (_lock, _) = data_dir::claim(config)?;
         Box::pin(serve(&start, admin.as_ref(), &self.stop)).await

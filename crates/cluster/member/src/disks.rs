@@ -22,6 +22,7 @@ use crate::leader::LeaderFinder;
 const GATHER_RENEWALS_FOR: Duration = Duration::from_millis(25);
 
 type WriteObserver = Box<dyn Fn(NodeId, &RecordHeader) + Send + Sync>;
+type CleanUp = Box<dyn FnOnce() + Send>;
 type Gathered = BTreeMap<u8, (Renew, oneshot::Sender<ControlResult<Grant>>)>;
 
 #[derive(Clone)]
@@ -42,6 +43,7 @@ pub struct Disks {
     view: watch::Sender<(Start, Arc<ClusterView>)>,
     polling: tokio::sync::Mutex<()>,
     renewals: Mutex<Gathered>,
+    clean_ups: Mutex<BTreeMap<u8, Vec<CleanUp>>>,
     write_observer: ArcSwapOption<WriteObserver>,
 }
 
@@ -71,6 +73,12 @@ impl Disks {
         }
         let member = self.joined.lock().remove(&number);
         member.inspect(Member::halt);
+    }
+
+    /// The start that has ended has no task and no disk job left.
+    pub fn note_quiet(&self, number: u8) {
+        let clean_ups = self.clean_ups.lock().remove(&number);
+        clean_ups.into_iter().flatten().for_each(|clean_up| clean_up());
     }
 
     /// The gateway is to hear of the writes that reach any of the disks.
@@ -159,6 +167,13 @@ async fn renew_all(finder: &LeaderFinder, gathered: Gathered, patience: Duration
 }
 
 impl Member {
+    /// For memory that would outlast this start, if the process does, and that a last job may still need.
+    pub fn once_quiet(&self, clean_up: impl FnOnce() + Send + 'static) {
+        if let Some(disks) = &self.shared.disks {
+            disks.clean_ups.lock().entry(self.me().disk()).or_default().push(Box::new(clean_up));
+        }
+    }
+
     /// They share the process's limits.
     pub fn disks_on_node(&self) -> usize {
         self.shared.disks.as_ref().map_or(1, |disks| disks.states.lock().len())

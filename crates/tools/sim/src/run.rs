@@ -29,6 +29,7 @@ fn random_shape() -> Shape {
         _ => rand::random_range(3..=5),
     });
     shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
+    shape.disks = if shape.storage_nodes <= 5 { one_of([1, 1, 1, 1, 1, 1, 2, 3]) } else { 1 };
     shape.zones = one_of([None, None, Some(3), Some(4)]);
     shape.settings.trust_syncs = rand::random_bool(0.05);
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
@@ -42,6 +43,9 @@ pub async fn run() -> Report {
     HostConfig::cut_logs_after(log_entries);
     let cluster = Cluster::start(shape.clone()).await;
     cluster.trace.note("log-entries", log_entries);
+    if shape.disks > 1 {
+        cluster.trace.note("several-disks", shape.disks);
+    }
     cluster.trace.note(if shape.storage_nodes >= 16 { "large-cluster" } else { "cluster" }, shape);
     let (clients, first_ranges) =
         (Clients::start(&cluster).await, cluster.state().directory.range_count());
@@ -66,7 +70,7 @@ pub async fn run() -> Report {
     }
 
     let tenant = cluster.tenants()[0].id;
-    for node in cluster.storage_nodes() {
+    for node in cluster.gateways() {
         let object = ObjectName { tenant, bucket: PLAIN_BUCKET.into(), key: node.name() };
         let outcome =
             clients.put(&node.storage().expect("every node serves"), &object, 1, false).await;

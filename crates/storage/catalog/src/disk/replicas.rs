@@ -339,6 +339,11 @@ impl LocalReplicas {
         self.all.lock().values().for_each(|replica| self.write_out_soon(replica.clone()));
         self.tasks.close();
         self.tasks.wait().await;
+        self.forget_all();
+    }
+
+    /// Each replica holds its home, so neither is freed before this.
+    pub fn forget_all(&self) {
         self.all.lock().clear();
     }
 }

@@ -116,6 +116,8 @@ impl Ranges {
             ))
         };
         let (own_volume, (log, replicas, arrivals)) = data_dir.run(DiskQueue::Writes, open).await?;
+        let home = replicas.clone();
+        member.once_quiet(move || home.forget_all());
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
         config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
         config.starts.insert(member.me(), member.start());

@@ -63,6 +63,11 @@ async fn the_other_disks_serve_while_the_data_directory_is_gone() {
     until_disk(&cluster, 0, "up", false);
     assert!(disk(&cluster, 1)["up"] == true && disk(&cluster, 2)["up"] == true);
     assert_filled(&clients[1]).await;
+    eventually("its files to be closed", || {
+        let files = fs::read_dir(format!("/proc/{}/fd", pid.unwrap())).unwrap().flatten();
+        let mut paths = files.filter_map(|file| fs::read_link(file.path()).ok());
+        (!paths.any(|path| path.starts_with(first.with_extension("away")))).then_some(())
+    });
 
     fs::rename(first.with_extension("away"), first).unwrap();
     cluster.wait_until_settled();
