@@ -25,6 +25,7 @@ use crate::{Exit, Identities, NodeConfig, data_dir};
 const RETRY: Backoff = Backoff::between(Duration::from_millis(250), Duration::from_secs(5));
 /// A start that has lasted this long was no part of a run of failures.
 const SOUND_AFTER: Duration = Duration::from_secs(30);
+const JOBS_HANG_AFTER: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A disk that hangs must not keep the process from ending. Disk 0 first lets its clients finish.
 const STOP_LIMITS: [Duration; 2] = [Duration::from_secs(45), Duration::from_secs(5)];
@@ -152,6 +153,15 @@ impl Keeper {
         let admin = if self.number == 0 { Some(start_admin(&start).await?) } else { None };
         let last_start_has_ended = async {
             sleep(pause).await;
+            let began = Instant::now();
+            while has_jobs() && began.elapsed() < JOBS_HANG_AFTER {
+                sleep(LOOK_EVERY).await;
+            }
+            if has_jobs() {
+                let cause = "a call to it still hangs; restart the node to use a disk in its place";
+                tracing::error!(cause, "this disk is down");
+                server.disks.note_ended(self.number, Some(cause.into()));
+            }
             while has_jobs() {
                 sleep(LOOK_EVERY).await;
             }

@@ -59,8 +59,11 @@ impl Service {
         nodes: &BTreeSet<NodeId>,
     ) -> ControlResult<()> {
         let blocker = async |id: &NodeId| {
-            let runs =
-                !state.view.is_abandoned(*id) && self.net.is_running(*id, PING_TIMEOUT).await;
+            // A process answers for its dead disks too. If it renews for another, the lease alone decides.
+            let renews = state.view.disks_beside(*id).any(|it| it != *id && state.is_up(it));
+            let runs = !renews
+                && !state.view.is_abandoned(*id)
+                && self.net.is_running(*id, PING_TIMEOUT).await;
             runs.then(|| node_is_up(&state.view.nodes[id].name))
         };
         let blockers =

@@ -167,13 +167,26 @@ impl Reporter {
             "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
             let name = quoted(subject);
-            let gaps = self.state.departure_gaps(node);
+            let gaps = self.state.departure_gaps(self.hardest_to_spare(node));
             let is_refused = gaps.iter().any(|gap| matches!(gap, Gap::NeededAsSource(_)));
             let order = if is_refused { "abandon" } else { "evict" };
             let first = if self.is_down_alone(node) { "Mend the disk" } else { "Start the node" };
             format!("{first}. If it is gone for good, run `keyfall node {order} {name}`.")
         };
         Blocker::new("node-down", advice).on(subject)
+    }
+
+    /// An order for a dead node is refused if it is for any of its disks.
+    fn hardest_to_spare(&self, disk: NodeId) -> NodeId {
+        let view = &self.state.view;
+        if self.name_of_what_is_down(disk) == self.name(disk) {
+            return disk;
+        }
+        let short = view.groups.values().find_map(|group| {
+            let member = group.nodes().find(|member| member.node() == disk.node())?;
+            (view.witnesses_up(group).count() < keyfall_proto::view::MAJORITY).then_some(member)
+        });
+        short.unwrap_or(disk)
     }
 
     fn paused(&self, tenant: TenantId) -> Option<Blocker> {

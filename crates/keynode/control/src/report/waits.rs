@@ -30,7 +30,9 @@ impl Reporter {
         let (causes, name) = (causes.join("; "), quoted(self.name(node)));
         let next = if !standing.is_sick() {
             "Free space on its disk, delete objects, or add a node: `keyfall node add`.".into()
-        } else if self.state.view.nodes[&node].kind == NodeKind::Storage {
+        } else if self.state.view.nodes[&node].kind == NodeKind::Storage
+            && !self.state.view.condition(node).draining
+        {
             format!(
                 "Mend that, or run `keyfall node evict {name}`. After `evict_after` the cluster \
                  does that by itself, if it can spare the node."

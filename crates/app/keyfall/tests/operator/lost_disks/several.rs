@@ -41,6 +41,8 @@ async fn a_lost_disk_blocks_the_proof_until_it_is_evicted_and_is_then_replaced()
     assert_filled(&client).await;
 
     assert_says(cluster.try_run("node evict storage-1 --yes"), 3, &["too-few-nodes"]);
+    assert_says(cluster.try_run("node abandon storage-1/1 --dry-run"), 3, &["node-up"]);
+    cluster.run("node abandon storage-1/2 --dry-run");
     cluster.run("node evict storage-1/2 --yes --wait");
     cluster.run("key destroy acme --yes --wait");
     let certificate = cluster.json("certificate show acme").to_string();
