@@ -36,4 +36,25 @@ One run, with a development build on a busy shared machine: three storage nodes,
 | On disk | 33 bytes a record, with only 300 names. At that size the target's 90 days take about 200 GB on each node |
 | Reading all of it | 0.6 s |
 
-Its effect on p99 was not measured, nor was a run with 3,000 tenants. The fault run does not yet compare the log with its own record.
+## With 3,000 tenants
+
+A frame has one section for each tenant, and most then hold one or two records. I expected compressing and sealing each alone to cost 8%, and let small tenants share blocks of 32 KiB (commit 6d501964).
+
+A build without LTO could switch the log off, and change the layout, while it ran. Five storage nodes on a quiet machine served 8,100 requests of 4 KiB a second, nearly all reads, 99% of them from 2,999 small tenants.
+There were six rounds of 12 s for each mode, in random order.
+
+| Log | CPU a request, us | Mean | p99, ms | Median |
+|---|---|---|---|---|
+| Off | 793, 798, 894, 863, 736, 831 | 819 | 9.2, 8.4, 9.0, 8.7, 7.9, 8.2 | 8.6 |
+| A section for each tenant | 767, 814, 886, 866, 773, 803 | 818 | 8.4, 7.7, 15.6, 8.7, 8.7, 9.0 | 8.7 |
+| Shared blocks | 781, 810, 932, 973, 814, 847 | 860 | 7.9, 8.1, 10.2, 10.0, 14.8, 9.0 | 9.5 |
+
+Within a round, the log's cost was between -3% and 5%, so this alone hardly resolves 3%. One profile of each, on an overloaded machine where many requests were refused, gave
+1.8% of samples to the log's functions and the threads that write it, and 1.5% with shared blocks. That leaves out the gateway's allocations and the network.
+
+So the guess was wrong, and the log is within its budget as it was. Shared blocks gained little in the profile and lost the timed runs, for no reason that I found. They were taken out again.
+
+## In the fault run
+
+The fault run's clients note every request, and the log is compared with that by request id. Two rounds with 14 faults found 225,542 requests in the log, 1,059 inside named gaps, and none missing or invented.
+The check first took two records of status 499 for one record given twice: a request gets its id only with its answer.

@@ -11,5 +11,10 @@ Two tests expected null after the audit was archived or restored. The log outlas
 **The folder.** A list of hashes alone could be made again by whoever changed a file, so a key node signs the list's hash with the exporter's name, and audits it. That vouches for no content:
 the key node would have to read gigabytes again to do so.
 
-**Not built.** Each job's own exposure list with a real hash in its certificate, and addenda for outstanding disks. A removed version's row names only the newest job, and is written only if that job exposed it.
-Keeping older lists needs those rows for every kept job, and a rule for when they go.
+Each job's list [has hashes of its own](kept-exposure-lists.md) in the certificate.
+
+**Addenda.** Control keeps the facts, and the voters sign them as they sign a certificate, under another context. One document that grows was rejected, since a saved copy would go out of date.
+An addendum names its certificate by digest, because a restore can use a serial again.
+
+A node's word counts only if it has run on no other disk since the destruction. That also refuses a disk that returns after a stand-in, which then needs an admin's word.
+A node's name can stand for several disks over time, so the command first shows the certificates that it would add to. A responder may not attest, since a tenant's own staff can have that role.

@@ -20,7 +20,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::Args;
 use crate::client::Api;
 
-const SECTIONS_AT_ONCE: usize = 24;
+const SECTIONS_AT_ONCE: usize = 32;
 const BYTES_IN_MEMORY_PER_SECTION: usize = 4 << 20;
 
 /// Its versions, as compressed JSON.
