@@ -1,13 +1,12 @@
 //! A copy of a segment as a file. Everything here blocks.
 //!
 //! A file is a row of frames, one for each call that added batches. A frame has its head's length, a
-//! random number, the sealed [`Head`], and blocks, each compressed and sealed. A block has the records of
-//! one busy tenant or of several others, so a reader of one tenant opens one block of each frame. A *closed*
-//! file has one frame, and its extent in its name, so that a start reads none of them.
+//! random number, the sealed [`Head`], and each tenant's records, compressed and sealed. So a reader of
+//! one tenant reads no other's records. A *closed* file has one frame, and its extent in its name, so
+//! that a start reads none of them.
 
 use std::io;
 
-use bytes::Bytes;
 use keyfall_crypto::SealingKey;
 use keyfall_disk::{File, Format};
 use keyfall_proto::access_log::{Extent, LogSegmentId};
@@ -17,21 +16,13 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Sections;
 
 const PREFIX_BYTES: usize = 12;
-/// Most tenants have one record in a frame, which is too little to compress and seal alone.
-const SHARED_BLOCK_BYTES: usize = 32 << 10;
 pub const OPEN: &str = ".open";
 
 #[derive(Serialize, Deserialize)]
 struct Head {
     /// Of the file up to this frame's end.
     extent: Extent,
-    blocks: Vec<Block>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Block {
-    stored_bytes: u32,
-    /// With the length of each before compression.
+    /// With the length of each as it is stored.
     sections: Vec<(TenantId, u32)>,
 }
 
@@ -80,23 +71,14 @@ pub fn encode_frame(
     sections: &Sections<impl AsRef<[u8]>>,
 ) -> Vec<u8> {
     let number: u64 = rand::random();
-    let (mut body, mut blocks, mut plain) = (Vec::new(), Vec::new(), Vec::new());
-    let mut sections =
-        sections.iter().map(|(tenant, records)| (*tenant, records.as_ref())).peekable();
-    while sections.peek().is_some() {
-        let (mut block, start) = (Block::default(), body.len());
-        plain.clear();
-        while let Some((tenant, records)) = sections
-            .next_if(|it| plain.is_empty() || plain.len() + it.1.len() <= SHARED_BLOCK_BYTES)
-        {
-            plain.extend(records);
-            block.sections.push((tenant, records.len() as u32));
-        }
-        body.extend(lz4_flex::block::compress_prepend_size(&plain));
-        key.seal_block(number, blocks.len() as u64 + 1, &mut body, start);
-        blocks.push(Block { stored_bytes: (body.len() - start) as u32, ..block });
+    let (mut body, mut lengths) = (Vec::new(), Vec::new());
+    for (place, (tenant, records)) in (1..).zip(sections) {
+        let start = body.len();
+        body.extend(lz4_flex::block::compress_prepend_size(records.as_ref()));
+        key.seal_block(number, place, &mut body, start);
+        lengths.push((*tenant, (body.len() - start) as u32));
     }
-    let mut head = Head { extent, blocks }.encode();
+    let mut head = Head { extent, sections: lengths }.encode();
     key.seal_block(number, 0, &mut head, 0);
     [&(head.len() as u32).to_le_bytes()[..], &number.to_le_bytes(), &head, &body].concat()
 }
@@ -123,7 +105,7 @@ pub fn read(
             Ok((extent, sections)) => {
                 (contents.extent, contents.bytes) = (Some(extent), frame.offset);
                 for (tenant, records) in sections {
-                    contents.sections.entry(tenant).or_default().extend_from_slice(&records);
+                    contents.sections.entry(tenant).or_default().extend(records);
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => break,
@@ -146,30 +128,20 @@ struct FrameReader<'a> {
 }
 
 impl FrameReader<'_> {
-    fn read(
-        &mut self,
-        wanted: impl Fn(TenantId) -> bool,
-    ) -> io::Result<(Extent, Vec<(TenantId, Bytes)>)> {
+    fn read(&mut self, wanted: impl Fn(TenantId) -> bool) -> io::Result<(Extent, Sections)> {
         let prefix = self.take(PREFIX_BYTES as u32)?;
         let (length, number) = prefix.split_first_chunk().ok_or_else(damaged)?;
         self.number = u64::from_le_bytes(*number.first_chunk().ok_or_else(damaged)?);
         let head = Head::decode(&self.open(0, u32::from_le_bytes(*length))?)?;
-        let mut sections = Vec::new();
-        for (place, block) in (1..).zip(head.blocks) {
-            if !block.sections.iter().any(|(tenant, _)| wanted(*tenant)) {
-                self.skip(block.stored_bytes)?;
-                continue;
+        let mut sections = Sections::new();
+        for (place, (tenant, length)) in (1..).zip(head.sections) {
+            if wanted(tenant) {
+                let records =
+                    lz4_flex::block::decompress_size_prepended(&self.open(place, length)?);
+                sections.insert(tenant, records.map_err(|_| damaged())?);
+            } else {
+                self.skip(length)?;
             }
-            let plain =
-                lz4_flex::block::decompress_size_prepended(&self.open(place, block.stored_bytes)?);
-            let mut plain = Bytes::from(plain.map_err(|_| damaged())?);
-            if block.sections.iter().map(|(_, length)| *length as usize).sum::<usize>()
-                != plain.len()
-            {
-                return Err(damaged());
-            }
-            let all = block.sections.into_iter().map(|it| (it.0, plain.split_to(it.1 as usize)));
-            sections.extend(all.filter(|(tenant, _)| wanted(*tenant)));
         }
         Ok((head.extent, sections))
     }
@@ -192,38 +164,5 @@ impl FrameReader<'_> {
         let mut bytes = self.take(length)?;
         self.key.open_block(self.number, place, &mut bytes).map_err(|_| damaged())?;
         Ok(bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use keyfall_disk::{Access, Disk, MemoryDisk};
-    use keyfall_member::Member;
-
-    use super::*;
-
-    #[test]
-    fn small_tenants_share_blocks_and_each_reads_only_its_own_records() {
-        let (member, _handle) = Member::fake(NodeId(1), Default::default());
-        let (key, extent) =
-            (member.sealing_key(), Entry::of_closed("1-1-0-1-0-9-0-0").unwrap().extent);
-        let records = |id| {
-            format!("GetObject 200 from 192.0.2.17 for tenant {id}").repeat(if id == 70 {
-                2000
-            } else {
-                1
-            })
-        };
-        let sections =
-            Sections::from_iter((1..=3000).map(|id| (TenantId(id), records(id).into_bytes())));
-        let frame = encode_frame(key, extent, &sections);
-        assert!(frame.len() < 3000 * 16, "each has its own seal, in {} bytes", frame.len());
-        let file = MemoryDisk::new(1 << 30).create("segment", Access::Cached).unwrap();
-        file.write_at(&frame, 0).unwrap();
-        assert!(read(&*file, key, |_| true).unwrap().sections == sections);
-        for id in [1, 69, 70, 71, 3000, 3001].map(TenantId) {
-            let own = Sections::from_iter(sections.get(&id).map(|records| (id, records.clone())));
-            assert!(read(&*file, key, |tenant| tenant == id).unwrap().sections == own);
-        }
     }
 }
