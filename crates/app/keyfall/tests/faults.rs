@@ -3,6 +3,7 @@
 mod common;
 
 use clap::Parser;
+use keyfall_faults::report::Report;
 use keyfall_faults::round::{Options, Round};
 use tokio_util::sync::CancellationToken;
 
@@ -27,7 +28,13 @@ async fn every_promise_holds_through_an_operators_slips() {
     assert_round_passes("commands,missing-mount,wrong-disk,old-backup").await;
 }
 
-async fn assert_round_passes(faults: &str) {
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_faults_of_single_disks() {
+    let report = assert_round_passes("evict,empty-disk,old-disk,wrong-disk --disks 2").await;
+    assert!(report.covered["single disks with a fault"] > 0, "{report}");
+}
+
+async fn assert_round_passes(faults: &str) -> Report {
     let ports = common::eventually("free ports", common::reserve_ports);
     let mut dir = tempfile::TempDir::with_prefix("keyfall-faults-").unwrap();
     let line = format!("run --duration 20s --clients 10 --rate 300 --faults {faults}");
@@ -46,4 +53,5 @@ async fn assert_round_passes(faults: &str) {
     for checked in ["requests in the access log", "lists of exposed objects"] {
         assert!(report.covered[checked] > 0, "{report}");
     }
+    report
 }

@@ -119,11 +119,13 @@ impl Context<'_> {
         self.report.lock().problems.contains_key(&Problem::Stuck)
     }
 
-    /// Whether a fault of a kind that `matters` has been in force on the node at any time since.
+    /// Whether a fault of a kind that `matters` has been in force on the node or disk at any time since.
     pub fn was_hit(&self, node: &Node, since_us: u64, matters: impl Fn(Kind) -> bool) -> bool {
         let faults = self.faults.lock();
         faults.iter().any(|(kind, fault)| {
-            fault.until_us >= since_us && fault.nodes.contains(&node.name) && matters(*kind)
+            fault.until_us >= since_us
+                && fault.nodes.iter().any(|name| node.overlaps(name))
+                && matters(*kind)
         })
     }
 

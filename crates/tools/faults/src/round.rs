@@ -47,6 +47,9 @@ pub struct Options {
     /// Storage nodes at the start
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(5..=100))]
     pub nodes: u16,
+    /// Disks of each storage node. With several, faults also befall single disks
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=12), conflicts_with = "upgrade")]
+    pub disks: u8,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..=5))]
     pub key_nodes: u16,
     /// Key nodes without a vote
@@ -92,6 +95,7 @@ impl Options {
         let is_wanted = |kind: &Kind| match kind {
             _ if !self.families.is_empty() && !self.families.contains(&kind.family()) => false,
             Kind::ZoneDown => self.zones.is_some(),
+            Kind::PulledDisk => self.disks > 1,
             Kind::WrongBinary => self.released.is_some(),
             // These need a tenant that no other job touches.
             Kind::Commands | Kind::FullDisks => !self.reprotect_all,
@@ -137,6 +141,10 @@ impl Round {
             self.options.zones.is_none_or(|zones| self.options.nodes / zones >= 3),
             "a drain needs three storage nodes in each zone; raise --nodes"
         );
+        ensure!(
+            self.options.disks > 1 || !self.options.faults.contains(&Kind::PulledDisk),
+            "pulled-disk needs nodes with several disks; raise --disks"
+        );
         fs::create_dir(&self.dir).with_context(|| {
             format!("cannot create {}; choose another --dir", self.dir.display())
         })?;
@@ -175,11 +183,13 @@ impl Round {
         cluster: &Cluster,
         interrupt: &CancellationToken,
     ) -> Result<(Report, Vec<Fault>)> {
-        let Options { nodes, key_nodes, key_learners, zones, .. } = self.options;
+        let Options { nodes, disks, key_nodes, key_learners, zones, .. } = self.options;
+        // The released binary knows neither option.
+        let disks = if disks > 1 { format!(" --disks {disks}") } else { String::new() };
         let zones = zones.map(|zones| format!(" --zones {zones}")).unwrap_or_default();
         cluster
             .up(&format!(
-                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}{zones}",
+                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}{zones}{disks}",
                 self.port
             ))
             .await?;
@@ -288,9 +298,9 @@ impl Round {
     /// A round that passed keeps only its timeline and logs.
     async fn tidy(&self, cluster: &Cluster, report: &Report) -> Result<()> {
         fs::remove_dir_all(self.scratch_dir())?;
-        for node in cluster.nodes() {
+        for node in cluster.disks() {
             if self.options.keep_disks && !report.passed() {
-                disk::copy(&node.data_dir, &self.dir.join("disks").join(&node.name)).await?;
+                disk::copy(&node.data_dir, &self.dir.join("disks").join(node.full_name())).await?;
             }
             disk::empty(&node.data_dir)?;
         }

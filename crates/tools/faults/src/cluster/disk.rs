@@ -109,6 +109,13 @@ pub async fn move_to_memory(dir: &Path) -> Result<()> {
     copy(saved.path(), dir).await
 }
 
+/// Leaves no folder at `from`.
+pub async fn move_mount(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    mount(&["--move", &from.to_string_lossy()], to).await?;
+    Ok(fs::remove_dir(from)?)
+}
+
 /// Shrinks a tmpfs until it has about `free_bytes` left.
 pub async fn fill(dir: &Path, free_bytes: u64) -> Result<()> {
     let mut outcome = Ok(());

@@ -3,71 +3,25 @@
 mod cli;
 pub mod disk;
 pub mod network;
+mod node;
 pub mod sickness;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
 use tokio::process::Command;
 
 pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, execute};
+pub use node::{Membership, Node, Role};
 
 /// Every node runs in a group of its own, by which the packet filter knows its sockets.
 const FIRST_GROUP_ID: u32 = 41_000;
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct Node {
-    pub name: String,
-    pub role: Role,
-    /// Empty with a released binary.
-    #[serde(default)]
-    pub zone: String,
-    pub pid: Option<i32>,
-    pub data_dir: PathBuf,
-    pub s3_url: Option<String>,
-    pub admin_url: String,
-    pub log: PathBuf,
-    /// From 1, in order of joining.
-    #[serde(skip)]
-    pub number: u32,
-    /// Replaced by another, for good.
-    #[serde(skip)]
-    retired: bool,
-}
-
-impl Node {
-    pub fn config(&self) -> PathBuf {
-        self.data_dir.with_file_name("keyfall.toml")
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Storage,
-    /// A key node that votes.
-    Key,
-    /// A key node that does not.
-    Learner,
-}
-
-/// A line of `keyfall node list`.
-#[derive(Debug, Deserialize)]
-pub struct Membership {
-    pub name: String,
-    pub state: String,
-    pub up: bool,
-    pub incarnation: u64,
-    /// Whether the node holds all that it should, so that another may lose its disk.
-    pub settled: bool,
-}
 
 pub struct Cluster {
     pub cli: Cli,
@@ -78,12 +32,14 @@ pub struct Cluster {
     binaries: Mutex<BTreeMap<String, PathBuf>>,
     /// So that each new node is adopted once.
     growing: tokio::sync::Mutex<()>,
+    /// So that no disk is pulled from under `inspect`.
+    moving: tokio::sync::RwLock<()>,
 }
 
 impl Cluster {
     pub fn new(cli: Cli, isolated: bool) -> Self {
-        let (nodes, binaries, growing) = Default::default();
-        Self { cli, isolated, nodes, binaries, growing }
+        let (nodes, binaries, growing, moving) = Default::default();
+        Self { cli, isolated, nodes, binaries, growing, moving }
     }
 
     pub async fn up(&self, options: &str) -> Result<()> {
@@ -130,8 +86,10 @@ impl Cluster {
                 .await?;
             }
             for node in &new {
-                std::fs::create_dir_all(&node.data_dir)?;
-                disk::move_to_memory(&node.data_dir).await?;
+                for Node { data_dir, .. } in node.disks() {
+                    std::fs::create_dir_all(&data_dir)?;
+                    disk::move_to_memory(&data_dir).await?;
+                }
                 network::watch_group(FIRST_GROUP_ID + node.number, node.number).await?;
             }
         }
@@ -153,6 +111,46 @@ impl Cluster {
         self.nodes().into_iter().filter(|node| node.role == role).collect()
     }
 
+    /// Those of key nodes too.
+    pub fn disks(&self) -> Vec<Node> {
+        self.nodes().iter().flat_map(Node::disks).collect()
+    }
+
+    pub fn storage_disks(&self) -> Vec<Node> {
+        self.nodes_of(Role::Storage).iter().flat_map(Node::disks).collect()
+    }
+
+    /// What `inspect` finds on a node's disks, pulled or not.
+    pub async fn holdings(&self, node: &Node) -> Result<Vec<Holding>> {
+        let _in_place = self.moving.read().await;
+        let mut holdings = Vec::new();
+        for disk in node.disks() {
+            let dir = Some(disk.pulled_dir()).filter(|it| it.exists()).unwrap_or(disk.data_dir);
+            holdings.extend(self.cli.inspect(&dir).await?);
+        }
+        Ok(holdings)
+    }
+
+    /// Takes a disk from its running node until `meanwhile` has ended.
+    pub async fn pull(
+        &self,
+        disk: &Node,
+        meanwhile: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        self.move_disk(&disk.data_dir, &disk.pulled_dir()).await?;
+        let outcome = meanwhile.await;
+        self.move_disk(&disk.pulled_dir(), &disk.data_dir).await.and(outcome)
+    }
+
+    async fn move_disk(&self, from: &Path, to: &Path) -> Result<()> {
+        let _turn = self.moving.write().await;
+        if self.isolated {
+            disk::move_mount(from, to).await
+        } else {
+            Ok(std::fs::rename(from, to)?)
+        }
+    }
+
     /// The nodes with their present pids.
     pub async fn processes(&self) -> Result<Vec<Node>> {
         self.cli.json("dev nodes").await
@@ -168,11 +166,9 @@ impl Cluster {
     }
 
     pub async fn membership(&self, node: &Node) -> Result<Membership> {
-        self.members()
-            .await?
-            .into_iter()
-            .find(|member| member.name == node.name)
-            .context("`node list` lacks it")
+        let members = self.members().await?;
+        let mut lines = members.iter().chain(members.iter().flat_map(Membership::disks));
+        lines.find(|line| line.name == node.full_name()).cloned().context("`node list` lacks it")
     }
 
     /// Of control, if it has one.
@@ -192,11 +188,11 @@ impl Cluster {
             Endpoint::with_ca(&node.admin_url, Some(&std::fs::read(self.cli.dir.join("ca.pem"))?))?;
         let client =
             Client::new(endpoint, Credentials::new("", "")).with_timeout(Duration::from_secs(2));
-        client
-            .send(Request::new(Method::GET, "readyz", ""))
-            .await
-            .context("it is not ready")
-            .map(drop)
+        let answer = client.send(Request::new(Method::GET, "readyz", "")).await;
+        let said = String::from_utf8_lossy(&answer.context("it is not ready")?.body).into_owned();
+        // A node is ready without its further disks, and then names them.
+        ensure!(!said.lines().any(|line| line.starts_with("disk ")), "it says {said:?}");
+        Ok(())
     }
 
     /// Takes effect at the node's next start.
@@ -259,7 +255,7 @@ impl Cluster {
 
     /// As a reboot does. A killed process keeps its restart proof.
     pub async fn erase_proofs(&self, nodes: &[Node]) -> Result<()> {
-        let data_dirs = nodes.iter().map(|node| &node.data_dir);
+        let data_dirs = nodes.iter().flat_map(|node| node.whole().disks()).map(|it| it.data_dir);
         cli::execute(self.cli.command("erase-proof").args(data_dirs)).await?.success().map(drop)
     }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
+use walkdir::WalkDir;
 
 use super::{Cluster, Node};
 
@@ -28,7 +29,8 @@ pub struct SickDisk {
     pub calls: String,
     /// As `strace` has it, such as `error=EIO`.
     pub effect: &'static str,
-    pub only_file: Option<PathBuf>,
+    /// A file, or a folder with all that is in it when the sickness or the process begins.
+    pub only_under: Option<PathBuf>,
 }
 
 impl SickDisk {
@@ -45,12 +47,12 @@ impl SickDisk {
     /// Until the process ends. It is frozen for a moment, so that one that is starting has not yet read its disk.
     async fn trace(&self, node: &Node) -> Result<()> {
         let Ok(pid) = timeout(TIME_TO_APPEAR, freeze_at_once(node)).await else { return Ok(()) };
-        let Self { calls, effect, only_file } = self;
+        let Self { calls, effect, only_under } = self;
         let mut strace = Command::new("strace");
         strace.args(["--follow-forks", "--output=/dev/null", &format!("--attach={pid}")]);
         strace.args([format!("--trace={calls}"), format!("--inject={calls}:{effect}")]);
-        if let Some(file) = only_file {
-            strace.arg("--trace-path").arg(file);
+        for entry in only_under.iter().flat_map(WalkDir::new).flatten() {
+            strace.arg("--trace-path").arg(entry.path());
         }
         let strace = strace.stderr(Stdio::null()).kill_on_drop(true).spawn();
         let mut strace = strace.context("cannot run `strace`")?;

@@ -32,15 +32,22 @@ impl Rewrites {
     }
 }
 
-/// The copies that a node's log says it has replaced, of those under the keys with these fingerprints.
-pub fn copies_replaced(log: &str, fingerprints: &[String]) -> u64 {
+/// The copies that a node's log says a disk has replaced, of those under the keys with these fingerprints.
+pub fn copies_replaced(log: &str, disk: Option<usize>, fingerprints: &[String]) -> u64 {
+    #[derive(Deserialize)]
+    struct Span {
+        disk: Option<usize>,
+    }
     #[derive(Deserialize)]
     struct Line {
+        #[serde(default)]
+        spans: Vec<Span>,
         key: String,
         copies: u64,
     }
     let lines = log.lines().filter(|line| line.contains("replaced copies with"));
     let lines = lines.filter_map(|line| serde_json::from_str::<Line>(line).ok());
+    let lines = lines.filter(|line| line.spans.iter().find_map(|span| span.disk) == disk);
     lines.filter(|line| fingerprints.contains(&line.key)).map(|line| line.copies).sum()
 }
 
@@ -129,9 +136,11 @@ mod tests {
     fn only_copies_under_the_jobs_keys_count_as_replaced() {
         let log = r#"{"message":"replaced copies with ones under a later key","key":"a1","copies":2}
 {"message":"replaced copies with ones under a later key","key":"b2","copies":30}
+{"message":"replaced copies with ones under a later key","spans":[{"disk":1}],"key":"a1","copies":7}
 {"message":"something else","key":"a1","copies":400}
 {"message":"replaced copies with ones under a later key","key":"a1","copies":1}"#;
-        assert_eq!(copies_replaced(log, &["a1".into()]), 3);
+        assert_eq!(copies_replaced(log, None, &["a1".into()]), 3);
+        assert_eq!(copies_replaced(log, Some(1), &["a1".into()]), 7);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::audit::{Rewrites, copies_replaced};
 use super::key_files;
-use crate::cluster::{Node, execute};
+use crate::cluster::{Holding, Node, Role, execute};
 use crate::context::Context;
 use crate::nemesis::Kind;
 use crate::report::Problem;
@@ -56,11 +56,12 @@ impl Certificate {
     }
 
     pub fn rewrites(&self, context: &Context<'_>, fingerprints: &[String]) -> Vec<Rewrites> {
-        let nodes = context.cluster.nodes_ever();
+        let nodes = Vec::from_iter(context.cluster.nodes_ever().iter().flat_map(Node::disks));
         let rewrites = |disk: &Disk| {
-            let node = nodes.iter().find(|node| node.name == disk.node);
+            let node = nodes.iter().find(|node| node.full_name() == disk.node);
             let log = node.and_then(|node| fs::read(&node.log).ok()).unwrap_or_default();
-            let replaced = copies_replaced(&String::from_utf8_lossy(&log), fingerprints);
+            let number = node.and_then(|node| node.disk);
+            let replaced = copies_replaced(&String::from_utf8_lossy(&log), number, fingerprints);
             context.tally("copies replaced during jobs", replaced);
             Rewrites {
                 node: disk.node.clone(),
@@ -71,24 +72,20 @@ impl Certificate {
         self.nodes.iter().map(rewrites).collect()
     }
 
-    /// `nodes` are those that the cluster had when the job began, at `since_us`.
+    /// `disks` are those that the cluster had when the job began, at `since_us`.
     pub async fn check(
         &self,
         context: &Context<'_>,
-        nodes: &[Node],
+        disks: &[Node],
         fingerprints: &[String],
         since_us: u64,
     ) {
         let title = format!("the certificate of {} {:?}", self.tenant_name, self.versions);
         let names = |disks: &[Disk], name: &str| disks.iter().any(|disk| disk.node == name);
-        for node @ Node { name, .. } in nodes {
+        for node in disks {
+            let (name, left) = (&node.full_name(), self.left_on(context, node).await);
             let was_hit = |matters| context.was_hit(node, since_us, matters);
             if names(&self.nodes, name) {
-                let holdings =
-                    context.cluster.cli.inspect(&node.data_dir).await.unwrap_or_default();
-                let left = holdings
-                    .iter()
-                    .find(|it| it.tenant == self.tenant_name && self.covers(it.key_version));
                 if left.is_some() && !was_hit(Kind::swaps_disk as fn(Kind) -> bool) {
                     context.find(
                         Problem::RevokedDataOnDisk,
@@ -100,9 +97,10 @@ impl Certificate {
                 if !kept.is_empty() && !was_hit(Kind::swaps_disk) {
                     context.find(Problem::KeyKept, format!("{title} calls {kept:?} erased"));
                 }
+            } else if names(&self.disks_outstanding, name) {
+                context.tally("outstanding disks with old copies", left.is_some().into());
             // An evicted node that has erased its disk owes no report.
-            } else if !(names(&self.disks_outstanding, name)
-                || was_hit(Kind::may_evict)
+            } else if !(was_hit(Kind::may_evict) && (left.is_none() || was_hit(Kind::swaps_disk))
                 || was_hit(|kind| kind == Kind::Replace)
                     && self.follows_erasure(context, name).await)
             {
@@ -121,6 +119,15 @@ impl Certificate {
                 }
             }
         }
+    }
+
+    /// Some copies that the disk still has under the certified versions.
+    async fn left_on(&self, context: &Context<'_>, disk: &Node) -> Option<Holding> {
+        if disk.role != Role::Storage {
+            return None;
+        }
+        let mut holdings = context.cluster.holdings(disk).await.ok()?.into_iter();
+        holdings.find(|it| it.tenant == self.tenant_name && self.covers(it.key_version))
     }
 
     /// A key node that is replaced while it runs erases its keys, and tells control.

@@ -70,13 +70,13 @@ impl Destroyed {
             let mut found =
                 tokio::task::spawn_blocking(move || search::search(&dir, &samples)).await??;
             if node.role == Role::Storage {
-                let inspect = async || context.cluster.cli.inspect(&node.data_dir).await;
+                let inspect = async || context.cluster.holdings(&node).await;
                 let mut left = context.eventually("`inspect`", inspect).await?;
                 left.retain(|holding| {
                     self.versions.contains(&(holding.tenant.clone(), holding.key_version))
                 });
                 found.extend(left.iter().map(|left| {
-                    (Problem::RevokedDataOnDisk, format!("{} holds {left:?}", node.name))
+                    (Problem::RevokedDataOnDisk, format!("{} holds {left:?}", node.full_name()))
                 }));
             }
             if !context.was_hit(&node, since_us, Kind::brings_back_data) {
@@ -84,7 +84,7 @@ impl Destroyed {
             }
             anyhow::Ok(())
         };
-        futures::future::try_join_all(context.cluster.nodes().into_iter().map(check))
+        futures::future::try_join_all(context.cluster.disks().into_iter().map(check))
             .await
             .map(drop)
     }

@@ -16,6 +16,7 @@ use super::{exposure, key_files};
 use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
 use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SIDE_TENANT};
 use crate::history::now_us;
+use crate::nemesis::Kind;
 use crate::report::Problem;
 
 /// The default lease, and a second.
@@ -30,7 +31,7 @@ pub struct Job<'a> {
     /// By then the last revocation had returned.
     fenced_us: Option<u64>,
     /// Those that the cluster had then.
-    nodes: Vec<Node>,
+    disks: Vec<Node>,
     versions: Vec<u32>,
     fingerprints: Vec<String>,
     samples: Vec<Sample>,
@@ -114,7 +115,7 @@ impl<'a> Job<'a> {
         tenant: &'static str,
         rng: &mut SmallRng,
     ) -> Result<Self> {
-        let (since_us, nodes) = (now_us(), context.cluster.nodes());
+        let (since_us, disks) = (now_us(), context.cluster.disks());
         let canaries = match tenant {
             QUIET_TENANT | SIDE_TENANT => Some(Canaries::write(context, tenant).await?),
             _ => None,
@@ -125,7 +126,7 @@ impl<'a> Job<'a> {
             since_us,
             covered_us: now_us(),
             fenced_us: None,
-            nodes,
+            disks,
             versions: Vec::new(),
             fingerprints: Vec::new(),
             samples: Vec::new(),
@@ -137,14 +138,14 @@ impl<'a> Job<'a> {
             sleep(Duration::from_millis(500)).await;
         }
         job.cover_every_version().await?;
-        for node in &job.nodes {
+        for node in &job.disks {
             let count = key_files::find([node], &job.fingerprints).len() as u64;
             context.tally("key files", count);
             if node.role == Role::Learner {
                 context.tally("key files of learners", count);
             }
         }
-        for node in context.cluster.nodes_of(Role::Storage) {
+        for node in context.cluster.storage_disks() {
             let (cli, scratch) = (&context.cluster.cli, context.round.scratch_dir());
             let samples =
                 search::take_samples(cli, &node.data_dir, &scratch, |holding| job.covers(holding))
@@ -189,12 +190,12 @@ impl<'a> Job<'a> {
 
     async fn check_certificate(self, destroyed: &mut Destroyed) {
         let fence_us = self.covered_us..=self.fenced_us.unwrap_or_else(now_us);
-        let Self { context, tenant, since_us, nodes, versions, fingerprints, chunks_read, .. } =
+        let Self { context, tenant, since_us, disks, versions, fingerprints, chunks_read, .. } =
             self;
         let mut rewrites = Vec::new();
         match Certificate::fetch(context, tenant, &versions).await {
             Ok(certificate) => {
-                certificate.check(context, &nodes, &fingerprints, since_us).await;
+                certificate.check(context, &disks, &fingerprints, since_us).await;
                 destroyed.expect_list(exposure::List {
                     tenant,
                     serial: certificate.serial,
@@ -255,20 +256,23 @@ impl<'a> Job<'a> {
         self.context.order(&format!("sweep pause {tenant}")).await?;
         self.revoke().await?;
         let since_us = *self.fenced_us.insert(now_us());
-        let before = self.copies_by_node().await;
+        let before = self.copies_by_disk().await;
         self.check_refusal(&before).await?;
         if let Some(canaries) = &self.canaries {
             self.chunks_read = canaries.read(self.context).await?;
         }
         sleep(Duration::from_millis(rng.random_range(300..2000))).await;
-        for ((node, before), (_, after)) in before.iter().zip(self.copies_by_node().await) {
+        let halts_process = |kind: Kind| !kind.is_network() && !kind.spares_process();
+        for ((node, before), (_, after)) in before.iter().zip(self.copies_by_disk().await) {
             // A frozen node may still finish a write that it began earlier, and other faults change its files.
             if after.zip(*before).is_some_and(|(after, before)| after > before)
                 && !self.context.was_hit(node, since_us, |kind| !kind.is_network())
+                && !self.context.was_hit(&node.whole(), since_us, halts_process)
             {
                 let detail = format!(
                     "{} went from {before:?} to {after:?} copies under {tenant} {:?}",
-                    node.name, self.versions
+                    node.full_name(),
+                    self.versions
                 );
                 self.context.find(Problem::WrittenAfterRevoke, detail);
             }
@@ -321,9 +325,9 @@ impl<'a> Job<'a> {
         Ok(())
     }
 
-    async fn copies_by_node(&self) -> Vec<(Node, Option<u64>)> {
+    async fn copies_by_disk(&self) -> Vec<(Node, Option<u64>)> {
         let count = async |node: Node| {
-            let holdings = self.context.cluster.cli.inspect(&node.data_dir).await.ok();
+            let holdings = self.context.cluster.holdings(&node).await.ok();
             (
                 node,
                 holdings.map(|holdings| {
@@ -335,10 +339,7 @@ impl<'a> Job<'a> {
                 }),
             )
         };
-        futures::future::join_all(
-            self.context.cluster.nodes_of(Role::Storage).into_iter().map(count),
-        )
-        .await
+        futures::future::join_all(self.context.cluster.storage_disks().into_iter().map(count)).await
     }
 
     async fn cover_every_version(&mut self) -> Result<()> {

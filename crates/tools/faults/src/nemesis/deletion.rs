@@ -35,14 +35,16 @@ pub async fn delete_a_tenant(context: &Context<'_>) -> Result<()> {
         .map(|key| format!("{key:?}"))
         .collect();
     let fingerprints: Vec<String> = keys.into_iter().map(|key| key.fingerprint).collect();
-    for node in context.cluster.nodes() {
+    for node in context.cluster.disks() {
         let found = match node.role {
-            Role::Storage => cli.inspect(&node.data_dir).await?.iter().any(|it| it.tenant == name),
+            Role::Storage => {
+                context.cluster.holdings(&node).await?.iter().any(|it| it.tenant == name)
+            }
             _ => !key_files::find([&node], &fingerprints).is_empty(),
         };
         // The certificate lists such a node's disk as outstanding.
         if found && !context.was_hit(&node, since_us, |_| true) {
-            left.push(format!("files on {}", node.name));
+            left.push(format!("files on {}", node.full_name()));
         }
     }
     for endpoint in endpoints {

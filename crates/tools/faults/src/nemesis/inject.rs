@@ -31,6 +31,8 @@ pub async fn inject(
     rng: &mut SmallRng,
 ) -> Result<Vec<Node>> {
     let (cluster, node, outage) = (context.cluster, &victims[0], draw_outage(rng));
+    let must_run_on = node.disk.is_some() && kind.spares_process();
+    let pid = if must_run_on { cluster.pid(node).await? } else { None };
     match kind {
         Kind::Kill => cluster.kill(node).await?,
         Kind::Stop => cluster.stop(node).await?,
@@ -44,7 +46,7 @@ pub async fn inject(
         Kind::PowerCut => cut_power(context, rng).await?,
         Kind::EmptyDisk => {
             cluster.kill(node).await?;
-            disk::empty(&node.data_dir)?;
+            node.disks().iter().try_for_each(|it| disk::empty(&it.data_dir))?;
         }
         Kind::OldDisk => roll_back(context, node, rng).await?,
         Kind::FlipBits => flip_bits(context, node, rng).await?,
@@ -70,13 +72,16 @@ pub async fn inject(
         Kind::ClockJump | Kind::AllClocks => jump_clocks(context, victims, rng).await?,
         Kind::Drain => {
             change_membership(context, node, "drain", "drained").await?;
-            let left = cluster.cli.inspect(&node.data_dir).await.unwrap_or_default();
+            let left = cluster.holdings(node).await.unwrap_or_default();
             if !left.is_empty() {
-                context
-                    .find(Problem::FalseSuccess, format!("the drained {} has {left:?}", node.name));
+                context.find(
+                    Problem::FalseSuccess,
+                    format!("the drained {} has {left:?}", node.full_name()),
+                );
             }
             resume(context, node).await?;
         }
+        Kind::Evict if node.disk.is_some() => evict_disk(context, node, rng).await?,
         Kind::Evict => evict(context, node, rng).await?,
         Kind::Grow => return cluster.grow("dev add").await,
         Kind::Silence => fall_silent(context, node, rng).await?,
@@ -85,7 +90,7 @@ pub async fn inject(
             slips::miss_mounts(context, victims, rng).await?
         }
         Kind::LateMount => slips::mount_late(context, node, rng).await?,
-        Kind::WrongDisk => refusal::wrong_disk(context, node).await?,
+        Kind::WrongDisk => refusal::wrong_disk(context, node, rng).await?,
         Kind::WrongBinary => refusal::wrong_binary(context, node).await?,
         Kind::OldBackup => slips::restore_old_backup(context, node, rng).await?,
         Kind::Commands => commands::fumble(context, rng).await?,
@@ -96,6 +101,7 @@ pub async fn inject(
         | Kind::SyncsHang
         | Kind::ReadOnly
         | Kind::DiskGone
+        | Kind::PulledDisk
         | Kind::StaysFull
         | Kind::UnreadableFile
         | Kind::StrayFile
@@ -109,6 +115,9 @@ pub async fn inject(
         Kind::TwoDown | Kind::ZoneDown | Kind::LimpBesideDead => {
             outages::inject(context, kind, victims, rng).await?
         }
+    }
+    if pid.is_some() && cluster.pid(node).await? != pid {
+        context.find(Problem::Disruption, format!("{kind} of {} ended its node", node.full_name()));
     }
     if matches!(
         kind,
@@ -188,14 +197,14 @@ async fn kill_pair(context: &Context<'_>, pair: &[Node]) -> Result<()> {
 
 /// The image is taken now, of a crashed or a cleanly stopped node, or was taken for an earlier rollback.
 async fn roll_back(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
-    let (cluster, image) = (context.cluster, context.round.scratch_dir().join(&node.name));
+    let (cluster, image) = (context.cluster, context.round.scratch_dir().join(node.full_name()));
     if !image.exists() || rng.random() {
         let cleanly = rng.random();
         if cleanly { cluster.stop(node).await } else { cluster.kill(node).await }?;
         disk::copy(&node.data_dir, &image).await?;
         context.note(format!(
             "took an image of {}, which had {}",
-            node.name,
+            node.full_name(),
             if cleanly { "stopped" } else { "crashed" }
         ));
         super::recover(context, node, Kind::Kill).await?;
@@ -268,6 +277,24 @@ async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result
         confirm_kept_out(context, node).await?;
     }
     resume(context, node).await
+}
+
+/// The disk runs throughout, or is pulled until a job has finished without it.
+async fn evict_disk(context: &Context<'_>, disk: &Node, rng: &mut SmallRng) -> Result<()> {
+    let eviction = change_membership(context, disk, "evict", "evicted");
+    if rng.random_ratio(1, 3) {
+        eviction.await?;
+    } else {
+        let go_on_without = async {
+            eviction.await?;
+            sick::await_job(context, std::slice::from_ref(disk)).await;
+            Ok(())
+        };
+        context.note(format!("pulling {}", disk.full_name()));
+        context.cluster.pull(disk, go_on_without).await?;
+    }
+    confirm_kept_out(context, disk).await?;
+    resume(context, disk).await
 }
 
 /// No order is given, and no timer ends a wait for a dead voter. So only the restart proofs can.
@@ -364,7 +391,7 @@ async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
         sleep(Duration::from_secs(1)).await;
     }
     let url = node.s3_url.as_deref().context("it is no storage node")?;
-    let serves = context.recorder.is_served_by(url).await;
+    let serves = !node.is_further_disk() && context.recorder.is_served_by(url).await;
     let look = async || context.cluster.membership(node).await;
     let member = context.eventually("`node list`", look).await?;
     if serves || member.state != "evicted" {
@@ -375,7 +402,7 @@ async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
 }
 
 async fn resume(context: &Context<'_>, node: &Node) -> Result<()> {
-    context.order(&format!("node resume {}", node.name)).await
+    context.order(&format!("node resume {}", node.full_name())).await
 }
 
 async fn change_membership(
@@ -385,7 +412,7 @@ async fn change_membership(
     goal: &str,
 ) -> Result<()> {
     let attempt = async || {
-        context.cluster.cli.run(&format!("node {command} {} --yes", node.name)).await?;
+        context.cluster.cli.run(&format!("node {command} {} --yes", node.full_name())).await?;
         confirm_state(context, node, goal).await
     };
     context.eventually(&format!("the node to be {goal}"), attempt).await

@@ -84,6 +84,8 @@ pub enum Kind {
     ReadOnly,
     /// Its disk refuses every call that long
     DiskGone,
+    /// One of its disks is taken out that long, while it runs. Needs --disks
+    PulledDisk,
     /// Its disk is full that long
     StaysFull,
     /// One of its files cannot be read that long
@@ -137,7 +139,9 @@ impl Kind {
             | Self::Commands
             | Self::FullDisks
             | Self::AllClocks => Family::Slips,
-            Self::StaysFull | Self::StrayFile | Self::CutLink => Family::Sickness,
+            Self::PulledDisk | Self::StaysFull | Self::StrayFile | Self::CutLink => {
+                Family::Sickness
+            }
             Self::TwoDown | Self::ZoneDown | Self::LimpBesideDead => Family::Outages,
             _ if self.needs_strace() || self.is_limp() => Family::Sickness,
             _ => Family::Failures,
@@ -202,12 +206,48 @@ impl Kind {
             | Self::TwoDown
             | Self::ZoneDown
             | Self::LimpBesideDead
+            | Self::PulledDisk
             | Self::AllClocks => role == Role::Storage,
             Self::Replace => role != Role::Storage,
             Self::OldBackup => role == Role::Key,
             Self::FullDisks => role != Role::Learner,
             _ => true,
         }
+    }
+
+    /// How often it befalls just one disk of a node that has several.
+    pub fn chance_of_one_disk(self) -> f64 {
+        match self {
+            Self::OldDisk
+            | Self::FlipBits
+            | Self::FullDisk
+            | Self::LateMount
+            | Self::WrongDisk
+            | Self::PulledDisk
+            | Self::StaysFull
+            | Self::UnreadableFile
+            | Self::StrayFile => 1.0,
+            Self::EmptyDisk
+            | Self::Drain
+            | Self::Evict
+            | Self::MissingMount
+            | Self::MissingMounts
+            | Self::ReadsFail
+            | Self::ReadsHang
+            | Self::SyncsFail
+            | Self::SyncsHang
+            | Self::ReadOnly
+            | Self::DiskGone => 0.7,
+            _ => 0.0,
+        }
+    }
+
+    /// Whether the process is left alone when it befalls one disk.
+    pub fn spares_process(self) -> bool {
+        matches!(
+            self,
+            Self::FullDisk | Self::StaysFull | Self::PulledDisk | Self::Drain | Self::Evict
+        )
     }
 
     /// Whether no other fault may be in force meanwhile.
@@ -293,6 +333,7 @@ impl Kind {
             | Self::ClockJump
             | Self::MissingMount
             | Self::OldBackup
+            | Self::PulledDisk
             | Self::CutLink => 2,
             _ => 1,
         }

@@ -48,7 +48,8 @@ pub async fn during(
     };
     let lost = Vec::from_iter(peers.iter().flat_map(|peer| cuts(node, peer, ways)));
     network::lose("limp", &lost, packets).await?;
-    let slow_syncs = SickDisk { calls: SYNCS.into(), effect: "delay_enter=400ms", only_file: None };
+    let slow_syncs =
+        SickDisk { calls: SYNCS.into(), effect: "delay_enter=400ms", only_under: None };
     let limp = async {
         match kind {
             Kind::Stalls => keep_stalling(context, node).await,

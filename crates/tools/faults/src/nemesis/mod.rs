@@ -167,6 +167,13 @@ impl Lane<'_> {
             // Another lane has the only learner.
             return Ok(());
         }
+        for victim in &mut victims {
+            let mut disks = victim.disks();
+            if disks.len() > 1 && self.rng.random_bool(kind.chance_of_one_disk()) {
+                *victim = disks.swap_remove(self.rng.random_range(0..disks.len()));
+                context.tally("single disks with a fault", 1);
+            }
+        }
         let nodes = match kind {
             Kind::Grow | Kind::Commands => Vec::new(),
             _ => victims.clone(),
@@ -194,11 +201,13 @@ async fn during(
     nodes: &[Node],
     suffer: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
+    let names: Vec<String> = nodes.iter().map(Node::full_name).collect();
     let title = format!("{label} of {}", names.join(" "));
     context.note(format!("begin {title}"));
-    // A drained node serves on, so its clients count as those of a healthy node.
-    let suffering = nodes.iter().filter(|_| kind != Kind::Drain);
+    // The clients of a node that must serve on count as those of a healthy node.
+    let serves_on =
+        |node: &Node| kind == Kind::Drain || node.is_further_disk() && kind.spares_process();
+    let suffering = nodes.iter().filter(|node| !serves_on(node));
     let fault = Fault {
         kind: match nodes {
             [node] => format!("{label} {:?}", node.role).to_lowercase(),
@@ -236,17 +245,18 @@ async fn recover(context: &Context<'_>, node: &Node, kind: Kind) -> Result<()> {
         if let Some(url) = &node.s3_url {
             ensure!(context.recorder.is_served_by(url).await, "it does not serve S3");
         }
-        let member = cluster.membership(node).await?;
-        ensure!(
-            member.up && member.state == "member" && (member.settled || !kind.unsettles()),
-            "it is {member:?}"
-        );
+        for member in cluster.membership(&node.whole()).await?.disks() {
+            ensure!(
+                member.up && member.state == "member" && (member.settled || !kind.unsettles()),
+                "it is {member:?}"
+            );
+        }
         Ok(())
     };
     context.eventually(&format!("{} to recover", node.name), attempt).await?;
     if kind.brings_back_data() && node.role == Role::Storage {
         let is_purged = async || {
-            let mut holdings = cluster.cli.inspect(&node.data_dir).await?;
+            let mut holdings = cluster.holdings(node).await?;
             holdings
                 .retain(|holding| revoked.contains(&(holding.tenant.clone(), holding.key_version)));
             ensure!(holdings.is_empty(), "it holds {holdings:?}");

@@ -7,6 +7,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
+use futures::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
 use rustix::process::Signal;
@@ -57,6 +58,7 @@ pub async fn inject(
             await_job(context, victims).await;
             network::heal("link").await
         }
+        Kind::PulledDisk => context.cluster.pull(node, await_job(context, victims).map(Ok)).await,
         Kind::StaysFull => {
             disk::fill(&node.data_dir, 0).await?;
             endure(context, node, keep_running(context, node)).await?;
@@ -76,7 +78,7 @@ async fn sicken_disk(
     node: &Node,
     rng: &mut SmallRng,
 ) -> Result<()> {
-    let (cluster, mut only_file) = (context.cluster, None);
+    let (cluster, mut only_under) = (context.cluster, node.disk.map(|_| node.data_dir.clone()));
     let (calls, effect) = match kind {
         Kind::ReadsFail => (READS.into(), "error=EIO"),
         Kind::ReadsHang => (READS.into(), HANG),
@@ -87,13 +89,13 @@ async fn sicken_disk(
         Kind::UnreadableFile => {
             let (file, _) = disk::choose_file(&node.data_dir, rng).context("it has no file")?;
             context.note(format!("{} cannot be read", file.display()));
-            only_file = Some(file);
+            only_under = Some(file);
             (format!("{READS},read,openat"), "error=EIO")
         }
         _ => bail!("{kind} is no sickness of a disk"),
     };
     restart_sometimes(context, node, rng).await?;
-    endure(context, node, SickDisk { calls, effect, only_file }.afflict(cluster, node)).await?;
+    endure(context, node, SickDisk { calls, effect, only_under }.afflict(cluster, node)).await?;
     match effect {
         HANG => cluster.signal(node, Signal::CONT).await.map(drop),
         // Mending such a disk takes a restart.
@@ -169,7 +171,7 @@ async fn endure(
 
 /// Returns once a job has begun and ended. One that takes too long ends the round by itself.
 pub async fn await_job(context: &Context<'_>, sick: &[Node]) {
-    let (jobs, name) = (|| context.report.lock().jobs, &sick[0].name);
+    let (jobs, name) = (|| context.report.lock().jobs, sick[0].full_name());
     let (goal, mut seen) = (jobs() + 2, jobs());
     // When a job last finished, or named the node; and for how many looks in a row it has.
     let (mut explained_at, mut looks_named) = (Instant::now(), 0);
@@ -203,6 +205,6 @@ pub async fn blockers(context: &Context<'_>) -> Vec<Blocker> {
 impl Blocker {
     fn names_any(&self, nodes: &[Node]) -> bool {
         !BLOCKERS_OF_PROGRESS.contains(&self.kind.as_str())
-            && nodes.iter().any(|node| self.node.as_ref() == Some(&node.name))
+            && nodes.iter().any(|node| self.node.as_ref().is_some_and(|name| node.overlaps(name)))
     }
 }

@@ -26,14 +26,15 @@ pub async fn miss_mounts(context: &Context<'_>, nodes: &[Node], rng: &mut SmallR
     };
     let cleanly = rng.random();
     try_join_all(nodes.iter().map(|node| end(node, cleanly))).await?;
-    let disks = try_join_all(nodes.iter().map(|node| take_disk(context, node))).await?;
+    let disks = Vec::from_iter(nodes.iter().flat_map(Node::disks));
+    let places = try_join_all(disks.iter().map(|disk| take_disk(context, disk))).await?;
     // A node may refuse to start so.
     join_all(nodes.iter().map(|node| cluster.start(node))).await;
     sleep(draw_outage(rng) + Duration::from_secs(1)).await;
     let cleanly = rng.random();
     try_join_all(nodes.iter().map(|node| end(node, cleanly))).await?;
-    for (node, real_disk) in nodes.iter().zip(disks) {
-        put_back(context, node, real_disk).await?;
+    for (disk, real_disk) in disks.iter().zip(places) {
+        put_back(context, disk, real_disk).await?;
     }
     Ok(())
 }
@@ -69,7 +70,7 @@ async fn take_disk(context: &Context<'_>, node: &Node) -> Result<PathBuf> {
     let place = tempfile::tempdir_in(context.round.scratch_dir())?.keep();
     disk::copy(&node.data_dir, &place).await?;
     disk::empty(&node.data_dir)?;
-    context.absent_disks.lock().insert(place.clone(), node.name.clone());
+    context.absent_disks.lock().insert(place.clone(), node.full_name());
     Ok(place)
 }
 
@@ -127,12 +128,12 @@ pub async fn restore_old_backup(
 
 /// With all these disks full, no node may end, and reads, deletes and a whole job must go on.
 pub async fn fill_disks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
-    let cluster = context.cluster;
+    let (cluster, disks) = (context.cluster, Vec::from_iter(nodes.iter().flat_map(Node::disks)));
     let mut job = SideJob::prepare(context, rng).await?;
     let client = || context.client(SIDE_TENANT);
     let put = async || Ok(client().put(CANARY_BUCKET, "doomed", fresh_body(2000)).await?);
     context.eventually("a write", put).await?;
-    try_join_all(nodes.iter().map(|node| disk::fill(&node.data_dir, 0))).await?;
+    try_join_all(disks.iter().map(|it| disk::fill(&it.data_dir, 0))).await?;
     let carry_on = async {
         sleep(draw_outage(rng)).await;
         job.revoke_while_paused().await?;
@@ -142,7 +143,7 @@ pub async fn fill_disks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRn
         job.finish().await
     };
     let outcome = carry_on.await;
-    for node in nodes {
+    for node in &disks {
         if cluster.pid(node).await?.is_none() {
             context.find(Problem::Disruption, format!("{} ended on a full disk", node.name));
         }

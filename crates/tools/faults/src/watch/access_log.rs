@@ -74,7 +74,8 @@ impl Record {
 
 pub async fn check(context: &Context<'_>) {
     let nodes = context.cluster.nodes_ever().into_iter();
-    let nodes = HashMap::<_, _>::from_iter(nodes.map(|node| (node.name.clone(), node)));
+    // A gateway goes by the name of its node's first disk.
+    let nodes = HashMap::<_, _>::from_iter(nodes.map(|node| (node.disks()[0].full_name(), node)));
     let is_in_gap = |gap: &Gap, sent: &Exchange, answered: SystemTime| {
         let Some(node) = nodes.get(&gap.node) else { return false };
         let is_then = || gap.from <= answered && sent.sent <= gap.to + PRECISION;

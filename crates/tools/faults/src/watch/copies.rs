@@ -19,7 +19,7 @@ pub async fn count(context: &Context<'_>) {
         };
         let mut copies = 0;
         for node in context.cluster.nodes_of(Role::Storage) {
-            let holdings = context.cluster.cli.inspect(&node.data_dir).await?.into_iter();
+            let holdings = context.cluster.holdings(&node).await?.into_iter();
             copies +=
                 holdings.filter(|it| it.tenant == QUIET_TENANT).map(|it| it.copies).sum::<u64>();
         }

@@ -18,7 +18,7 @@ const WRITE_EVERY: Duration = Duration::from_millis(200);
 /// The writes end this long before the round, so that their grace period does not prolong it.
 const QUIET_END: Duration = Duration::from_secs(60);
 /// The live object, and dead space that is too little to be worth compacting.
-const SLACK_BYTES_PER_NODE: u64 = 2 << 20;
+const SLACK_BYTES_PER_DISK: u64 = 2 << 20;
 /// Three copies, in segments that may be a third dead.
 const MOST_DISK_BYTES_PER_OBJECT: u64 = OBJECT_BYTES * 5;
 
@@ -54,18 +54,18 @@ impl Overwritten {
             // The jobs would hide a failure to collect.
             return;
         }
-        let nodes = context.cluster.nodes_of(Role::Storage);
-        let most = nodes.len() as u64 * SLACK_BYTES_PER_NODE
+        let disks = context.cluster.storage_disks();
+        let most = disks.len() as u64 * SLACK_BYTES_PER_DISK
             + self.under_false_clocks * MOST_DISK_BYTES_PER_OBJECT;
         let has_shrunk = async || {
             let mut bytes = Vec::new();
-            for node in &nodes {
-                let mut holdings = context.cluster.cli.inspect(&node.data_dir).await?;
+            for disk in &disks {
+                let mut holdings = context.cluster.holdings(disk).await?;
                 holdings.retain(|holding| holding.tenant == NEVER_SWEPT_TENANT);
                 bytes.push(holdings.iter().map(|holding| holding.bytes).sum::<u64>());
             }
             let total: u64 = bytes.iter().sum();
-            ensure!(total <= most, "the nodes keep {bytes:?} bytes, where {most} in all would do");
+            ensure!(total <= most, "the disks keep {bytes:?} bytes, where {most} in all would do");
             Ok(total)
         };
         match context.eventually("garbage to go", has_shrunk).await {

@@ -7,7 +7,7 @@ use aho_corasick::AhoCorasick;
 use anyhow::{Result, ensure};
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Role, disk};
+use crate::cluster::disk;
 use crate::context::Context;
 use crate::history::NAME_MARKER;
 use crate::report::Problem;
@@ -31,7 +31,7 @@ pub async fn check(context: &Context<'_>) {
 }
 
 async fn confirm(context: &Context<'_>) -> Result<()> {
-    for node in context.cluster.nodes_of(Role::Storage) {
+    for node in context.cluster.storage_disks() {
         let found =
             tokio::task::spawn_blocking(move || files_with_marker(&node.data_dir)).await??;
         ensure!(found.is_empty(), "{} files show names, such as {:?}", found.len(), found[0]);
