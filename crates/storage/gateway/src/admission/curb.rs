@@ -15,6 +15,7 @@ const SLOW: Duration = Duration::from_millis(20);
 /// A tenant whose requests keep this much of their delay under the curb is slow by itself.
 const DELAY_LEFT_IF_NO_GAIN: f32 = 0.75;
 const LEAST_MARGIN: u64 = 2;
+const MARGIN_IN_GRACE: u64 = 8;
 const MOST_MARGIN: u64 = ALWAYS_AT_WORK / 2 + 1;
 /// After a minute its requests are timed afresh.
 const CURB_LASTS_TICKS: u64 = 1200;
@@ -57,6 +58,7 @@ pub(super) struct Curb {
     requests_timed: u32,
     /// Of this surge.
     most_demand: u64,
+    grace_until: u64,
 }
 
 fn delay(work: Duration) -> Duration {
@@ -89,6 +91,7 @@ impl Curb {
             }
             (Phase::Draining { .. }, Phase::Curbed { .. }) => {
                 (self.least_work, self.requests_timed) = Default::default();
+                self.grace_until = load.now + TRIAL_TICKS;
             }
             _ => {}
         }
@@ -99,12 +102,23 @@ impl Curb {
                 let left = delay(self.least_work).div_duration_f32(first_delay);
                 let own_share = (left / DELAY_LEFT_IF_NO_GAIN).min(1.0);
                 let target = LEAST_TARGET + (TARGET - LEAST_TARGET).mul_f32(own_share);
-                LEAST_MARGIN.max((MOST_MARGIN as f32 * own_share).round() as u64)
+                let margin = LEAST_MARGIN.max((MOST_MARGIN as f32 * own_share).round() as u64)
                     + load.demand().saturating_sub(first_demand) / BACKLOG_PER_FURTHER_REQUEST
-                    + load.allowed_by_rate(target)
+                    + load.allowed_by_rate(target);
+                self.with_grace(margin, load)
             }
         };
         Some(margin + load.not_working())
+    }
+
+    /// Clients that do not wait for their answers can clear their backlog in the first second in which
+    /// their requests are quick. They are then let go, where a tight curb would keep them queueing.
+    fn with_grace(&mut self, margin: u64, load: &Load) -> u64 {
+        let has_cleared = load.now < self.grace_until && load.waiting == 0;
+        if margin > MARGIN_IN_GRACE || has_cleared {
+            self.grace_until = load.now + TRIAL_TICKS;
+        }
+        if load.now < self.grace_until { margin.max(MARGIN_IN_GRACE) } else { margin }
     }
 
     /// Whether the tenant's backlog may be the curb's doing. One that keeps growing lifts the curb.
@@ -142,7 +156,7 @@ impl Curb {
                 Phase::Excused { until: now + TRIAL_TICKS }
             }
             Phase::Curbed { since, .. } if now >= since + CURB_LASTS_TICKS => Phase::Calm,
-            Phase::Curbed { .. } if now > load.last_waited + TRIAL_TICKS => Phase::Calm,
+            Phase::Curbed { .. } if now > load.last_crowded + TRIAL_TICKS => Phase::Calm,
             unchanged => unchanged,
         }
     }

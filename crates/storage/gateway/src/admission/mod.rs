@@ -71,8 +71,8 @@ struct Load {
     overloaded_until: u64,
     /// They have arrived, and are neither admitted nor refused yet.
     waiting: u64,
-    /// The last tick that began with some waiting.
-    last_waited: u64,
+    /// The last tick that began with a crowd.
+    last_crowded: u64,
     /// In `TICKS`, while it was not crowded.
     usual_arrivals: f32,
 }
@@ -93,8 +93,8 @@ impl Load {
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             self.learn_usual_arrivals();
-            if self.waiting > 0 {
-                self.last_waited = number;
+            if self.is_crowded() {
+                self.last_crowded = number;
             }
             // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
             let admitted = self.sum(|tick| tick.admitted) as f32;

@@ -293,3 +293,25 @@ async fn a_new_steady_load_that_is_taken_for_a_surge_is_never_refused_and_is_let
         assert!(during < ms(500) && after < delay(1) + ms(10), "{during:?}, then {after:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary() {
+    let mut longest_waits = Vec::new();
+    for (mean_ms, seed) in [10, 13, 16, 20].into_iter().cycle().zip(0..32) {
+        let (site, mut random) = (Site::new(1, |_| ms(5)), SmallRng::seed_from_u64(seed));
+        let request = async |at_ms: u64, luck: f64| {
+            // Caches are cold at first, and in half of the cases the machine then stands still.
+            let is_held = seed % 2 == 0 && (2000..2300).contains(&at_ms);
+            let came = site.began + ms(if is_held { 2300 } else { at_ms });
+            sleep_until(came).await;
+            let _pass = site.gates[0].admit(GREEDY).await.unwrap();
+            let waited = came.elapsed();
+            sleep(ms(if at_ms < 1000 { 130 } else { mean_ms }).mul_f64(-luck.ln())).await;
+            waited * u32::from(at_ms > 4000)
+        };
+        let load = (0..2800).map(|_| request(random.random_range(..10_000), random.random()));
+        let (waits, _) = tokio::join!(join_all(load), site.steady(QUIET, 25, 10));
+        longest_waits.push(p99(waits));
+    }
+    assert!(longest_waits.iter().all(|wait| *wait < ms(10)), "{longest_waits:?}");
+}
