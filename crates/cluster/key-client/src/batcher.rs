@@ -13,8 +13,8 @@ fn limits(path: UnwrapPath) -> (usize, usize) {
     match path {
         // Few reads miss a key, unless a node starts cold and all do. More calls would then only queue there.
         UnwrapPath::Routine => (4, 1),
-        // At 200 reads a second on a node, none queues unless each takes 80 ms.
-        UnwrapPath::Custodian(_) => (12, 4),
+        // Each goes to four voters, and in a job's first minutes every node makes them for most reads.
+        UnwrapPath::Custodian(_) => (2, 1),
     }
 }
 

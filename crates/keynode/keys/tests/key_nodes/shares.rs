@@ -75,6 +75,21 @@ async fn no_read_waits_for_an_earlier_one_and_each_of_a_burst_is_listed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn voters_that_answer_slowly_get_fewer_calls() {
+    let (rig, key) = revoked().await;
+    rig.network.set_delay(LEG * 8, LEG * 8);
+    let net = rig.network.join(CUSTODIAN, Role::Custodian);
+    let custodian = CustodianKeys::new(net.clone(), Member::fake(CUSTODIAN, rig.view.clone()).0);
+    let read_at = async |nth| {
+        sleep(Duration::from_millis(5) * nth).await;
+        read(&custodian, &key).await
+    };
+    futures::future::join_all((0..200).map(read_at)).await;
+    let questions = net.calls_sent()["keys.share"] / IDS.len() as u64;
+    assert!(questions < 40, "{questions}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_share_leaves_before_its_entry_is_synced() {
     let (rig, key) = revoked().await;
     rig.audit_disks[1..].iter().for_each(MemoryDisk::hold_jobs);
