@@ -1,8 +1,8 @@
 //! The kinds of background work.
 
-/// Beside clients. Copies that cross the network cost several times the CPU of a sweep's, in the
-/// kernel and on the threads that serve clients, where no wait for the disk shows it.
-pub const MOST_REBUILD_BYTES_PER_S: f64 = 64e6;
+/// Beside clients, with four cores or more. Copies that cross the network cost several times the CPU of
+/// a sweep's, in the kernel and on the threads that serve clients, where no wait for the disk shows it.
+pub const MOST_REBUILD_BYTES_PER_S: f64 = 128e6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {

@@ -79,6 +79,7 @@ pub struct Observation {
     pub background_bytes: u64,
     /// Clients' reads and writes.
     pub requests: u64,
+    pub has_own_clients: bool,
     /// Those over [`LONG_WAIT`].
     pub long_waits: Vec<Duration>,
     /// How late the observer ran: for want of a core, or because the host had stopped the machine.
@@ -217,8 +218,11 @@ impl Pace {
         let follow = |mean: &mut f64, count| *mean += weight * (count as f64 / elapsed_s - *mean);
         follow(&mut self.mean_bytes_per_s, seen.background_bytes);
         follow(&mut self.requests_per_s, seen.requests);
-        self.since_request =
-            if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
+        self.since_request = if seen.requests > 0 || seen.has_own_clients {
+            Duration::ZERO
+        } else {
+            self.since_request + seen.elapsed
+        };
         let is_overlong = seen.long_waits.iter().any(|wait| *wait > OVERLONG_WAIT);
         self.since_overlong_wait =
             if is_overlong { Duration::ZERO } else { self.since_overlong_wait + seen.elapsed };
@@ -285,10 +289,12 @@ impl Pace {
     }
 
     fn climb_per_s(&self) -> f64 {
-        let pause =
-            if self.signs_of_a_cap < SIGNS_OF_A_CAP { RETRY_AFTER } else { RETRY_CAP_AFTER };
-        let is_unknown =
-            self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < pause + RETRY_LASTS;
+        // Clients hardly wait for a node that is behind, and the job does.
+        let is_wary = self.signs_of_a_cap >= SIGNS_OF_A_CAP && !self.is_behind;
+        let pause = if is_wary { RETRY_CAP_AFTER } else { RETRY_AFTER };
+        let is_unknown = self.is_behind
+            || self.bytes_per_s >= self.peak_bytes_per_s
+            || self.since_stall < pause + RETRY_LASTS;
         if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
             0.0
         } else if is_unknown && self.since_stall > pause {
@@ -322,6 +328,7 @@ mod tests {
                 elapsed,
                 background_bytes: (rate * elapsed.as_secs_f64()) as u64,
                 requests: 4,
+                has_own_clients: false,
                 long_waits: vec![ms(wait); if ms(wait) > LONG_WAIT { 4 } else { 0 }],
                 lag: ms(lag),
             };
@@ -357,6 +364,12 @@ mod tests {
         assert!(mean_rate(stalls(120)) < 0.1 * MOST);
         assert!(mean_rate_at(true, stalls(120)) > 0.98 * MOST);
         assert!(mean_rate_at(true, stalls(500)) < 0.1 * MOST);
+    }
+
+    #[test]
+    fn a_node_that_is_behind_is_soon_back_at_its_rate_after_a_long_stall() {
+        let rate = mean_rate_at(true, |tick, _| (if tick % 3000 > 2970 { 500 } else { 3 }, 0));
+        assert!(rate > 0.8 * MOST, "{rate}");
     }
 
     /// The share of the time for which each of `nodes` is at a disk that takes `alone` for the smallest
@@ -401,6 +414,7 @@ mod tests {
                 elapsed: ms(10),
                 background_bytes,
                 requests: 4,
+                has_own_clients: false,
                 long_waits,
                 lag: ms(0),
             };

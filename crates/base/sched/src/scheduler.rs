@@ -46,6 +46,7 @@ struct State {
     pace: Pace,
     classes: [ClassState; Class::ALL.len()],
     sweep_allowance: Option<u64>,
+    most_rebuild_bytes_per_s: f64,
     seen: Observation,
     observed_at: Instant,
     has_observer: bool,
@@ -85,7 +86,7 @@ impl State {
     fn most_bytes_per_s(&self, class: Class) -> Option<f64> {
         let least = class.least_bytes_per_s().max(self.classes[class as usize].needed_bytes_per_s);
         match class {
-            Class::Rebuild => Some(MOST_REBUILD_BYTES_PER_S),
+            Class::Rebuild => Some(self.most_rebuild_bytes_per_s),
             Class::Sweep => self.sweep_allowance.map(|allowed| least.max(allowed as f64)),
             _ => None,
         }
@@ -100,13 +101,15 @@ impl State {
 
 impl Default for Scheduler {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let state = State {
             queue: FairQueue::default(),
             turns: 0,
             throttle: Throttle::default(),
-            pace: Pace::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            pace: Pace::new(cores),
             classes: Default::default(),
             sweep_allowance: None,
+            most_rebuild_bytes_per_s: MOST_REBUILD_BYTES_PER_S * cores.clamp(2, 4) as f64 / 4.0,
             seen: Observation::default(),
             observed_at: Instant::now(),
             has_observer: false,
@@ -135,6 +138,11 @@ impl Scheduler {
         if wait > LONG_WAIT && seen.long_waits.len() < MAX_LONG_WAITS {
             seen.long_waits.push(wait);
         }
+    }
+
+    /// For each request to the node's gateway. A node that others avoid may have no other clients.
+    pub fn note_client(&self) {
+        self.0.state.lock().seen.has_own_clients = true;
     }
 
     /// Raises the class's least share to what its work needs, as far as that is known to be safe.

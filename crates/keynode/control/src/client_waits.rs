@@ -4,7 +4,7 @@
 //! its usual requests are taken to have waited since that was due. Once it runs again it says how long it
 //! stood, which also covers a stall between two renewals.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keyfall_proto::lease::RENEWALS_PER_LEASE;
@@ -22,6 +22,7 @@ const STEPS_OF_A_STALL: u32 = 16;
 #[derive(Default)]
 pub struct WaitLog {
     reports: BTreeMap<NodeId, LastReport>,
+    limping: BTreeSet<NodeId>,
     open: Second,
     opened_at: Duration,
     /// The newest comes first.
@@ -33,6 +34,8 @@ pub struct WaitLog {
 #[derive(Default)]
 struct Second {
     timed: ClientWaits,
+    /// Timed on nodes that limp, whose clients gain nothing if the others sweep more slowly.
+    limping: ClientWaits,
     presumed: ClientWaits,
 }
 
@@ -85,7 +88,8 @@ impl WaitLog {
 
     /// `waits` are those since the node's last renewal.
     pub fn note(&mut self, node: NodeId, waits: &ClientWaits, now: Duration) {
-        self.open.timed.merge(waits);
+        let Second { timed, limping, .. } = &mut self.open;
+        if self.limping.contains(&node) { limping } else { timed }.merge(waits);
         self.new.merge(waits);
         let last = self.reports.get(&node);
         let elapsed = last.map_or(SECOND, |last| now.saturating_sub(last.at));
@@ -106,6 +110,8 @@ impl WaitLog {
 
     /// Call this several times a second. Returns whether a second has ended.
     pub fn advance(&mut self, view: &ClusterView, now: Duration) -> bool {
+        let limping = view.conditions.iter().filter(|(_, it)| it.limp.is_some());
+        self.limping = limping.map(|(id, _)| *id).collect();
         self.presume_waits(view, now);
         let has_ended = now.as_secs() > self.opened_at.as_secs();
         if has_ended {
@@ -147,7 +153,8 @@ impl WaitLog {
     pub fn recent(&self) -> RecentWaits {
         let presumed = || [&self.open].into_iter().chain(&self.closed).map(|it| &it.presumed);
         let mut all = ClientWaits::default();
-        self.timed().chain(presumed()).for_each(|waits| all.merge(waits));
+        let limping = self.closed.iter().map(|second| &second.limping);
+        self.timed().chain(limping).chain(presumed()).for_each(|waits| all.merge(waits));
         let stalls = presumed().take(1 + SECONDS_OF_A_STALL).flat_map(|it| [&it.reads, &it.writes]);
         RecentWaits {
             read_p99_us: all.reads.percentile_us(99),

@@ -52,6 +52,7 @@ impl Service {
                 (Some(_), None) => tracing::info!("the cluster is no longer overloaded"),
                 _ => {}
             }
+            line.is_cluster_congested = congestion.most_at_work().is_some();
             (line.clone(), slow_share(waits.timed()), began.elapsed())
         };
         // Renewals go on with the old line meanwhile.

@@ -13,6 +13,9 @@ const SLOW: Duration = Duration::from_millis(50);
 /// The share of requests that may be slow. p99 allows a hundredth, in every ten seconds.
 const BUDGET: f64 = 0.006;
 const TOLERATED_OVER_BASELINE: f64 = 1.5;
+/// Where p99 is missed even at rest, no pace can mend it. This much costs it about a third more.
+const HOPELESS_BASELINE: f64 = 0.01;
+const TOLERATED_IF_HOPELESS: f64 = 4.0;
 /// Fewer requests say too little about one in a hundred, so earlier seconds count too.
 const FEWEST_REQUESTS: u64 = 1000;
 /// These are factors for one second.
@@ -103,7 +106,9 @@ impl CommonRate {
         }
         self.best_bytes_per_s = self.best_bytes_per_s.max(used_bytes_per_s);
         let resting = self.best_bytes_per_s.max(GENTLE_BYTES_PER_S) * RESTING_SHARE;
-        let limit = BUDGET.max(self.baseline * TOLERATED_OVER_BASELINE);
+        let is_hopeless = self.baseline > HOPELESS_BASELINE;
+        let tolerated = if is_hopeless { TOLERATED_IF_HOPELESS } else { TOLERATED_OVER_BASELINE };
+        let limit = BUDGET.max(self.baseline * tolerated);
         let factor = (limit / slow_share).powf(GAIN).clamp(DEEPEST_CUT, MOST_GROWTH);
         if factor < 1.0 && !in_force.is_rest {
             self.bytes_per_s = self.bytes_per_s.min(used_bytes_per_s / IN_USE) * factor;

@@ -1,6 +1,6 @@
 //! A job ends with its slowest node, so the others gain nothing by hurrying. All are paced to end
 //! with the median node, at the *finish line*. A node that will miss it is *behind*: others take its
-//! clients' work, and some of its groups if that ends the job sooner.
+//! clients' work, and its groups if that ends the job sooner.
 //!
 //! Only the leader keeps this, and the caller brings the time. Nothing here bears on a proof.
 
@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use keyfall_proto::control::{NodeLoad, SweepMeter};
+use keyfall_proto::view::Group;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 
 use super::Loads;
@@ -30,6 +31,7 @@ const LEAST_SECONDS_BEHIND: f64 = 2.0;
 const NODES_PER_NODE_BEHIND: usize = 4;
 /// A node with little left keeps this part of the common rate, as it may yet have a slow spell.
 const LEAST_SHARE_OF_RATE: f64 = 0.5;
+const RESTING_BYTES_PER_S: u64 = 24_000_000;
 /// Reports are about this old, which near the line is more than the nodes differ by.
 const REPORT_AGE_S: f64 = 2.0;
 /// A relieved node stays behind until the proof should be over too, or its groups would move back.
@@ -37,6 +39,8 @@ const TIME_FOR_PROOF: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub struct FinishLine {
+    /// Moves would then only add to the load.
+    pub is_cluster_congested: bool,
     rate: CommonRate,
     sweeping: BTreeMap<NodeId, Sweeper>,
     /// Since none was.
@@ -53,6 +57,8 @@ struct Sweeper {
     readings: VecDeque<SweepMeter>,
     first_reading_at: Duration,
     behind_since: Option<Duration>,
+    /// All its groups are moving off it, so to sweep them would only slow its clients.
+    rests: bool,
 }
 
 fn median(values: impl Iterator<Item = f64>) -> f64 {
@@ -104,6 +110,9 @@ impl FinishLine {
             let has_only_steered_jobs = load.meter.bytes_left == 0 && !load.sweeps.is_empty();
             return (!has_only_steered_jobs).then_some(GENTLE_BYTES_PER_S as u64);
         };
+        if sweeper.rests {
+            return Some(RESTING_BYTES_PER_S);
+        }
         let common = self.rate.bytes_per_s();
         let [own, usual] = [sweeper.last().bytes_left as f64, self.median_bytes_left?]
             .map(|bytes| bytes + common * REPORT_AGE_S);
@@ -119,7 +128,8 @@ impl FinishLine {
         now: Duration,
     ) -> Vec<Step> {
         let members = state.storage_members().map(|(id, _)| id);
-        let fit = members.filter(|id| state.view.is_fit(*id));
+        let fit =
+            members.filter(|id| state.view.is_fit(*id) && !state.view.condition(*id).catalog_only);
         let meters: BTreeMap<_, _> =
             fit.filter_map(|id| Some((id, loads.get(&id)?.meter))).collect();
         self.sweeping.retain(|id, _| meters.get(id).is_some_and(|meter| meter.bytes_left > 0));
@@ -132,8 +142,15 @@ impl FinishLine {
         let line_s = median(meters.keys().map(seconds_left));
         self.find_nodes_behind(line_s, meters.len().div_ceil(NODES_PER_NODE_BEHIND), now);
         let mut steps = self.needless_moves(state);
-        steps.extend(self.relieve(state, loads, line_s, now));
+        if !self.is_cluster_congested {
+            steps.extend(self.relieve(state, loads, line_s, now));
+        }
         steps.extend(self.marks(state, now));
+        for (id, sweeper) in &mut self.sweeping {
+            let is_leaving = |group: &Group| group.moving.is_some_and(|step| step.from == *id);
+            let mut its = state.view.groups.values().filter(|it| it.nodes().any(|on| on == *id));
+            sweeper.rests = self.relieved_until.contains_key(id) && its.all(is_leaving);
+        }
         steps
     }
 

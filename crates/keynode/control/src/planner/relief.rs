@@ -3,6 +3,9 @@
 //! These are ordinary moves (rule 10). The new member copies from the two others, and the slow node
 //! then drops its copies unread. But a move carries every tenant's data, at a rebuild's rate, so it
 //! pays only where the sweep would take longer still.
+//!
+//! A node sheds all its groups or none. Those that stayed would be scattered through the same files,
+//! and on a slow machine take as long to read one by one as the whole files would have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,8 +27,8 @@ const MOVE_OVERHEAD_S: f64 = 1.5;
 const STRETCHES: [f64; 12] = [1.25, 1.5, 2.0, 2.5, 3.0, 4.0, 6.0, 8.0, 12.0, 16.0, 24.0, 32.0];
 /// In the time of one move. Each occupies a target and a source, and they never spread evenly.
 const MOVES_PER_HELPER: f64 = 0.35;
-/// The copies that stay are scattered through their files, so each takes longer.
-const COST_OF_GAPS: f64 = 1.25;
+/// Copying takes about its own time from a sweep, and the busiest helper has this many times the mean.
+const COST_TO_HELPERS: f64 = 4.0;
 /// Relief must cut the time left to this part of it.
 const WORTHWHILE_SHARE: f64 = 0.9;
 /// A node must have been behind for this part of a move's time, so that a short spell moves nothing.
@@ -46,7 +49,7 @@ struct Straggler<'a> {
     id: NodeId,
     /// Those that are not moving off it yet.
     groups: Vec<(GroupId, &'a Group)>,
-    /// For those groups.
+    /// Zero if there are none.
     seconds_left: f64,
     /// For one group alone.
     copy_s: f64,
@@ -54,15 +57,13 @@ struct Straggler<'a> {
 }
 
 impl Straggler<'_> {
-    /// How many must go for it to end in `goal_s`, if any number will do. It sweeps all its groups
-    /// alike until they have gone, since their copies share its files.
+    /// How many must go for it to end in `goal_s`, if they can by then.
     fn groups_to_shed(&self, goal_s: f64, stretch: f64) -> Option<usize> {
         let move_s = MOVE_OVERHEAD_S + self.copy_s * stretch;
         if self.seconds_left <= goal_s {
             return Some(0);
         }
-        let kept = (goal_s - move_s) / (self.seconds_left - move_s) / COST_OF_GAPS;
-        (goal_s >= move_s).then(|| ((1.0 - kept) * self.groups.len() as f64).ceil() as usize)
+        (goal_s >= move_s).then_some(self.groups.len())
     }
 }
 
@@ -87,7 +88,10 @@ pub(super) fn plan(
             STRETCHES.into_iter().find_map(|stretch| {
                 let counts = stragglers.iter().map(|it| it.groups_to_shed(goal_s, stretch));
                 let counts: Vec<_> = counts.collect::<Option<_>>()?;
-                helpers.can_carry(counts.iter().sum(), stretch).then_some((goal_s, counts))
+                let each = helpers.moves_for_each(counts.iter().sum());
+                let helpers_end_s = earliest_s + each * stragglers[0].copy_s * COST_TO_HELPERS;
+                (each <= MOVES_PER_HELPER * stretch && helpers_end_s <= goal_s)
+                    .then_some((goal_s, counts))
             })
         })?;
     let relieved = stragglers.iter().zip(counts).filter(|(it, count)| it.has_waited && *count > 0);
@@ -110,15 +114,15 @@ fn stragglers<'a>(
             groups_on.entry(node).or_default().push((*id, group));
         }
     }
+    // A straggler's own bytes would include the groups that it has already shed.
+    let stored = state.storage_members().filter_map(|(id, _)| Some(loads.get(&id)?.stored_bytes));
+    let group_bytes = stored.sum::<u64>() as f64 / (state.view.groups.len() * COPIES).max(1) as f64;
+    let copy_s = group_bytes / MOST_REBUILD_BYTES_PER_S;
     let stragglers = behind.iter().map(|(id, outlook)| {
         let mut groups = groups_on.remove(id).unwrap_or_default();
-        let held = groups.len().max(1) as f64;
         groups.retain(|(_, group)| group.moving.is_none_or(|step| step.from != *id));
-        let copy_s = loads[id].stored_bytes as f64 / held / MOST_REBUILD_BYTES_PER_S;
-        let seconds_left = outlook.seconds_left * groups.len() as f64 / held;
-        // Its figures still include any group that has moved and that it has yet to drop.
-        let has_waited = outlook.behind_for.as_secs_f64() >= copy_s * PATIENCE
-            && loads[id].stray_group.is_none();
+        let seconds_left = if groups.is_empty() { 0.0 } else { outlook.seconds_left };
+        let has_waited = outlook.behind_for.as_secs_f64() >= copy_s * PATIENCE;
         Straggler { id: *id, groups, seconds_left, copy_s, has_waited }
     });
     stragglers.collect()
@@ -164,8 +168,8 @@ impl<'a> Helpers<'a> {
         }
     }
 
-    fn can_carry(&self, more_moves: usize, stretch: f64) -> bool {
-        (self.moves + more_moves) as f64 <= self.fitting.len() as f64 * MOVES_PER_HELPER * stretch
+    fn moves_for_each(&self, more_moves: usize) -> f64 {
+        (self.moves + more_moves) as f64 / self.fitting.len() as f64
     }
 
     /// Chooses the group with the idlest sources, and the target with most time to spare.

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
 use keyfall_control::client_waits::{RecentWaits, WaitLog};
+use keyfall_control::state::{Command, Step};
+use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::waits::{ClientWaits, Histogram};
 use keyfall_types::NodeId;
 
@@ -32,6 +34,20 @@ fn reads_and_writes_of_all_nodes_are_judged_apart() {
 fn the_clients_of_a_node_that_stands_still_count_as_waiting() {
     let waits = recent(|id| id == 11);
     assert!(waits.read_p99_us > 1_000_000 && waits.stall_us > 2_500_000, "{waits:?}");
+}
+
+#[test]
+fn the_clients_of_a_node_that_limps_count_for_p99_but_not_for_the_pace() {
+    let (mut world, mut log) = (World::new(3), WaitLog::default());
+    let limp = Limp { symptom: Symptom::LateAnswers, is_sickness: false };
+    world.apply(Command::Plan(vec![Step::SetLimping([(NodeId(11), limp)].into())])).unwrap();
+    let mut waits = ClientWaits::default();
+    waits.reads.record(Duration::from_millis(300), 200);
+    log.advance(&world.state.view, Duration::ZERO);
+    log.note(NodeId(11), &waits, Duration::ZERO);
+    log.advance(&world.state.view, Duration::from_secs(1));
+    assert!(log.recent().read_p99_us >= 300_000);
+    assert!(log.timed().all(|second| second.reads.count() == 0));
 }
 
 #[test]

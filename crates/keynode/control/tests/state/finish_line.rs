@@ -13,7 +13,8 @@ use crate::world::World;
 fn relief_ends_a_job_soon_after_the_median_node_would() {
     for seed in 0..3 {
         let [with, without] = [true, false].map(|relieves| run(Case { relieves, ..SHORT }, seed));
-        assert!(with.seconds < 33.0 && with.seconds < without.seconds, "{with:?}, {without:?}");
+        let has_paid = with.seconds < without.seconds || with.moves == 0;
+        assert!(with.seconds < 33.0 && has_paid, "{with:?}, {without:?}");
     }
 }
 
@@ -38,9 +39,11 @@ fn rule_12_all_sweeps_slow_down_while_they_make_the_clusters_clients_wait() {
 
 #[test]
 fn clients_that_are_slow_anyway_hardly_hold_a_job_back() {
-    let case = Case { nodes: 30, tenant_bytes: 200e9, slow_shares: SLOW_ANYWAY, ..SHORT };
-    let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
-    assert!(paced.seconds < 1.1 * free.seconds, "{paced:?}, {free:?}");
+    for slow_shares in [SLOW_ANYWAY, [0.016, 0.045]] {
+        let case = Case { nodes: 30, tenant_bytes: 200e9, slow_shares, ..SHORT };
+        let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
+        assert!(paced.seconds < 1.1 * free.seconds, "{paced:?}, {free:?}");
+    }
 }
 
 /// Eight nodes that have swept 100 MB/s so far.
@@ -114,6 +117,27 @@ fn moves_end_if_their_node_finishes_or_catches_up_first() {
         job.report([megabytes_left; 8]);
         assert_eq!(job.moves(), []);
     }
+}
+
+#[test]
+fn a_straggler_sheds_every_group_and_rests_meanwhile() {
+    let mut job = Job::begin();
+    let mut has_rested = false;
+    for _ in 0..4 {
+        job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+        has_rested |= job.allowance(11) == Some(24_000_000);
+        job.moves().iter().for_each(|(id, step)| _ = job.world.fill(*id, step.to).unwrap());
+    }
+    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
+    assert!(has_rested);
+}
+
+#[test]
+fn no_group_moves_while_the_cluster_is_congested() {
+    let mut job = Job::begin();
+    job.line.is_cluster_congested = true;
+    assert_eq!(job.report([3000, 0, 0, 0, 0, 0, 0, 0]), [11]);
+    assert_eq!(job.moves(), []);
 }
 
 #[test]

@@ -143,8 +143,8 @@ impl Model {
             }
             node.unswept.retain(|_, dropped_at| *dropped_at > self.now_s);
             let live = node.unswept.len() as f64 / GROUPS_PER_NODE;
-            // It reads through short gaps.
-            let cost = 1.0 + (1.0 - live).clamp(0.0, 0.3);
+            // As measured, what is left of its files takes as long as the whole files would.
+            let cost = 1.0 / live.max(1.0 / GROUPS_PER_NODE);
             let copying = node.copying_bytes_per_s * COST_OF_COPYING;
             let able = (node.most_bytes_per_s * self.rng.random_range(0.8..1.2) - copying) / cost;
             let own_pace = 100e6 * (self.now_s / 0.7).exp2();

@@ -171,6 +171,7 @@ impl Front {
             let mut state = exchange.lock();
             (state.throttle, state.waited_for_client) = (throttle, began.elapsed());
         }
+        self.member.scheduler().note_client();
         self.gate.set_most_at_work(self.member.most_at_work());
         let pass =
             self.backend.replicas.stages().time("admission", pin!(self.gate.admit(tenant))).await?;
