@@ -15,6 +15,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::greeting::Greeting;
+use super::halves::split;
 use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, Writer, read_frame};
@@ -184,10 +185,10 @@ impl Link {
         idle
     }
 
-    async fn run(&self, resolver: &Resolver, mut writer: Writer, identity: Identity) {
+    async fn run(&self, resolver: &Resolver, writer: Writer, identity: Identity) {
         let Route { node, address, .. } = &self.route;
-        let (mut incoming, mut outgoing) = match self.connect(resolver, identity).await {
-            Ok(stream) => tokio::io::split(stream),
+        let (mut incoming, outgoing) = match self.connect(resolver, identity).await {
+            Ok(stream) => split(stream),
             Err(cause) => {
                 let error = RpcError::Unreachable(format!("node {node} at {address}: {cause}"));
                 return self.close(error, RECONNECT_DELAY);
@@ -196,7 +197,7 @@ impl Link {
         let wanted = |frame: &Frame| frame.id() == PING_ID || self.is_awaited(frame.id());
         let ended = tokio::select! {
             biased;
-            ended = writer.run(&mut outgoing, wanted) => ended,
+            ended = writer.run(outgoing, wanted) => ended,
             ended = self.deliver_replies(&mut incoming) => ended,
             ended = self.watch() => ended,
             () = self.disowned.notified() => Ok(()),

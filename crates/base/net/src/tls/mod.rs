@@ -5,6 +5,7 @@
 
 mod client;
 mod greeting;
+mod halves;
 mod link;
 mod resolve;
 mod server;

@@ -18,6 +18,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::greeting::Greeting;
+use super::halves::split;
 use super::link::PING_ID;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, read_frame};
@@ -133,15 +134,11 @@ impl Connection {
         stream: TlsStream<Socket>,
         own: watch::Receiver<Identity>,
     ) -> io::Result<()> {
-        let (mut incoming, mut outgoing) = tokio::io::split(stream);
-        let (send_queue, mut writer) = SendQueue::new();
-        let count = |frame: &Frame| {
-            self.host.count_sent(self.lane, frame);
-            true
-        };
+        let (mut incoming, outgoing) = split(stream);
+        let (send_queue, writer) = SendQueue::new();
         tokio::select! {
             biased;
-            ended = writer.run(&mut outgoing, count) => ended,
+            ended = writer.run(outgoing, |_| true) => ended,
             ended = self.serve_requests(&mut incoming, send_queue) => ended,
             () = self.until_deserted() => Ok(()),
             () = self.until_distrusted(own) => Ok(()),
@@ -164,18 +161,23 @@ impl Connection {
             // The link's own ping asks only whether the connection works.
             let host = if id == PING_ID { Ok(self.host.clone()) } else { self.host.disk(disks.to) };
             let admitted = host.and_then(|host| Ok((host, self.permit(disks.to, payload.len())?)));
+            let (node, send_queue, lane) = (self.host.clone(), send_queue.clone(), self.lane);
+            let send = async move |reply: Frame| {
+                node.count_sent(lane, &reply);
+                send_queue.send(reply.with_id(id)).await;
+            };
             let (host, permit) = match admitted {
                 Ok(admitted) => admitted,
                 Err(refusal) => {
                     frame::discard(payload);
-                    send_queue.send(Frame::refusal(refusal).with_id(id)).await;
+                    send(Frame::refusal(refusal)).await;
                     continue;
                 }
             };
             let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
-            let (server, send_queue, shown) = (host.clone(), send_queue.clone(), self.shown);
+            let (server, shown) = (host.clone(), self.shown);
             let peer = Peer { node: self.peer.node.with_disk(disks.from), ..self.peer };
             let serve = move || {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
@@ -187,7 +189,7 @@ impl Connection {
                     .unwrap_or_else(|refusal| Box::pin(std::future::ready(Frame::refusal(refusal))))
             };
             let answer = async move |reply: Frame| {
-                send_queue.send(reply.with_id(id)).await;
+                send(reply).await;
                 drop(permit);
             };
             if server.attachment.is_none() {

@@ -1,20 +1,30 @@
 //! Reading and writing frames on a byte stream, the same for both ends.
 
+use std::future::ready;
 use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::halves::WriteHalf;
 use crate::frame::{self, Frame, HEADER_BYTES, MAX_FRAME_BYTES};
 
 const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// What a queued frame costs beyond its bytes, so that tiny ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 const FRAMES_PER_WRITE: usize = 64;
+/// Larger frames are worth another thread, so that a chunk's copies are encrypted side by side.
+const INLINE_BYTES: usize = 256 << 10;
 
 type Queued = (Frame, OwnedSemaphorePermit);
+/// Set once there is a connection. Its holder writes whole frames.
+type Outgoing = Arc<OnceLock<Arc<Mutex<WriteHalf>>>>;
+/// What a sender could not finish at once. It holds [`Outgoing`] until it ends.
+type BegunWrite = BoxFuture<'static, io::Result<()>>;
 
 /// Returns the next frame's call id and payload.
 pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Bytes)> {
@@ -36,55 +46,160 @@ pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Resul
 
 /// Frames on their way to a socket, bounded in bytes.
 #[derive(Clone)]
-pub(super) struct SendQueue {
+pub(super) struct SendQueue(Arc<Sending>);
+
+struct Sending {
     queue: mpsc::UnboundedSender<Queued>,
+    begun: mpsc::UnboundedSender<BegunWrite>,
     capacity: Arc<Semaphore>,
+    outgoing: Outgoing,
 }
 
-/// The end of an [`SendQueue`] that writes.
-pub(super) struct Writer(mpsc::UnboundedReceiver<Queued>);
+/// The end of a [`SendQueue`] that writes whatever had to wait.
+pub(super) struct Writer {
+    queued: mpsc::UnboundedReceiver<Queued>,
+    begun: mpsc::UnboundedReceiver<BegunWrite>,
+    outgoing: Outgoing,
+}
 
 impl SendQueue {
     pub fn new() -> (Self, Writer) {
-        let (queue, queued) = mpsc::unbounded_channel();
-        (Self { queue, capacity: Arc::new(Semaphore::new(SEND_QUEUE_BYTES)) }, Writer(queued))
+        let ((queue, queued), outgoing) = (mpsc::unbounded_channel(), Outgoing::default());
+        let (begun, to_finish) = mpsc::unbounded_channel();
+        let writer = Writer { queued, begun: to_finish, outgoing: outgoing.clone() };
+        let capacity = Arc::new(Semaphore::new(SEND_QUEUE_BYTES));
+        (Self(Arc::new(Sending { queue, begun, capacity, outgoing })), writer)
     }
 
     /// Waits for space in the queue. The frame is dropped if the connection has ended.
+    ///
+    /// A frame with none before it leaves from the caller's thread. Waking the connection's task
+    /// would often wake another thread too, which costs more than the write.
     pub async fn send(&self, frame: Frame) {
-        let cost = (frame.len() + FRAME_OVERHEAD_BYTES) as u32;
-        if let Ok(permit) = self.capacity.clone().acquire_many_owned(cost).await {
-            let _ = self.queue.send((frame, permit));
+        let Sending { queue, begun, capacity, outgoing } = &*self.0;
+        let cost = frame.len() + FRAME_OVERHEAD_BYTES;
+        let Ok(permit) = capacity.clone().acquire_many_owned(cost as u32).await else { return };
+        if frame.len() <= INLINE_BYTES
+            && capacity.available_permits() + cost == SEND_QUEUE_BYTES
+            && let Some(mut to) = outgoing.get().and_then(|to| to.clone().try_lock_owned().ok())
+        {
+            let mut write = Box::pin(async move {
+                let _permit = permit;
+                write_frames(&mut to, [&frame]).await
+            });
+            match (&mut write).now_or_never() {
+                Some(Ok(())) => {}
+                Some(failed) => _ = begun.send(Box::pin(ready(failed))),
+                None => _ = begun.send(write),
+            }
+        } else {
+            _ = queue.send((frame, permit));
         }
     }
 
     /// Waits until no earlier frame is waiting for space.
     pub async fn has_capacity(&self) {
-        let _ = self.capacity.acquire().await;
+        let _ = self.0.capacity.acquire().await;
     }
 }
 
 impl Writer {
     /// Writes whatever has queued up in one go, leaving out frames that are no longer `wanted`.
-    pub async fn run(
-        &mut self,
-        to: &mut (impl AsyncWrite + Unpin),
-        wanted: impl Fn(&Frame) -> bool,
-    ) -> io::Result<()> {
-        let mut batch = Vec::new();
-        while self.0.recv_many(&mut batch, FRAMES_PER_WRITE).await > 0 {
-            let frames = batch.iter().map(|(frame, _)| frame).filter(|frame| wanted(frame));
-            let mut slices: Vec<_> = frames.flat_map(Frame::parts).map(IoSlice::new).collect();
-            let mut unwritten = &mut slices[..];
-            while !unwritten.is_empty() {
-                match to.write_vectored(unwritten).await? {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    written => IoSlice::advance_slices(&mut unwritten, written),
-                }
+    pub async fn run(mut self, to: WriteHalf, wanted: impl Fn(&Frame) -> bool) -> io::Result<()> {
+        let to = self.outgoing.get_or_init(|| Arc::new(Mutex::new(to)));
+        let finish_begun = async {
+            while let Some(write) = self.begun.recv().await {
+                write.await?;
             }
-            to.flush().await?;
-            batch.clear();
+            Ok(())
+        };
+        let write_queued = async {
+            let mut batch = Vec::new();
+            while self.queued.recv_many(&mut batch, FRAMES_PER_WRITE).await > 0 {
+                let mut to = to.lock().await;
+                batch.retain(|(frame, _)| wanted(frame));
+                let frames = Vec::from_iter(batch.iter().map(|(frame, _)| frame));
+                write_frames(&mut to, frames).await?;
+                batch.clear();
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            ended = finish_begun => ended,
+            ended = write_queued => ended,
         }
-        Ok(())
+    }
+}
+
+async fn write_frames(
+    to: &mut WriteHalf,
+    frames: impl IntoIterator<Item = &Frame>,
+) -> io::Result<()> {
+    let mut slices: Vec<_> = frames.into_iter().flat_map(Frame::parts).map(IoSlice::new).collect();
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        match to.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut unwritten, written),
+        }
+    }
+    to.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::halves::split;
+    use super::*;
+    use crate::RpcError;
+
+    fn frame(id: u64, bytes: usize) -> Frame {
+        Frame::refusal(RpcError::Malformed("x".repeat(bytes))).with_id(id)
+    }
+
+    #[tokio::test]
+    async fn a_lone_frame_leaves_without_the_writer() {
+        let (near, mut far) = tokio::io::duplex(1000);
+        let ((_open, to), (queue, writer)) = (split(near), SendQueue::new());
+        let mut writing = Box::pin(writer.run(to, |_| true));
+        assert!((&mut writing).now_or_never().is_none());
+        queue.send(frame(1, 10)).await;
+        assert_eq!(read_frame(&mut far).now_or_never().unwrap().unwrap().0, 1);
+        drop(far);
+        queue.send(frame(2, 10)).await;
+        assert!(writing.await.is_err());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn frames_that_meet_a_full_socket_stay_whole_and_in_order() {
+        const SENDERS: u64 = 3;
+        const FRAMES: u64 = 3000;
+        let numbered = |id| frame(id, id as usize % 300);
+        let (near, far) = tokio::io::duplex(100);
+        let ((mut echoes, to), (queue, writer)) = (split(near), SendQueue::new());
+        tokio::spawn(writer.run(to, |_| true));
+        tokio::spawn(async {
+            let (mut from, mut back) = tokio::io::split(far);
+            tokio::io::copy(&mut from, &mut back).await
+        });
+        // Each has two frames under way at most, so the queue is often empty.
+        let windows = Arc::new([(); SENDERS as usize].map(|()| Semaphore::new(2)));
+        for sender in 0..SENDERS {
+            let (queue, windows) = (queue.clone(), windows.clone());
+            tokio::spawn(async move {
+                for id in (sender..FRAMES).step_by(SENDERS as usize) {
+                    windows[sender as usize].acquire().await.unwrap().forget();
+                    queue.send(numbered(id)).await;
+                }
+            });
+        }
+        let mut next = Vec::from_iter(0..SENDERS);
+        for _ in 0..FRAMES {
+            let (id, payload) = read_frame(&mut echoes).await.unwrap();
+            let sender = (id % SENDERS) as usize;
+            assert_eq!(std::mem::replace(&mut next[sender], id + SENDERS), id);
+            assert_eq!(payload, numbered(id).parts().next().unwrap()[HEADER_BYTES..]);
+            windows[sender].add_permits(1);
+        }
     }
 }
