@@ -1,10 +1,12 @@
 //! Which voters a replica calls first.
 //!
 //! Every follower gets each entry, and the first to answer make the quorum. But a call costs far more
-//! than its bytes. So in a busy group the *spare* followers, beyond a quorum, get batches.
+//! than its bytes. So in a busy group the *spare* followers, beyond a quorum, get batches. While
+//! commits are prompt without them, they *rest*: their batches are rare, until one commit is slow.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use keyfall_net::Net;
@@ -18,6 +20,13 @@ use crate::{HostConfig, ReplicaId};
 
 /// A follower that has taken this long over a call gives way to the next.
 pub const LATE: Duration = Duration::from_millis(20);
+/// An entry that a spare follower is needed for waits this long at most, which is well under the
+/// stalls that it covers for. A commit that takes no longer is prompt.
+const SPARE_TURN: Duration = Duration::from_millis(10);
+const RESTING_TURN: Duration = Duration::from_millis(250);
+/// So many in a row. However often followers stall, about one write in a hundred at most then
+/// meets a stall while the spares rest (journal/fewer-wake-ups.md).
+const PROMPT_COMMITS_TO_REST: u32 = 32;
 
 pub struct Followers {
     me: ReplicaId,
@@ -25,6 +34,8 @@ pub struct Followers {
     state: Mutex<State>,
     /// Those whose appends may wait. Every change wakes them, and so does `hurry`.
     spares: watch::Sender<BTreeSet<ReplicaId>>,
+    /// Since the last slow one, and no more than it takes to rest.
+    prompt_commits: AtomicU32,
     /// They were offered a snapshot, and have taken neither one nor any entry since.
     pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
     is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
@@ -44,9 +55,9 @@ impl Followers {
     pub fn new(me: ReplicaId, net: Net, config: &HostConfig, members: Arc<Members>) -> Arc<Self> {
         let state =
             Mutex::new(State { members, late: BTreeSet::new(), successor: None, watcher: None });
-        let (spares, awaiting_snapshot) = Default::default();
+        let (spares, prompt_commits, awaiting_snapshot) = Default::default();
         let is_barred = config.is_barred.clone();
-        Arc::new(Self { me, net, state, spares, awaiting_snapshot, is_barred })
+        Arc::new(Self { me, net, state, spares, prompt_commits, awaiting_snapshot, is_barred })
     }
 
     /// Whether it gets heartbeats, but no entries and no snapshot.
@@ -108,6 +119,27 @@ impl Followers {
 
     pub fn turns(&self, follower: ReplicaId) -> Turns {
         Turns { follower, spares: self.spares.subscribe() }
+    }
+
+    /// A spare follower gets one append in each such time.
+    pub fn spare_turn(&self) -> Duration {
+        let do_spares_rest = self.prompt_commits.load(Relaxed) == PROMPT_COMMITS_TO_REST;
+        if do_spares_rest { RESTING_TURN } else { SPARE_TURN }
+    }
+
+    /// Waits for a commit, and ends the spares' rest as soon as it is slow. The cause may be a
+    /// follower, or the leader's own disk.
+    pub async fn watch_commit<T>(&self, commit: impl Future<Output = T>) -> T {
+        let mut commit = std::pin::pin!(commit);
+        if let Ok(outcome) = timeout(SPARE_TURN, &mut commit).await {
+            let one_more = |count| (count < PROMPT_COMMITS_TO_REST).then_some(count + 1);
+            _ = self.prompt_commits.fetch_update(Relaxed, Relaxed, one_more);
+            return outcome;
+        }
+        if self.prompt_commits.swap(0, Relaxed) == PROMPT_COMMITS_TO_REST {
+            self.hurry();
+        }
+        commit.await
     }
 
     /// Runs a call to `follower`, and passes it over as soon as that is late or fails.

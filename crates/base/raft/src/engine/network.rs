@@ -26,8 +26,6 @@ use crate::{Machine, ReplicaId, SnapshotStream, Timing};
 const APPENDS_IN_FLIGHT: usize = 2;
 /// An append this large may have left entries behind, so the next follows at once.
 const LARGE_APPEND_BYTES: u64 = 256 << 10;
-/// A spare follower gets one append in each such time, which is well under the stalls that it covers for.
-const SPARE_TURN: Duration = Duration::from_millis(10);
 /// For calls that wait for the peer's disk.
 const SYNC_TIMEOUT_TICKS: u32 = 100;
 
@@ -50,8 +48,9 @@ pub struct Network {
 impl Network {
     /// The same moments for all of a host's groups, so that they share calls and their followers' syncs.
     fn spare_turn_after(&self, last_append: Instant) -> Instant {
-        let passed = (last_append - self.host_started).as_nanos() % SPARE_TURN.as_nanos();
-        last_append + SPARE_TURN - Duration::from_nanos(passed as u64)
+        let turn = self.followers.spare_turn();
+        let passed = (last_append - self.host_started).as_nanos() % turn.as_nanos();
+        last_append + turn - Duration::from_nanos(passed as u64)
     }
 }
 

@@ -48,6 +48,7 @@ impl Replica {
             ready.map_err(|_| self.not_leader())?;
         }
         self.network.followers.choose();
+        let write = self.network.followers.watch_commit(write);
         let error = tokio::select! {
             biased;
             () = self.stopped.cancelled() => None,

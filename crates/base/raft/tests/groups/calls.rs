@@ -36,6 +36,10 @@ async fn send_requests(group: Group, writes: bool, latencies: Latencies) {
     }
 }
 
+fn calls_sent(cluster: &Cluster) -> u64 {
+    cluster.nets.values().flat_map(|net| net.calls_sent().into_values()).sum()
+}
+
 /// Node 1 leads every group, and a round trip takes 2 ms. Gives the calls a second of all nodes,
 /// and the 99th percentiles of reads and writes.
 async fn measure(share_followers: bool) -> (u64, [Duration; 2]) {
@@ -67,11 +71,9 @@ async fn measure(share_followers: bool) -> (u64, [Duration; 2]) {
         }
     }
     sleep(Duration::from_secs(4)).await;
-    let calls =
-        || cluster.nets.values().flat_map(|net| net.calls_sent().into_values()).sum::<u64>();
-    let before = calls();
+    let before = calls_sent(&cluster);
     seconds(SECONDS).await;
-    let calls = (calls() - before) / SECONDS;
+    let calls = (calls_sent(&cluster) - before) / SECONDS;
     let summary = latencies.map(|latencies| {
         let mut all = latencies.lock().clone();
         all.sort();
@@ -129,6 +131,32 @@ async fn a_write_commits_on_whichever_two_followers_answer_first() {
         let began = Instant::now();
         cluster.group(1).propose("second".into()).await.unwrap();
         assert_eq!(began.elapsed(), Duration::from_millis(2), "{stalled:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn spares_rest_while_commits_are_prompt_and_one_slow_commit_wakes_them() {
+    for stalled in [[2, 3], [2, 4], [3, 5]] {
+        let cluster = Cluster::of(5).await;
+        cluster.network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+        let slowest_of = async |writes| {
+            let mut slowest = Duration::ZERO;
+            for _ in 0..writes {
+                sleep(Duration::from_millis(20)).await;
+                let began = Instant::now();
+                cluster.group(1).propose("w".into()).await.unwrap();
+                slowest = slowest.max(began.elapsed());
+            }
+            slowest.as_millis()
+        };
+        slowest_of(40).await;
+        let before = calls_sent(&cluster);
+        assert_eq!(slowest_of(100).await, 2);
+        let calls = calls_sent(&cluster) - before;
+        assert!(calls < 240, "{calls}");
+        cluster.cut(1, &stalled);
+        assert!(slowest_of(1).await <= 12, "{stalled:?}");
+        assert_eq!(slowest_of(10).await, 2, "{stalled:?}");
     }
 }
 
