@@ -14,6 +14,7 @@ use keyfall_proto::import::{AskS3Listener, S3Listener};
 use keyfall_proto::view::NodeKind;
 use keyfall_store::segments_dir;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::data_dir::Pins;
 use crate::key::HasLeft;
@@ -101,9 +102,13 @@ pub(crate) async fn serve(
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
+    // On this thread, each of its looks would wake a worker as well.
+    let watched = member.clone();
+    let _stalls = AbortOnDropHandle::<()>::new(tokio::spawn(async move {
+        watched.foreground().watch_for_stalls().await
+    }));
     tokio::select! {
         () = shutdown.cancelled() => {}
-        () = member.foreground().watch_for_stalls() => {}
         Err(error) = pins.watch() => return Err(error),
         cause = node.must_restart() => {
             // A restart would take the directory beneath a mount for an empty disk.
