@@ -451,20 +451,21 @@ fn a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it() {
 
 #[test]
 fn the_checks_see_the_lease_of_a_node_that_has_just_thawed_as_the_node_does() {
-    simulate(async {
-        let scene = Scene::of(3).await;
-        let node = &scene.nodes[0];
-        let storage = node.storage().unwrap();
-        let lease = storage.member.view().settings.lease;
-        for (frozen_for, keeps_it) in [(lease / 5, true), (lease, false)] {
+    // Each has its own cluster, since a thaw starts a renewal that would be under way in the next freeze.
+    for (freezes_per_lease, keeps_it) in [(5, true), (1, false)] {
+        simulate(async move {
+            let scene = Scene::of(3).await;
+            let node = &scene.nodes[0];
+            let storage = node.storage().unwrap();
+            let frozen_for = storage.member.view().settings.lease / freezes_per_lease;
             node.freeze(keyfall_sim::world::State::Frozen);
             sleep(frozen_for).await;
             node.thaw();
             let (seen_by_checks, member) = (node.has_lease(), storage.member.clone());
             let seen_by_node = storage.process.run(async move { member.has_lease() }).await;
             assert_eq!((seen_by_checks, seen_by_node), (keeps_it, Some(keeps_it)));
-        }
-    });
+        });
+    }
 }
 
 #[test]
