@@ -57,6 +57,8 @@ They reach the other voters every 100 ms, so that five chains do not make 25 str
 
 Four reach the floor at p99. Five would cost a quarter more CPU and audit for p99.9 alone. `EXTRA_VOTERS` in `key-client/shares.rs` chooses among the last three rows.
 
+On [150 machines](hundred-and-fifty-machines.md), four calls for each read saturated key nodes of four cores. Reads now go together once two are waiting.
+
 ## CPU and bytes
 
 `audited_reads`: five voters of four threads and 150 callers in one process, with TLS and real syncs. **It is a development build on a machine with up to five times more work than cores.**

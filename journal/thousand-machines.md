@@ -1,8 +1,27 @@
-# Service on 995 machines
+# Service on 495 machines, in place of 995
 
 **The question that one machine cannot answer.** On 995 one-core machines, 59% of requests once failed. [Relays](relays.md) remove the cause in a model that has no chunks, keys, leases, handshakes or tunnels.
-Do 995 real machines carry the whole reference load from a young bucket, with garbage collection, through a job in which five nodes and control's leader are killed? The collapse did not show on 300 machines, so no smaller cluster can tell.
+Do 995 real machines carry the whole reference load from a young bucket, with garbage collection, through a job in which five nodes and control's leader are killed? The collapse did not show on 300 machines.
 
-Thirty one-core machines rehearse the scripts first, since relays begin at 25 nodes.
+**No cluster of over 500 machines was available, so that question is still open.** What follows is on 495 one-core storage machines and five key nodes of eight cores, with 198,000 objects, 3,000 tenants and a `delete_grace` of 20 s.
+Half the reference load gives each machine what it would have among 995. The new build is 0daa7779. Neither build had link-time optimisation. Rows are single runs, in the order of time. Pairs are reads, writes, in ms. No answer was wrong.
 
-**Only 500 machines were to be had.** So the question became: on 495 one-core machines, does 8b37ca8 fail under the whole reference load, and does today's code serve it on the same set?
+| Build, share of the reference load | Failed at live nodes | p50 | p99 | Busy and stolen share of the core | Calls a second, a node |
+|---|---|---|---|---|---|
+| New, all of it for 100 s, with the job and the kills | **60%** | 6 s before the job | | 0.72, 0.25 | 490 to 780 |
+| New, half, 40 s | 0 | 17, 20 | 369, 492; in the last 10 s 217, 287 | 0.47, 0.04 | 255 |
+| That, through a job of 41 s and the kills | 0 | 17, 22 | 369, 459 | 0.52, 0.05 | 275 |
+| New, half, all machines overwrite the same hot keys | 0 | 17, 22 | 287, 418 | 0.49, 0.04 | 261 |
+| New, 68% | 0 | 32, 32 | 770, 1,049 | 0.59, 0.07 | 338 |
+| The floor, half, three phases | 0 | 12, 13 | 200 to 220, 160 to 180 | 0.25, 0.04 | 170 |
+| 8b37ca8, half, 30 s from a young bucket | 0 | 26, 22 | 1,442, 1,278; in the last 10 s 319, 393 | 0.40, 0.05 | 190 |
+| 8b37ca8, all of it for 25 s | 16% | 1 s | | 0.68, 0.17 | 470 |
+
+- **At 995 machines' load for each, nothing failed.** But the first run had already split the bucket into 185 ranges, so the new build's start is not comparable with 8b37ca8's. And 8b37ca8 served that load too, so this does not show that relays cure the collapse.
+- p99 through the job was 1.8 times the floor's for reads and 2.7 times for writes. The aim is 1.5.
+- **The whole load is a little more than these cores can do, and both builds collapsed.** By the end the new one served a sixth of it. That led to [the limit on a congested cluster](congestion.md). The cluster was sound again within a minute of the load's end, and the job ended.
+- Over 20 nodes were marked as limping at half the load. Each change of a mark goes to every node, which made up to eight view polls a second on each.
+
+**Wrong guess:** under the overload 2,523 groups showed as degraded and 700 moved, and I took that for sound nodes being called sick. None was. The groups had missed third copies, and the moves were relief of stragglers, which now waits out an overload.
+
+The run cost 177 core-hours.
