@@ -18,7 +18,7 @@ use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
-use crate::volumes::{Age, VolumeKind, Volumes, check_cluster};
+use crate::volumes::{VolumeKind, Volumes, check_cluster};
 use crate::voters::{Addresses, KnownVoters};
 
 #[derive(Clone)]
@@ -148,10 +148,11 @@ impl Applicant {
     }
 
     /// If [`Member::check_stamp`] may fail, has the registration itself void this node's reports.
-    /// So no key is destroyed on their word while the node waits for the volume.
+    /// So no key is destroyed on their word while the node waits for the volume. If this start is a
+    /// new incarnation, which waits for none, control lists the volume as outstanding.
     pub async fn look_at_stamp(&mut self, kind: VolumeKind) {
         // A stamp that does not read now may do so at that check.
-        self.suspects_folder |= self.volumes().run(move |it| it.age_of(kind)).await != Age::Current;
+        self.suspects_folder |= !self.volumes().run(move |it| it.is_as_last_noted(kind)).await;
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but

@@ -81,6 +81,40 @@ async fn each_outstanding_disk_gets_an_addendum_from_its_own_erasure_or_an_admin
     assert_says(cluster.try_run("evidence verify saved --ca ca.pem"), 1, &["addendum-1-3.json"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_says_nothing_of_a_volume_that_was_missing_or_old() {
+    let cluster = Cluster::up(6);
+    let nodes = cluster.storage_nodes().split_off(3);
+    let old = nodes[0].dir().join("old");
+    cluster.dev("stop storage-4");
+    keyfall_testing::copy_dir(&nodes[0].data_dir.join("segments"), &old);
+    cluster.dev("start storage-4");
+    cluster.wait_until_settled();
+    fill(&cluster.tenant("acme")[0]).await;
+    cluster.run("tenant create beta");
+    for (node, folder) in nodes.iter().zip(["segments", "segments", "catalog"]) {
+        cluster.dev(&format!("stop {}", node.name));
+        cluster.run(&format!("node evict {} --wait --yes", node.name));
+        fs::rename(node.data_dir.join(folder), node.dir().join("real")).unwrap();
+        fs::create_dir(node.data_dir.join(folder)).unwrap();
+    }
+    fs::rename(old, nodes[0].data_dir.join("segments")).unwrap();
+    cluster.run("reprotect acme --yes");
+
+    nodes.iter().for_each(|node| _ = cluster.dev(&format!("start {}", node.name)));
+    eventually("the erasures", || {
+        let entries = cluster.json_lines("audit list").into_iter();
+        (entries.filter(|it| it["action"] == "disk-erased").count() >= 3).then_some(())
+    });
+    cluster.run("reprotect beta --yes");
+    let later = cluster.json("certificate show beta");
+    let listed = later["disks_outstanding"].as_array().unwrap().iter().map(|it| &it["node"]);
+    assert_eq!(
+        json!([accounted_for(&cluster), Vec::from_iter(listed)]),
+        json!([0, ["storage-4", "storage-5", "storage-6"]])
+    );
+}
+
 #[test]
 fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() {
     let cluster = Cluster::up_with("--nodes 3 --key-nodes 5");

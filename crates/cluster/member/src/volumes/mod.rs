@@ -28,7 +28,6 @@ pub(crate) use self::cluster_check::check_cluster;
 pub use self::ownership::is_about_a_stranger;
 use self::root::RootFile;
 pub(crate) use self::stamping::StampedVolume;
-pub(crate) use self::stamps::Age;
 pub use self::stamps::KeysVolume;
 pub use self::superblock::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind};
 

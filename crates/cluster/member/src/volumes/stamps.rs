@@ -92,11 +92,20 @@ impl Volumes {
 
     /// Blocks.
     pub(crate) fn age_of(&self, kind: VolumeKind) -> Age {
-        let (data_dir, incarnation) = (&*self.0.data_dir, self.incarnation_of(kind));
+        let incarnation = self.incarnation_of(kind);
         // A new incarnation relies on nothing that the volume should have.
         let note = self.note_of(kind).filter(|note| note.stamp.incarnation == incarnation);
-        let Some(note) = note else { return Age::Current };
-        let prefix = format!("{}/", kind.path(incarnation));
+        note.map_or(Age::Current, |note| self.age_by(note, kind))
+    }
+
+    /// Whether it is the volume that was last stamped, as it was then, in whichever incarnation. Blocks.
+    pub(crate) fn is_as_last_noted(&self, kind: VolumeKind) -> bool {
+        self.note_of(kind).is_none_or(|note| self.age_by(note, kind) == Age::Current)
+    }
+
+    fn age_by(&self, note: Note, kind: VolumeKind) -> Age {
+        let data_dir = &*self.0.data_dir;
+        let prefix = format!("{}/", kind.path(note.stamp.incarnation));
         let file = data_dir.file_id(&format!("{prefix}{SUPERBLOCK_FILE}"));
         note.judge(self.read_stamp(data_dir, &prefix), file)
     }

@@ -6,7 +6,7 @@ use keyfall_proto::standing::Work;
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Start};
 use tokio::time::{sleep, timeout};
 
-use super::stamps::Stamper;
+use super::stamps::{Age, Stamper};
 use super::*;
 use crate::Member;
 use crate::member::Shared;
@@ -267,6 +267,19 @@ fn an_old_or_empty_volume_is_behind_even_if_the_disk_is_full() {
                 mount(&disk, &path, &source, from);
                 assert_eq!(open(&disk).age_of(kind), Age::Behind);
             }
+        }
+    }
+}
+
+#[test]
+fn a_start_that_ended_before_its_first_stamp_does_not_excuse_a_missing_volume() {
+    for (format, ..) in FORMATS {
+        for kind in [VolumeKind::Segments, VolumeKind::CatalogLog] {
+            let (disk, volumes) = started(format);
+            volumes.register(NODE, DiskMark { incarnation: Incarnation(2), ..FIRST }).unwrap();
+            assert!(open(&disk).is_as_last_noted(kind));
+            mount(&disk, &kind.path(Incarnation::FIRST), &MemoryDisk::new(0), "");
+            assert!(!open(&disk).is_as_last_noted(kind));
         }
     }
 }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{About, CLUSTER_ACTOR, Reason, State, invalid};
 
 const FORMER_DISKS_KEPT: usize = 64;
-/// No disk has this number, so it stands for the folders of keys that a key node has had.
-const KEYS_FOLDERS: Incarnation = Incarnation(0);
+/// No disk has this number, so it stands for the folders that a node's disks have gone on without.
+const FORMER_FOLDERS: Incarnation = Incarnation(0);
 /// More renewals than any start makes.
 const COUNTERS_PER_START: u64 = 1 << 32;
 
@@ -46,7 +46,8 @@ impl FormerDisks {
     /// Whether `present` may only be a substitute for the disk that it displaced, as a directory does
     /// for a missing mount.
     pub(super) fn awaits_one_before(&self, present: Incarnation) -> bool {
-        let displaced = self.disks.iter().max_by_key(|(_, disk)| disk.left);
+        let disks = self.disks.iter().filter(|(id, _)| **id != FORMER_FOLDERS);
+        let displaced = disks.max_by_key(|(_, disk)| disk.left);
         displaced.is_some_and(|(incarnation, disk)| disk.may_resume && *incarnation < present)
     }
 
@@ -70,11 +71,18 @@ impl FormerDisks {
         self.forbid_resuming();
     }
 
+    fn note_folder(&mut self, left: Revision) {
+        let left = self.disks.get(&FORMER_FOLDERS).map_or(left, |known| known.left.max(left));
+        let folder = FormerDisk { counter: DiskCounter(0), left, may_resume: false };
+        self.disks.insert(FORMER_FOLDERS, folder);
+    }
+
     /// Notes that `found` is in the place of `present`. Returns the incarnation that it resumes.
     fn swap(
         &mut self,
         present: Option<(Incarnation, FormerDisk)>,
         found: Option<DiskMark>,
+        may_lack_folder: bool,
     ) -> Option<Incarnation> {
         self.highest = self.highest.max(present.map(|(id, _)| id).unwrap_or_default());
         self.disks.extend(present);
@@ -84,8 +92,12 @@ impl FormerDisks {
         }
         let mark = found?;
         let resumes = self.would_resume(mark);
-        self.disks.get(&mark.incarnation).filter(|disk| mark.counter >= disk.counter)?;
+        let left = self.disks.get(&mark.incarnation).filter(|it| mark.counter >= it.counter)?.left;
         self.disks.remove(&mark.incarnation);
+        // A disk that resumes checks its folders itself. A new incarnation takes whichever are there.
+        if may_lack_folder && !resumes {
+            self.note_folder(left);
+        }
         resumes.then_some(mark.incarnation)
     }
 }
@@ -213,8 +225,7 @@ impl State {
             return invalid("that is no key node");
         };
         let (detail, left) = (format!("{}, its folder of keys", node.name), self.next_revision());
-        let folder = FormerDisk { counter: DiskCounter(0), left, may_resume: false };
-        self.nodes[&id].former_disks.disks.insert(KEYS_FOLDERS, folder);
+        self.nodes[&id].former_disks.note_folder(left);
         self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
         Ok(())
     }
@@ -244,7 +255,13 @@ impl State {
 
     /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten
     /// nothing. Its copies count again only once they are level, as another disk took writes meanwhile.
-    pub(super) fn change_disk(&mut self, id: NodeId, disk: Option<DiskMark>) {
+    pub(super) fn change_disk(
+        &mut self,
+        id: NodeId,
+        disk: Option<DiskMark>,
+        suspects_folder: bool,
+    ) {
+        let may_lack_folder = suspects_folder && self.format() >= FormatVersion::V5;
         let (revision, remembers) = (self.next_revision(), self.format() >= FormatVersion::V2);
         let was_abandoned = self.view.is_abandoned(id);
         self.change_condition(id, |condition| condition.abandoned = false);
@@ -255,7 +272,7 @@ impl State {
             let may_resume = is_member && !was_abandoned;
             let present = FormerDisk { counter: record.counter, left: revision, may_resume };
             let present = (node.start > Start(0)).then_some((node.incarnation, present));
-            resumed = record.former_disks.swap(present, disk);
+            resumed = record.former_disks.swap(present, disk, may_lack_folder);
             record.refilling_since = self.uptime;
         } else {
             record.disk_replaced = disk.map_or(Some(revision), |_| record.disk_replaced);

@@ -147,7 +147,7 @@ impl State {
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
         }
         if !self.is_same_disk(id, disk) {
-            self.change_disk(id, disk);
+            self.change_disk(id, disk, suspects_folder);
         } else if suspects_folder {
             self.distrust_folder(id);
         }

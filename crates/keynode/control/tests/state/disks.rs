@@ -252,3 +252,29 @@ fn a_key_report_from_a_revision_that_control_has_not_reached_is_ignored() {
         assert_eq!(world.state.nodes[&NodeId(1)].keys.erased, reached);
     }
 }
+
+#[test]
+fn a_disk_that_starts_anew_without_a_folder_stays_outstanding() {
+    let evict: fn(&mut World) = |world| {
+        world.kill(11);
+        world.change_node(11, NodeChange::Evict).unwrap();
+        world.finish_departures();
+    };
+    let damage: fn(&mut World) = |world| world.disks.get_mut(&11).unwrap().trusted = false;
+    for (cause, suspects_folder) in [(evict, false), (damage, false), (damage, true), (evict, true)]
+    {
+        let mut world = World::new(5);
+        cause(&mut world);
+        let request = Register { suspects_folder, ..world.registration(11) };
+        let Ok(Outcome::Registered(answer)) = world.apply(Command::Register(NodeId(11), request))
+        else {
+            panic!("refused");
+        };
+        world.disks.insert(11, answer.disk);
+        let incarnation = world.start(11).disk.incarnation;
+        world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
+        world.refill(11);
+        assert_eq!(outstanding_after_a_job(&mut world).len(), usize::from(suspects_folder));
+        assert_eq!(outstanding_after_a_job(&mut world).len(), 0, "a later key");
+    }
+}
