@@ -1,5 +1,24 @@
 # The fault run's results
 
+## With several disks, on 55001fd0 and e646a470
+
+The dev profile, at 400 requests a second beside other work, with `--disks 3`. **Eleven of twelve passed.**
+
+| Faults | Seed | Count | Jobs | Checked operations |
+|---|---|---|---|---|
+| Every family | 207231, 37343 | 15 | 24 | 259,429 |
+| Pulled, empty, old, wrong and full disks | 303102, 308467 | 73 | 26 | 218,351 |
+| Sick disks | 451896, 868303, 534854 | 23 | 48 | 467,661 |
+| Drains and commands | 597116 | 9 | 14 | 122,060 |
+| Power cuts and restarts | 954336 | 37 | 16 | 80,699 |
+| Every family, with `--backups` | 967594 | 15 | 23 | 129,588 |
+| `missing-mounts` | 589368 | 4 | 11 | 67,300 |
+| Mounts and evictions: **failed** | 120781 | 14 | 14 | 138,166 |
+
+In the one that failed, five nodes each started once without one disk. Three of the real disks were then refused for good, as [beside two stand-ins](bugs/two-stand-in-disks.md). An object stayed unreadable, and two jobs waited.
+
+Two earlier rounds failed on a check that was wrong: it did not know that a gap in the access log names its gateway `storage-1/0`.
+
 ## On e10d110
 
 Later commits change only tests and text. An optimised build without LTO, each round with a fresh seed, at 600 requests a second beside other work. **Four of five passed.**
