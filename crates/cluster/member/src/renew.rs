@@ -146,8 +146,10 @@ impl Shared {
                 least_time,
                 sweep_bytes_per_s,
                 most_at_work,
+                needs_no_curbs,
             } => {
                 *self.most_at_work.lock() = most_at_work;
+                *self.needs_no_curbs.lock() = needs_no_curbs;
                 self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
                 let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
@@ -212,7 +214,8 @@ impl Shared {
 
     fn current_load(&self) -> NodeLoad {
         let activity = std::mem::take(&mut self.load.lock().activity);
-        let mut load = NodeLoad { activity, ..self.load.lock().clone() };
+        let was_crowded = std::mem::take(&mut self.load.lock().was_crowded);
+        let mut load = NodeLoad { activity, was_crowded, ..self.load.lock().clone() };
         load.time = Timestamp::now();
         load.wrong_clock = self.trouble(Work::Clock);
         let window = Duration::from_secs(3);

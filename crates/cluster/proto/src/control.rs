@@ -325,6 +325,9 @@ pub struct NodeLoad {
     /// How much longer than it must the median probe of its peers took, in the last second.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub queueing_ms: Option<u32>,
+    /// Its gateway has had a crowd of requests since its last renewal.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub was_crowded: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub backup: Option<crate::operator::KeptBackup>,
 }

@@ -179,6 +179,9 @@ pub enum Grant {
         /// The most requests that its gateway may work on, while the cluster is congested.
         #[serde(default, with = "keyfall_types::since_v5")]
         most_at_work: Option<u32>,
+        /// Too few gateways are crowded to slow the cluster, so a curb would help nobody.
+        #[serde(default, with = "keyfall_types::since_v5")]
+        needs_no_curbs: bool,
     },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,

@@ -80,10 +80,10 @@ impl Curb {
     }
 
     /// How many requests the tenant may hold, if it is curbed.
-    pub fn most_held(&mut self, load: &Load, has_company: bool) -> Option<u64> {
+    pub fn most_held(&mut self, load: &Load, may_curb: bool) -> Option<u64> {
         let earlier = if let Phase::Calm = self.phase { 0 } else { self.most_demand };
         self.most_demand = earlier.max(load.demand());
-        let next = if has_company { self.next_phase(load) } else { Phase::Calm };
+        let next = if may_curb { self.next_phase(load) } else { Phase::Calm };
         // The queue's own time and the time without it are each measured apart.
         match (std::mem::replace(&mut self.phase, next), next) {
             (Phase::Calm | Phase::Excused { .. }, Phase::Draining { .. }) => {

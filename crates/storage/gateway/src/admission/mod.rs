@@ -187,6 +187,7 @@ struct Loads {
     forget_tenants_at: u64,
     /// From control, while the cluster is congested. Stalled requests then count too.
     most_at_work: Option<u32>,
+    needs_no_curbs: bool,
 }
 
 impl Loads {
@@ -231,8 +232,13 @@ impl Gate {
         Arc::new(Self { budget, most_requests, opened, loads: Mutex::default() })
     }
 
-    pub fn set_most_at_work(&self, most: Option<u32>) {
-        self.loads.lock().most_at_work = most;
+    pub fn follow_control(&self, most_at_work: Option<u32>, needs_no_curbs: bool) {
+        let loads = &mut *self.loads.lock();
+        (loads.most_at_work, loads.needs_no_curbs) = (most_at_work, needs_no_curbs);
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.loads.lock().all.is_crowded()
     }
 
     /// Changes the gateway's load and the tenant's alike. `work` is that of a request that has ended.
@@ -242,12 +248,13 @@ impl Gate {
         let now = (self.opened.elapsed().as_millis() / TICK.as_millis()) as u64;
         loads.advance_to(now);
         change(&mut loads.all);
-        let (most_held, has_company) = (loads.most_held(), loads.tenants.len() > 1);
+        let most_held = loads.most_held();
+        let may_curb = loads.tenants.len() > 1 && !loads.needs_no_curbs;
         let (its, curb) = loads.tenants.entry(tenant).or_default();
         its.advance_to(now);
         change(its);
         work.inspect(|work| curb.note_work(*work));
-        let cap = curb.most_held(its, has_company);
+        let cap = curb.most_held(its, may_curb);
         if curb.explains_backlog(now) {
             loads.all.ticks_of_work = 0.0;
         }

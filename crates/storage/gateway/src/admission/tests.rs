@@ -136,7 +136,7 @@ async fn requests_that_wait_for_their_clients_keep_nobody_out() {
 #[tokio::test(start_paused = true)]
 async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_clients_do_not() {
     let gate = Gate::new(2048);
-    gate.set_most_at_work(Some(4));
+    gate.follow_control(Some(4), false);
     let mut passes = join_all((0..4).map(|_| async { gate.admit(GREEDY).await.unwrap() })).await;
     assert!(gate.admit(GREEDY).await.is_err());
     let began = Instant::now();
@@ -144,7 +144,7 @@ async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_client
     assert!(gate.admit(QUIET).await.is_ok());
     passes[0].set_working(false);
     passes.push(gate.admit(GREEDY).await.unwrap());
-    gate.set_most_at_work(None);
+    gate.follow_control(None, false);
     assert!(gate.admit(GREEDY).await.is_ok());
 }
 
@@ -314,4 +314,16 @@ async fn a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary() {
         longest_waits.push(p99(waits));
     }
     assert!(longest_waits.iter().all(|wait| *wait < ms(10)), "{longest_waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_curbed_while_control_sees_no_surge() {
+    let rate = async |needs_no_curbs| {
+        let site = Site::new(1, |_| ms(30));
+        site.gates[0].follow_control(None, needs_no_curbs);
+        tokio::join!(site.rate_of_clients(100, 5), site.steady(QUIET, 5, 5)).0
+    };
+    let alone = Site::new(1, |_| ms(30)).rate_of_clients(100, 5).await;
+    let (curbed, free) = (rate(false).await, rate(true).await);
+    assert!(curbed < alone * 9 / 10 && free > alone * 9 / 10, "{curbed}, {free} of {alone}");
 }

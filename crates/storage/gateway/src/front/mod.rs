@@ -172,7 +172,10 @@ impl Front {
             (state.throttle, state.waited_for_client) = (throttle, began.elapsed());
         }
         self.member.scheduler().note_client();
-        self.gate.set_most_at_work(self.member.most_at_work());
+        self.gate.follow_control(self.member.most_at_work(), self.member.needs_no_curbs());
+        if self.gate.is_crowded() {
+            self.member.note_crowd();
+        }
         let pass =
             self.backend.replicas.stages().time("admission", pin!(self.gate.admit(tenant))).await?;
         exchange.lock().pass = Some(pass);
