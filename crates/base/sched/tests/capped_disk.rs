@@ -190,7 +190,8 @@ async fn rule_12_each_class_keeps_its_least_share_however_slow_clients_are() {
 #[tokio::test(start_paused = true)]
 async fn rule_12_beside_clients_a_rebuild_keeps_to_its_ceiling_however_quick_the_disk_is() {
     let shares = shares(&Scheduler::default(), &[Class::Rebuild], Duration::ZERO).await;
-    assert!((60..=65).contains(&shares[0]), "{shares:?}");
+    let ceiling = 32 * std::thread::available_parallelism().unwrap().get().clamp(2, 4) as u64;
+    assert!((ceiling - 4..=ceiling + 1).contains(&shares[0]), "{shares:?}");
 }
 
 #[tokio::test(start_paused = true)]
