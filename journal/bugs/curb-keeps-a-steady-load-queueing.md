@@ -8,6 +8,9 @@ So the backlog neither grew enough to lift the curb, nor cleared. And the curb e
 
 **Fix.** A curb allows eight requests until they have been quick for a second, which clears such a backlog. It ends after a second without a crowd.
 
+That was not enough on machines: one gateway had too long a backlog to clear in a second, and kept it for over a minute. A gateway cannot tell that from a surge, but control can, since a surge that slows a large cluster crowds many gateways.
+So from 25 storage nodes, nobody is curbed unless a quarter of the gateways are crowded. The queues were then gone. A real surge in such a cluster is curbed a second or two later, which was not measured.
+
 | Tried in the model | Result |
 |---|---|
 | Lower the margin by one each tick, from 13 | This ran on the second set of machines. But a surge then slows 26 of the others' requests, where its test allows 11 |
@@ -17,4 +20,4 @@ So the backlog neither grew enough to lift the curb, nor cleared. And the curb e
 
 **Test.** `a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary` had queues of 221 ms to 1 s in four of its 32 runs before the fix. The earlier tests sent requests of equal length at even times, and missed it.
 
-**Still open.** With requests of 30 ms on average, one of six runs of that model still kept a queue of 272 ms. The test goes up to 20 ms.
+**Still open** in smaller clusters. With requests of 30 ms on average, one of six runs of that model still kept a queue of 272 ms. The test goes up to 20 ms.
