@@ -144,12 +144,29 @@ pub async fn steer(cluster: &Cluster, steer: Steer) -> ControlResult<()> {
 }
 
 pub async fn change_node(cluster: &Cluster, node: NodeId, change: NodeChange) -> ControlResult<()> {
-    let mut name = cluster.node(node).name();
-    // That name of disk 0 means the whole node.
-    if cluster.shape().disks > 1 && rand::random() {
+    let names_the_disk = cluster.shape().disks > 1 && rand::random();
+    change_by_name(cluster, node, names_the_disk, change).await
+}
+
+/// Unless it `names_the_disk`, an order for disk 0 means the whole node.
+async fn change_by_name(
+    cluster: &Cluster,
+    node: NodeId,
+    names_the_disk: bool,
+    change: NodeChange,
+) -> ControlResult<()> {
+    let (order, mut name) = (order(), cluster.node(node).name());
+    if names_the_disk {
         name = cluster.control.view().nodes.get(&node).map_or(name, |it| it.name.clone());
     }
-    ask(cluster, ChangeNode { order: order(), node: name, change }).await?;
+    let order_id = order.id;
+    if change != NodeChange::Resume {
+        let is_meant = |id: &NodeId| *id == node || !names_the_disk && id.node() == node;
+        let meant = cluster.nodes().iter().map(|it| it.id).filter(is_meant).collect();
+        cluster.unconfirmed_orders.lock().insert(order_id, meant);
+    }
+    ask(cluster, ChangeNode { order, node: name, change }).await?;
+    cluster.unconfirmed_orders.lock().remove(&order_id);
     cluster.trace.note("order-to-node", (node, change));
     Ok(())
 }
@@ -295,20 +312,31 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
     }
 }
 
-/// Whether an order sent the node away, and not the cluster by itself.
-pub(crate) fn is_sent_away(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.state().nodes.get(&node).is_some_and(|record| record.stays_out)
+/// Whether an order that failed or got no answer has sent the node away after all.
+pub(crate) fn is_sent_away_late(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.unconfirmed_orders.lock().values().any(|meant| meant.contains(&node))
+        && cluster.state().nodes.get(&node).is_some_and(|record| record.stays_out)
 }
 
-pub(crate) async fn resume_nodes(cluster: Arc<Cluster>, is_meant: fn(&Cluster, NodeId) -> bool) {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Resume {
+    All,
+    /// Each by its disk's exact name, so that no eviction of another disk is undone.
+    SentAwayLate,
+}
+
+pub(crate) async fn resume_nodes(cluster: Arc<Cluster>, which: Resume) {
     loop {
         let view = cluster.control.view();
         for (id, node) in &view.nodes {
             if node.kind == NodeKind::Storage
                 && node.membership != keyfall_proto::view::Membership::Member
-                && is_meant(&cluster, *id)
             {
-                _ = change_node(&cluster, *id, NodeChange::Resume).await;
+                if which == Resume::All {
+                    _ = change_node(&cluster, *id, NodeChange::Resume).await;
+                } else if is_sent_away_late(&cluster, *id) {
+                    _ = change_by_name(&cluster, *id, true, NodeChange::Resume).await;
+                }
             }
         }
         sleep(Duration::from_secs(2)).await;

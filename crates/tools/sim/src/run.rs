@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, PLAIN_BUCKET, Shape};
+use crate::operator::Resume;
 use crate::{nemesis, one_of, operator, oracle, random_ms};
 
 /// A lost call to control takes two minutes to time out, and garbage may wait for a whole scrub.
@@ -62,7 +63,7 @@ pub async fn run() -> Report {
     cluster.trace.note("heal", ());
     nemesis::heal(&cluster);
     actors.spawn(operator::wind_down(cluster.clone()));
-    let resuming = actors.spawn(operator::resume_nodes(cluster.clone(), |_, _| true));
+    let resuming = actors.spawn(operator::resume_nodes(cluster.clone(), Resume::All));
     actors.spawn(follow_the_runbook(cluster.clone()));
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
     if cluster.state().directory.range_count() > first_ranges {
@@ -79,13 +80,13 @@ pub async fn run() -> Report {
     // The job must end unaided, and an operator who resumed each node would undo its evictions.
     // But an order that got no answer may still apply, and is no fault of the cluster's.
     resuming.abort();
-    actors.spawn(operator::resume_nodes(cluster.clone(), operator::is_sent_away));
+    actors.spawn(operator::resume_nodes(cluster.clone(), Resume::SentAwayLate));
     let has_had_a_job = match rand::random_range(0..8) {
         0..4 => nemesis::outlast_an_outage(&cluster, tenant, TIME_TO_COME_TO_REST).await,
         4..7 => nemesis::outlast_a_defect(&cluster, tenant, TIME_TO_COME_TO_REST).await,
         _ => false,
     };
-    actors.spawn(operator::resume_nodes(cluster.clone(), |_, _| true));
+    actors.spawn(operator::resume_nodes(cluster.clone(), Resume::All));
     if !has_had_a_job {
         operator::reprotect(&cluster, tenant).await.expect("P6: a cluster at rest takes an order");
     }

@@ -15,9 +15,16 @@ fn every_promise_holds_for_the_first_seeds() {
     assert!(text.lines().last().unwrap().starts_with("seeds 0..64: 64 passed, 0 failed"));
     // Any change to the code draws other faults, and 64 seeds meet the rarest only a few times.
     let mut further = (64..256).step_by(32).map(|first| format!("{first}..{}", first + 32));
-    for event in
-        ["destroyed", "revoke-during-job", "move", "group-split", "empty-disk", "old-disk", "rot"]
-    {
+    for event in [
+        "destroyed",
+        "revoke-during-job",
+        "move",
+        "group-split",
+        "empty-disk",
+        "old-disk",
+        "rot",
+        "several-disks",
+    ] {
         while !text.contains(&format!(" {event}=")) {
             let seeds = further.next().unwrap_or_else(|| panic!("no seed met {event}: {text}"));
             text += &sim(&["--seeds", &seeds]);

@@ -32,3 +32,21 @@ pub fn lines(latency: &JobLatency) -> Vec<String> {
     }
     lines
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_types::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn a_job_during_which_clients_only_read_has_no_figure_for_writes() {
+        let until = Timestamp(0);
+        let worst_read = Some(WorstWindow { p99_us: 1500, until });
+        let latency = JobLatency { worst_read, measured_s: 10, ..JobLatency::default() };
+        let said = format!(
+            "Clients' p99 in the worst ten seconds: reads 1.5 ms (until {until}), no writes."
+        );
+        assert_eq!(lines(&latency), [said]);
+    }
+}

@@ -174,7 +174,6 @@ impl Cluster {
             .collect()
     }
 
-    /// The state of each of the tenant's key versions, from the first.
     /// The advice of each problem or warning of this kind in `keyfall status`.
     pub fn problems(&self, kind: &str) -> Vec<String> {
         let said = self.command("status --json").output().unwrap().stdout;
@@ -184,6 +183,7 @@ impl Cluster {
         all.filter(|problem| problem["kind"] == kind).map(|it| it["advice"].to_string()).collect()
     }
 
+    /// The state of each of the tenant's key versions, from the first.
     pub fn key_states(&self, tenant: &str) -> Vec<String> {
         let keys = self.json(&format!("key list {tenant}"));
         keys.as_array().unwrap().iter().map(|key| key["state"].as_str().unwrap().into()).collect()

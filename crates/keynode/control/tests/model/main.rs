@@ -383,6 +383,7 @@ fn no_order_of_events_breaks_a_proof() {
     assert!(broken.is_empty(), "{broken:?}");
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
     assert!(seen.contains("fill from the last source") && seen.contains("split in a move"));
+    assert!(seen.contains("source passed over"), "the search met only {seen:?}");
     assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
 }
 

@@ -212,6 +212,8 @@ impl World<'_> {
         }
         task.withheld.retain(|_, chunks| chunks.iter().all(|n| self.has(me, *n)));
         task.sources.exhausted = task.withheld.into_keys().collect();
+        let would_wait = duty::judge_fill(&task.group, &task.sources) == Fill::Unfinished;
+        task.sources.is_overdue = self.chance(0.5);
         let in_doubt = match duty::judge_fill(&task.group, &task.sources) {
             _ if self.flag("no-majority-of-sources") && !task.sources.copied.is_empty() => false,
             Fill::Unfinished => return None,
@@ -219,6 +221,9 @@ impl World<'_> {
         };
         let incarnation = self.process(me)?.incarnation;
         self.seen.insert("fill");
+        if would_wait && in_doubt {
+            self.seen.insert("source passed over");
+        }
         if !duty::covers_every_write(&task.group, &task.sources.copied) {
             self.seen.insert("fill from the last source");
         }

@@ -32,6 +32,12 @@ fn after_twentyfold_growth_no_node_has_a_tenth_more_old_data_than_the_mean() {
 }
 
 #[test]
+fn no_partner_of_one_of_150_founders_sends_over_a_tenth_of_its_rebuild() {
+    let figures = figures(&World::new(150), 150);
+    assert!(figures.rebuild_parts[1] <= 0.10, "{figures:?}");
+}
+
+#[test]
 fn eight_of_150_nodes_seldom_include_a_whole_group_even_after_replacements() {
     let mut world = World::new(150);
     for lost in 11..21 {

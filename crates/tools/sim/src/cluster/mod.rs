@@ -25,7 +25,7 @@ pub use self::moments::{Lag, Moment, Moments};
 pub use self::node::{CHUNK_BYTES, Crash, Node, ROOT_KEY, Started, Storage};
 use crate::clients::History;
 use crate::operator::{self, Tenant};
-use crate::oracle::{Excuses, Fences, Keys, Notes, Scans};
+use crate::oracle::{Excuses, Fences, Keys, Moves, Notes, Scans};
 use crate::trace::Trace;
 
 /// One for overwrites and deletes, and one for versions and holds.
@@ -87,8 +87,9 @@ pub struct Cluster {
     /// Groups that were moving while fewer than two members were up or supplied copies, or one had
     /// gone back by a moment. Each may have left a chunk, until it neither moves nor is in doubt.
     pub moved_from_few: Mutex<BTreeSet<GroupId>>,
-    /// When each running move began, in the story's time.
-    pub moves_begun: Mutex<BTreeMap<GroupId, Duration>>,
+    pub moves: Moves,
+    /// By its id, whom each drain or eviction names that has not succeeded. It may still apply.
+    pub unconfirmed_orders: Mutex<BTreeMap<u64, Vec<NodeId>>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
     genesis: Genesis,
@@ -143,7 +144,8 @@ impl Cluster {
             failed_readers,
             left_behind: Mutex::default(),
             moved_from_few: Mutex::default(),
-            moves_begun: Mutex::default(),
+            moves: Moves::default(),
+            unconfirmed_orders: Mutex::default(),
             other_drives: OnceLock::new(),
             zones: shape.zones,
             disks: shape.disks,

@@ -82,6 +82,7 @@ struct Life {
     found: Option<MemoryDisk>,
     clock_has_stopped: bool,
     held_up_until: Duration,
+    faulty_until: Duration,
 }
 
 struct Running {
@@ -224,6 +225,8 @@ impl Node {
             return;
         }
         cluster.trace.note("start", self.id);
+        // It was down until now.
+        self.note_fault(Duration::ZERO);
         let process =
             Process::start(tracing::error_span!("node", id = %self.id), self.wall.clone());
         cluster.network.place(self.id, process.handle().clone());
@@ -308,6 +311,18 @@ impl Node {
 
     pub(super) fn note_hold_up(&self) {
         self.life.lock().held_up_until = world::elapsed();
+    }
+
+    pub fn note_fault(&self, lasting: Duration) {
+        let mut life = self.life.lock();
+        life.faulty_until = life.faulty_until.max(world::elapsed() + lasting);
+    }
+
+    /// Whether it has been down or frozen since then, or its disk slow or failing.
+    pub fn had_a_fault_since(&self, since: Duration) -> bool {
+        let runs = self.process().is_some_and(|(process, _)| process.state() == State::Running);
+        let life = self.life.lock();
+        !runs || life.faulty_until.max(life.held_up_until) >= since
     }
 
     /// When it was last thawed, or waited long for its disk. `None` if its clock has ever stopped.

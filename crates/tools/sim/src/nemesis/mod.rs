@@ -22,10 +22,11 @@ use crate::cluster::{Cluster, Node};
 use crate::{one_of, pick, random_ms};
 
 const LONGEST_AMBUSH: Duration = Duration::from_secs(2);
+const LONGEST_WHILE_MS: u64 = 14_000;
 
 /// Some faults are over at once, and some outlast a lease or the wait for an eviction.
 async fn a_while() {
-    sleep(random_ms(0..=one_of([100, 1500, 5000, 14_000]))).await;
+    sleep(random_ms(0..=one_of([100, 1500, 5000, LONGEST_WHILE_MS]))).await;
 }
 
 fn some_kinds<T: ValueEnum>(share: f64) -> Vec<T> {

@@ -57,12 +57,16 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
     let has_ended = || {
         let view = cluster.control.view();
         for node in cluster.storage_nodes() {
-            sent_away.extend(operator::is_sent_away(cluster, node.id).then_some(node.id));
             let is_member = view.nodes[&node.id].membership == Membership::Member;
+            if operator::is_sent_away_late(cluster, node.id) {
+                sent_away.insert(node.id);
+            } else if is_member {
+                sent_away.remove(&node.id);
+            }
             let stays = (is_member || sent_away.contains(&node.id))
                 && view.condition(node.id).limp.is_none_or(|limp| !limp.is_sickness);
             let is_victim =
-                victims.iter().any(|victim| [node.id, node.id.node()].contains(&victim.id));
+                node.id.node() == limping.id || victims.iter().any(|victim| victim.id == node.id);
             assert!(stays || is_victim, "P6: the sound node {} is given up", node.id);
         }
         view.tenants[&tenant].job.is_none()
@@ -75,7 +79,7 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
         until(limit, has_ended).await
     };
     let has_ended = tokio::select! {
-        never = Defect::random().afflict(cluster.clone(), limping) => match never {},
+        never = Defect::random().afflict(cluster.clone(), limping.clone()) => match never {},
         has_ended = timeout(limit, job) => has_ended == Ok(true),
     };
     assert!(has_ended, "P6: the defect holds up {:?}", cluster.state().destruction_gaps(tenant));

@@ -11,7 +11,7 @@ use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::{a_while, any_node};
+use super::{LONGEST_WHILE_MS, a_while, any_node};
 use crate::cluster::{
     CAPACITY_BYTES, Cluster, Crash, Defect, Lag, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
 };
@@ -157,6 +157,11 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
     {
         restart(&cluster, &node).await;
     }
+    let fails_writes =
+        matches!(fault, FailedSync | StartWithFailedSyncs | FullDisk | StartOnFullDisk);
+    if fails_writes {
+        node.note_fault(Duration::from_millis(LONGEST_WHILE_MS));
+    }
     let (files, capacity) = some_files(&node);
     match fault {
         Crash => crash(&cluster, std::slice::from_ref(&node), self::Crash::random()).await,
@@ -225,9 +230,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         MovesDuringJob => move_during_job(&cluster, &node).await,
     }
     // A failure of the disk that was swallowed shows only once the node's memory is gone.
-    if matches!(fault, FailedSync | StartWithFailedSyncs | FullDisk | StartOnFullDisk)
-        && rand::random()
-    {
+    if fails_writes && rand::random() {
         a_while().await;
         let other = any_node(&cluster, f64::from(node.is_key_node()));
         tokio::join!(restart(&cluster, &node), async {

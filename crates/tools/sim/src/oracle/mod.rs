@@ -6,13 +6,14 @@ mod copies;
 mod fences;
 mod keys;
 mod lost;
+mod moves;
 mod rest;
 
 use std::collections::BTreeSet;
 
 use keyfall_control::state::{State, SurveyPurpose};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, Move, changes};
+use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
@@ -24,6 +25,7 @@ pub use self::keys::{Keys, check_settled_keys};
 pub use self::lost::{
     Excuses, check_nothing_sound_is_called_lost, is_left_behind, sound_chunk_called_lost,
 };
+pub use self::moves::Moves;
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
@@ -159,7 +161,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
             cluster.trace.note("move-from-few", id);
         }
     }
-    note_overdue_moves(cluster, old, new);
+    cluster.moves.note_overdue(cluster, old, new);
     let has_other_members = |id| {
         let both = old.group_containing(id).zip(new.group_containing(id));
         both.is_some_and(|((_, was), (_, is))| was.members != is.members)
@@ -183,20 +185,6 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         (cluster.moved_from_few.lock(), std::cmp::max_by_key(new, &state.view, |it| it.revision));
     let parts = few.iter().flat_map(|id| newest.groups_overlapping(*id)).map(|(id, _)| id);
     *few = parts.filter(|id| is_moving(*id) || is_in_doubt(&state, *id)).collect();
-}
-
-/// A move off a member that is down passes over a source that has failed it for long.
-fn note_overdue_moves(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
-    let (now, mut begun) = (crate::world::elapsed(), cluster.moves_begun.lock());
-    let step = |view: &ClusterView, id: &GroupId| view.groups.get(id)?.moving;
-    let overdue = begun.iter().filter(|(id, began)| {
-        now - **began >= Move::PATIENCE && step(old, id).is_some_and(|it| !old.is_up(it.from))
-    });
-    cluster.moved_from_few.lock().extend(overdue.map(|(id, _)| *id));
-    begun.retain(|id, _| step(old, id) == step(new, id));
-    for id in new.groups.keys().filter(|id| step(new, id).is_some()) {
-        begun.entry(*id).or_insert(now);
-    }
 }
 
 /// P4.

@@ -203,9 +203,10 @@ fn a_dead_members_group_is_rebuilt_from_the_third_if_the_second_does_not_supply_
             scene.reprotect().await;
             let has_moved = || !cluster.control.view().groups[&chunk.group].has_member(dead.id);
             assert!(until(LONG * 5, has_moved).await, "it waits for {method}");
-            // If fetches work, the chunk gets its second copy after all.
+            // A bulk copy needs no list, and a mend no comparison, so each makes a second copy.
+            let can_copy = ["repair.list", "repair.compare"].contains(&method);
             let copies = || scene.nodes.iter().filter(|node| has(node, &chunk)).count();
-            let ends_early = || scene.is_destroyed() && copies() < 2;
+            let ends_early = || scene.is_destroyed() && (!can_copy || copies() < 2);
             assert!(!until(LONG, ends_early).await, "{method}");
 
             drop(affliction);
