@@ -721,6 +721,7 @@ components:
             type: object
             properties:
               entries: { type: array, items: { $ref: "#/components/schemas/AuditEntry" } }
+              was_restored: { type: boolean, description: "Control has gone back to an earlier state, so the audit may have lost entries" }
               next: { type: [string, "null"], description: Null after the last page }
 
   schemas:

@@ -55,6 +55,7 @@ async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_th
     create(&cluster, "new", &nodes[0]);
     let real = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
 
+    assert!(!cluster.run("evidence export acme --out before").contains("restored"));
     restore_every_key_node(&cluster, "old", &nodes);
     assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
     let names_it = |advice: &String| advice.contains(&real);
@@ -76,6 +77,7 @@ async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_th
     read(&s3[1], "first").await;
     cluster.run("access-key add later");
     read(&cluster.tenant("later")[1], "theirs").await;
+    assert!(cluster.run("evidence export acme --out after").contains("have been restored"));
     assert_eq!(cluster.problems("key-lost"), [""; 0]);
 }
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use keyfall_member::VolumeKind;
 use keyfall_net::pki::{HOST_KEY_FILE, HostKey, Identity};
 use keyfall_net::{Net, Role};
 use keyfall_proto::view::NodeKind;
@@ -53,7 +54,7 @@ impl Identities {
         let mut hangups = signal(SignalKind::hangup())?;
         let (dir, stores) = (config.identity_dir.clone(), config.kind == NodeKind::Storage);
         if dir.join(LEFT_FILE).exists() {
-            return erase(&dir).and(Err(HasLeft.into()));
+            return erase(&dir).and(Err(left_earlier(&config.data_dir)));
         }
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
         let identity = identity.with_host_key(load_or_make_host_key(&dir)?);
@@ -99,6 +100,21 @@ impl Identities {
             _key_threads: key_threads,
         })
     }
+}
+
+/// It may have left while it ran on another directory. With no identity it cannot ask whether the
+/// voters have these keys, so it erases none.
+fn left_earlier(data_dir: &Path) -> anyhow::Error {
+    let folder = data_dir.join(VolumeKind::Keys.path(Default::default()));
+    let mut files = folder.read_dir().into_iter().flatten().flatten();
+    if !files.any(|file| file.path().extension().is_some_and(|it| it == "key")) {
+        return HasLeft.into();
+    }
+    anyhow!(
+        "this key node has left the cluster, but {} still has key files; erase them by hand, and \
+         attest that with `keyfall certificate disk-destroyed`",
+        folder.display()
+    )
 }
 
 /// A former voter's identity could still sign certificates of destruction.

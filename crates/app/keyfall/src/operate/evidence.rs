@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
-use keyfall_admin::bodies::{ErrorCode, NewReceipt};
+use keyfall_admin::bodies::{AuditEntries, ErrorCode, NewReceipt};
 use keyfall_admin::printable;
 use keyfall_audit::certificate::Verified;
 use keyfall_audit::receipt::Receipt;
@@ -31,6 +31,8 @@ const SUMS: &str = "SHA256SUMS";
 const RECEIPT: &str = "receipt.json";
 /// What the folder lacks, a sentence a line.
 const CAVEATS: &str = "caveats.txt";
+const RESTORED: &str = "The key nodes have been restored to an earlier state. Audit entries, \
+                        certificates and addenda from between that state and the restore may be missing.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -157,6 +159,9 @@ async fn export_tenant(
     let mut lines = Lines::create(&folder.join("audit.jsonl"))?;
     audit::each_entry(api, Some(tenant), |entry| lines.add(&entry)).await?;
     lines.finish()?;
+    let first: AuditEntries =
+        api.get(&format!("/audit?limit=1&tenant={}", escaped(tenant))).await?;
+    lacks.extend(first.was_restored.then(|| RESTORED.into()));
 
     let (mut lines, mut gaps) = (Lines::create(&folder.join("access-log.jsonl"))?, 0);
     let search = access_log::Args { tenant: Some(tenant.into()), since, ..Default::default() };

@@ -133,4 +133,11 @@ fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() 
         eventually("the node to erase its keys and end", || has_ended().then_some(()));
         assert_eq!(accounted_for(&cluster), count, "{}", node.name);
     }
+
+    let node = cluster.key_nodes().remove(3);
+    let start = || cluster.try_run(&format!("server --config {}", node.config_path().display()));
+    assert_says(start(), 1, &["has erased its keys"]);
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    fs::rename(node.dir().join("old-disk"), &node.data_dir).unwrap();
+    assert_says(start(), 1, &["still has key files"]);
 }

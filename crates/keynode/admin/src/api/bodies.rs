@@ -237,6 +237,9 @@ pub struct RootKeyRotation {
 #[derive(Serialize, Deserialize)]
 pub struct AuditEntries {
     pub entries: Vec<AuditLine>,
+    /// Control has gone back to an earlier state, so the audit may have lost entries.
+    #[serde(default)]
+    pub was_restored: bool,
     /// The `cursor` of the next page, or `None` after the last.
     pub next: Option<String>,
 }

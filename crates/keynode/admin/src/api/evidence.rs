@@ -146,7 +146,12 @@ pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntr
     let cursor = page.cursor.parse().map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
     let (tenant, limit) = page.scope(&caller).await?;
     let page = caller.keys(ListAudit { tenant, cursor, limit }, LIST_TIMEOUT).await?;
-    Ok(Json(AuditEntries { entries: page.lines, next: page.next.map(|next| next.to_string()) }))
+    let next = page.next.map(|next| next.to_string());
+    Ok(Json(AuditEntries { entries: page.lines, was_restored: was_restored(&caller)?, next }))
+}
+
+fn was_restored(caller: &Caller) -> Result<bool, ApiError> {
+    Ok(caller.member()?.era().0 > 0)
 }
 
 pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answer<AuditEntries> {
@@ -161,6 +166,7 @@ pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answe
     Ok(Json(AuditEntries {
         next: last.map(|last| serde_json::json!(last.rank()).to_string()),
         entries,
+        was_restored: was_restored(&caller)?,
     }))
 }
 
