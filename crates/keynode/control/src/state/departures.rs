@@ -55,11 +55,8 @@ impl State {
         let (action, reason) = match change {
             NodeChange::Resume => {
                 let gives_up_keys = self.awaits_known_keys(id) && self.may_have_stand_in(id);
-                let awaits_disk = self.groups_kept_on(id).any(|(_, group)| {
-                    group.witnesses().next().is_none() || self.must_not_join(id, group)
-                });
-                if node.membership == Membership::Member && awaits_disk {
-                    self.nodes[&id].former_disks.forbid_resuming();
+                if node.membership == Membership::Member {
+                    self.give_up_earlier_disk(id);
                 }
                 if gives_up_keys {
                     self.nodes[&id].told_known_keys = node.start;

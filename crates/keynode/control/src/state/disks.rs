@@ -1,11 +1,12 @@
 //! Which disk a node has now, and which it had before (rule 11).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::catalog::Position;
 use keyfall_proto::control::{ControlResult, KeyReport, RootAtUpgrade};
 use keyfall_proto::lease::DiskMark;
-use keyfall_proto::view::{FolderWait, Group, MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{FolderWait, MAJORITY, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,9 @@ pub struct FormerDisks {
     highest: Incarnation,
     #[serde(default, with = "keyfall_types::since_v5")]
     root_at_upgrade: Option<RootAtUpgrade>,
+    /// When the present disk came, by control's uptime, if it may be a bare mount point.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) stand_in_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,28 +111,6 @@ impl State {
     pub fn awaits_disk_for_group(&self, id: NodeId) -> bool {
         self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
             && self.groups_kept_on(id).any(|(_, group)| group.witnesses().next().is_none())
-    }
-
-    /// Whether the present disk may not become a witness of `group` yet. Only beside two others can it
-    /// give way, at any time, to the disk that its ranges count on.
-    pub(super) fn must_not_join(&self, id: NodeId, group: &Group) -> bool {
-        self.format() >= FormatVersion::V4
-            && group.witnesses().count() < MAJORITY
-            && self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
-            && self.is_new_to_ranges(id)
-            // Or an operator has had the group go on with new disks.
-            && !group.witnesses().any(|witness| self.is_new_to_ranges(witness))
-    }
-
-    /// Whether it has changed its disk, and none of its ranges has reported a voter on the present one.
-    fn is_new_to_ranges(&self, id: NodeId) -> bool {
-        let present = self.view.nodes[&id].incarnation;
-        let names_it = |range: &RangeDescriptor| {
-            range.voters.iter().zip(&range.incarnations).any(|voter| voter == (&id, &present))
-        };
-        present != Incarnation::FIRST
-            && self.directory.ranges_on(id) > 0
-            && !self.directory.onward_from(&Position::default()).any(names_it)
     }
 
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
@@ -263,6 +245,7 @@ impl State {
     ) {
         let may_lack_folder = suspects_folder && self.format() >= FormatVersion::V5;
         let (revision, remembers) = (self.next_revision(), self.format() >= FormatVersion::V2);
+        let notes_time = self.format() >= FormatVersion::V5;
         let was_abandoned = self.view.is_abandoned(id);
         self.change_condition(id, |condition| condition.abandoned = false);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
@@ -274,6 +257,9 @@ impl State {
             let present = (node.start > Start(0)).then_some((node.incarnation, present));
             resumed = record.former_disks.swap(present, disk, may_lack_folder);
             record.refilling_since = self.uptime;
+            // A mount point is empty, or as it was left. An old copy or a damaged disk is neither.
+            let may_stand_in = notes_time && (disk.is_none() || resumed.is_some());
+            record.former_disks.stand_in_since = may_stand_in.then_some(self.uptime);
         } else {
             record.disk_replaced = disk.map_or(Some(revision), |_| record.disk_replaced);
             let ranges = self.directory.onward_from(&Position::default());

@@ -2,6 +2,7 @@
 
 mod returns;
 mod splits;
+mod stand_ins;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
@@ -123,7 +124,7 @@ impl State {
         }
         if self.must_not_join(node, group) {
             return invalid(format!(
-                "this node's ranges still count on its earlier disk; start it on that, or if it is \
+                "the cluster still waits for this node's earlier disk; start it on that, or if it is \
                  lost, run `keyfall node resume {}`",
                 quoted(&self.view.nodes[&node].name)
             ));

@@ -9,7 +9,7 @@ use keyfall_proto::limping::{PeerWaits, Symptom};
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Move};
-use keyfall_types::{NodeId, Timestamp};
+use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId, Timestamp};
 
 use crate::world::{TENANT, World};
 
@@ -142,4 +142,87 @@ fn a_disk_limps_by_its_own_syncs_or_with_a_node_that_answers_late() {
     let (slow, late) = (Symptom::SlowDisk, Symptom::LateAnswers);
     let further = [(disk(12, 1), slow), (disk(13, 1), late), (disk(13, 2), late)];
     assert_eq!(limps, [&[(11, slow), (13, late)][..], &further].concat());
+}
+
+/// A group, and those of its members that are disk `numbers[0]` of node 11, and so on.
+fn group_on(world: &World, numbers: &[u8]) -> (GroupId, Vec<u32>) {
+    let disks = Vec::from_iter((11..).zip(numbers).map(|(node, number)| disk(node, *number)));
+    let mut groups = world.state.view.groups.iter();
+    let group = groups.find(|(_, group)| disks.iter().all(|id| group.has_member(NodeId(*id))));
+    (*group.unwrap().0, disks)
+}
+
+fn let_ranges_take_up_new_disks(world: &mut World) {
+    for mut range in world.ranges() {
+        range.generation += 1;
+        let present = range.voters.iter().map(|id| world.state.view.nodes[id].incarnation);
+        range.incarnations = present.collect();
+        world.apply(Command::Ranges(vec![range])).unwrap();
+    }
+}
+
+#[test]
+fn two_stand_ins_in_a_group_give_way_to_their_disks_whichever_disks_they_are() {
+    for numbers in [[1, 1], [0, 1], [0, 0]] {
+        let mut world = world_of(&[2; 5]);
+        let (group, disks) = group_on(&world, &numbers);
+        let mut hidden = world.disks.clone();
+        let mut swap = |world: &mut World| {
+            for id in &disks {
+                std::mem::swap(hidden.get_mut(id).unwrap(), world.disks.get_mut(id).unwrap());
+                world.start(*id);
+            }
+        };
+        disks.iter().for_each(|id| _ = world.wipe(*id));
+        // The second time, the directories under the mounts have a past too.
+        for _ in 0..2 {
+            let_ranges_take_up_new_disks(&mut world);
+            assert!(disks.iter().all(|id| world.fill(group, NodeId(*id)).is_err()), "{numbers:?}");
+            swap(&mut world);
+            for id in &disks {
+                assert_eq!(world.disks[id].incarnation, Incarnation::FIRST);
+                world.refill(*id);
+            }
+            world.pass(Duration::from_hours(1));
+            swap(&mut world);
+        }
+    }
+}
+
+#[test]
+fn two_empty_disks_in_a_group_count_after_ten_minutes_even_beside_a_new_witness() {
+    let mut world = world_of(&[2; 3]);
+    let (group, disks) = group_on(&world, &[1, 1, 1]);
+    world.wipe(disks[2]);
+    world.refill(disks[2]);
+    disks[..2].iter().for_each(|id| _ = world.wipe(*id));
+    world.pass(Duration::from_mins(9));
+    let refusal = world.fill(group, NodeId(disks[0])).unwrap_err().to_string();
+    assert!(refusal.contains("`keyfall node resume node-11/1`"), "{refusal}");
+    world.pass(Duration::from_mins(1));
+    disks.iter().for_each(|id| world.refill(*id));
+}
+
+#[test]
+fn one_order_lets_a_group_go_on_with_empty_disks() {
+    for lost in [2, 3] {
+        let mut world = world_of(&[2; 3]);
+        let disks = &group_on(&world, &[1, 1, 1]).1[..lost];
+        disks.iter().for_each(|id| _ = world.wipe(*id));
+        world.change_node(disks[0], NodeChange::Resume).unwrap();
+        world.refill(disks[0]);
+        let (group, _) = group_on(&world, &[1, 1, 1]);
+        disks.iter().for_each(|id| _ = world.fill(group, NodeId(*id)).unwrap());
+    }
+}
+
+#[test]
+fn two_disks_that_were_rolled_back_wait_for_no_other() {
+    let mut world = world_of(&[2; 3]);
+    let (_, disks) = group_on(&world, &[1, 1]);
+    for id in &disks {
+        world.disks.get_mut(id).unwrap().counter = DiskCounter(1);
+        assert_eq!(world.start(*id).disk.incarnation, Incarnation(2));
+    }
+    disks.iter().for_each(|id| world.refill(*id));
 }

@@ -1,0 +1,59 @@
+//! When a disk that may only stand in for a missed mount becomes a witness (rule 11).
+
+use std::time::Duration;
+
+use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::view::{Group, MAJORITY};
+use keyfall_types::{FormatVersion, Incarnation, NodeId};
+
+use crate::state::State;
+
+/// Long enough to mend a mount. After that, disks that are lost are refilled with no operator.
+const EARLIER_DISK_AWAITED: Duration = Duration::from_mins(10);
+
+impl State {
+    /// Whether the present disk may not become a witness of `group` yet. Only beside two others can it
+    /// give way, at any time, to the disk that it stands in for.
+    pub(super) fn must_not_join(&self, id: NodeId, group: &Group) -> bool {
+        let ranges_wait = || {
+            self.is_new_to_ranges(id)
+                // Or an operator has had the group go on with new disks.
+                && !group.witnesses().any(|witness| self.is_new_to_ranges(witness))
+        };
+        self.format() >= FormatVersion::V4
+            && group.witnesses().count() < MAJORITY
+            && self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
+            && (self.waits_by_time(id) || ranges_wait())
+    }
+
+    /// Ranges stop when many nodes miss their only mount. They see no further disk, so on a node
+    /// with several, or with no range, their going on shows nothing.
+    fn waits_by_time(&self, id: NodeId) -> bool {
+        let since = self.nodes[&id].former_disks.stand_in_since;
+        since.is_some_and(|since| self.uptime < since + EARLIER_DISK_AWAITED)
+            && (self.view.disks_beside(id).count() > 1 || self.directory.ranges_on(id) == 0)
+    }
+
+    /// Whether it has changed its disk, and none of its ranges has reported a voter on the present one.
+    fn is_new_to_ranges(&self, id: NodeId) -> bool {
+        let present = self.view.nodes[&id].incarnation;
+        let names_it = |range: &RangeDescriptor| {
+            range.voters.iter().zip(&range.incarnations).any(|voter| voter == (&id, &present))
+        };
+        present != Incarnation::FIRST
+            && self.directory.ranges_on(id) > 0
+            && !self.directory.onward_from(&Position::default()).any(names_it)
+    }
+
+    /// An operator's order, which counts only if a group waits. In a group with no witness it says
+    /// that all three disks are lost.
+    pub(in crate::state) fn give_up_earlier_disk(&mut self, id: NodeId) {
+        let groups = || self.groups_kept_on(id).map(|(_, group)| group);
+        let lost = groups().filter(|group| group.witnesses().next().is_none());
+        let lost = Vec::from_iter(lost.flat_map(Group::nodes));
+        if !lost.is_empty() || groups().any(|group| self.must_not_join(id, group)) {
+            self.nodes[&id].former_disks.forbid_resuming();
+        }
+        lost.iter().for_each(|member| self.nodes[member].former_disks.stand_in_since = None);
+    }
+}
