@@ -39,4 +39,4 @@ The later commit also has the majority read, the access log, the ledger of space
 | An idle job, s | 15.0 / 15.8 / 18.1 | 15.8 / 16.3 / 18.5 |
 | Its CPU, s | 24.9 / 24.3 / 26.5 | 30.3 / 25.7 / 29.9 |
 
-Where no follower stalls, the spares' appends buy nothing. Lengthening their turn while the first two have been prompt is the next thing to try.
+Where no follower stalls, the spares' appends buy nothing. So they now [rest while commits are prompt](fewer-wake-ups.md).
