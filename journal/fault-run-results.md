@@ -19,8 +19,7 @@ In the one that failed, five nodes each started once without one disk. Three of 
 
 With the fix of 9afa9941, all 24 `missing-mounts` of seeds 488178, 514539 and 689009 ended unaided, and seed 702503 passed with `late-mount`, `empty-disk` and `stale-pair`. Before it, one of five had failed.
 
-**Seed 488178 failed on a panic** during a node's clean stop, and on nothing else. `Host::spawn` gave a call to disk 0's runtime after that had closed. `tokio::spawn` dropped the call at once, and with it the last
-`RealDisk`, whose own runtime cannot be dropped there.
+**Seed 488178 failed on a panic** during a node's clean stop, and on nothing else. See [the bug](bugs/panic-as-several-disks-stop.md).
 
 Two earlier rounds failed on a check that was wrong: it did not know that a gap in the access log names its gateway `storage-1/0`.
 
