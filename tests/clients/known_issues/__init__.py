@@ -1,1 +1,1 @@
-"""Tests that state the right behaviour where Keyfall still lacks it. The README lists the bugs."""
+"""Tests that state the right behaviour where Keyfall lacks it. See docs/known-issues.md."""
