@@ -19,10 +19,10 @@ These were weighed by argument. Two mistakes in the first version were found by 
 
 - Voiding a proof did not start the next survey, so the job hung (one of the first 64 seeds).
 - A copy with read errors was given up after `evict_after` if no other member knew the chunk. After a fill in doubt that may be
-  a live chunk's last copy. Waiting for nodes that are down closed one such case, and a review found another (a wiped member
+  a live chunk's last copy. Waiting for nodes that are down closed one such case, and a model's review found another (a wiped member
   beside one that had missed the write). Now no copy that may yet be read is given up; the blocker names the eviction that clears it.
 
-A review also found that a former member dropped whatever it had after its offer, including copies from a segment that became
+A model's review also found that a former member dropped whatever it had after its offer, including copies from a segment that became
 readable during it. It now drops only what it listed before.
 
 Garbage whose head was damaged on two nodes blocked a job for ever, as each node waited for the other to forget it. A head

@@ -1,5 +1,7 @@
 # The fault run's results
 
+Here and in `bugs/`, an *external* script or load is one that a model-run test wrote, and that is not in this repository.
+
 ## With several disks, on 55001fd0 and e646a470
 
 The dev profile, at 400 requests a second beside other work, with `--disks 3`. **Eleven of twelve passed.**
@@ -37,9 +39,9 @@ Later commits change only tests and text. An optimised build without LTO, each r
 
 In the one that failed, [the check was wrong](bugs/fault-run-wants-erased-voter-listed.md). With its first replacement, that seed and seed 766294 passed. With the present one, three rounds of `--faults replace` passed.
 
-A model-run test checked `repro/history` with `--null-self-copies` against the promises. Seeds 101002, 101004 and 101005 held, with 375,746 answers, 100 jobs and 90 faults. Two more runs ended on an error of that test's own harness.
+A model-run test checked the external recorded load with `--null-self-copies` against the promises. Seeds 101002, 101004 and 101005 held, with 375,746 answers, 100 jobs and 90 faults. Two more runs ended on an error of that test's own harness.
 
-Of the 145 scripts in `repro/cases`, 140 held. The other five are those [of 7285637](#on-7285637), without `known-bad_blocks_stop_job`. The four variants were written again and held. A second model-run test found them as strict, and saw each fault on 7524ba6.
+Of the 145 external scripts, 140 held. The other five are those [of 7285637](#on-7285637), without `known-bad_blocks_stop_job`. The four variants were written again and held. A second model-run test found them as strict, and saw each fault on 7524ba6.
 
 Of the first 10,000 seeds of the simulation from 9200000, two failed. So did one of 6,000 on 74d9e33, and none of 3,000 on 7be73cb. No check was changed for them, and they have no tests of their own.
 
@@ -76,7 +78,7 @@ An optimised build without LTO, each round run once with a fresh seed, at 600 re
 | `--upgrade` from 7524ba6 | 69598 | 44 | 40 | 217,397 |
 | `--upgrade` from 021fbf0 | 338721 | 38 | 40 | 214,158 |
 
-Of the 145 scripts in `repro/cases`, 139 held on that build; those that wait for format 3 were given 4. The other six:
+Of the 145 external scripts, 139 held on that build; those that wait for format 3 were given 4. The other six:
 
 | Script | Why |
 |---|---|
@@ -102,7 +104,7 @@ Optimised builds without LTO, run by model-run tests on a machine that other wor
 | `full-disks,kill,freeze,flip-bits`, with `--upgrade` from 7524ba6 | 941106 | 33 | 34 |
 
 The tool cannot limit a sweep. A separate load ran limited jobs on ext4 under power cuts, pauses, flipped bits and passing errors, nine times, eight of them on full disks. Every job ended.
-The recorded load of `repro/history` with `--null-self-copies` held for seeds 94101, on 246747d, and 94102 to 94104. One key's search in 94101 was undecided.
+The external recorded load with `--null-self-copies` held for seeds 94101, on 246747d, and 94102 to 94104. One key's search in 94101 was undecided.
 
 ## On b5f862c
 
@@ -120,7 +122,7 @@ No client got a wrong answer, and no node ended by itself.
 Seed 674718 gave `BadEvidence`: a `reprotect --again` for version 6 ended with a newest certificate for version 7. Control's leader was put back to 021fbf0 while that command ran.
 The order was [repeated on a key node of the other release](bugs/order-repeated-across-releases.md), and applied twice. With the fix the seed passed, in one run of an unoptimised build.
 
-On 171a1e5, the simulation's seeds 3100000 to 3102999 passed. On 89ac157, the recorded load of `repro/history` with `--null-self-copies` held for seeds 73101 and 73102.
+On 171a1e5, the simulation's seeds 3100000 to 3102999 passed. On 89ac157, the external recorded load with `--null-self-copies` held for seeds 73101 and 73102.
 With 73103 the loser of two racing deletes got 404, which has its file in `bugs/`.
 
 On b5f862c, 60 of the 61 scripts for lost data, wrong answers, backups and upgrades held; those that wait for format 3 were given 4.
@@ -235,10 +237,10 @@ All are debug builds on a busy machine, with the fault run at 800 requests a sec
 | After the first merge | Two rounds, seeds 658896 and 658897 | Passed: 42 faults, 41 jobs, 328,412 checked operations |
 | Before 13e44177 | `--upgrade` from 8b37ca8, seed 453350 | Passed: 40 faults, 35 jobs, 263,592 operations |
 | The same | `--backups`, seed 164241 | Passed: 22 faults, 26 jobs, 240,018 operations |
-| 13e44177 | The testers' recorded load, 300 s each, seeds 770201 to 770203 | All three hold. In the first, one key's search ran out of steps, and was not checked by other means |
+| 13e44177 | The external recorded load, 300 s each, seeds 770201 to 770203 | All three hold. In the first, one key's search ran out of steps, and was not checked by other means |
 
 None of those rounds drew `kill-beside-dead` or `power-cut`.
 
-Of the testers' 144 scripts for earlier bugs, 135 held after the first merge. `store-evicting_three_refuses_reads` showed [a regression](bugs/evicting-three-refuses-reads.md), and `stress-mass_start_never_gets_view` was not set up under the load. Both hold on 13e44177.
+Of the 144 external scripts for earlier bugs, 135 held after the first merge. `store-evicting_three_refuses_reads` showed [a regression](bugs/evicting-three-refuses-reads.md), and `stress-mass_start_never_gets_view` was not set up under the load. Both hold on 13e44177.
 `known-two_short_rollbacks` reads the file `member`, and holds once it reads `superblock`. Six start this release on data of format 1, which now needs `keyfall migrate`. Of those, `operator-restore_after_old_release_reuses_version` holds with that step added.
 The other five have no replacement yet: `known-certificate_says_names_sealed`, `leads-delete_without_lease_ends_old_retention`, `operator-eviction_hangs_during_upgrade`, `operator-resume_admits_old_release` and `power-cut_leaves_clear_catalog_for_good`.

@@ -1,6 +1,6 @@
 # Formats that can change
 
-**Problem.** Every message and stored value is positional postcard, and a decoder took exactly one version. Nearly every fix of this round needs a field
+**Problem.** Every message and stored value is positional postcard, and a decoder took exactly one version. Nearly every planned fix needs a field
 somewhere, often deep inside control's state or the view. And an upgrade must roll, and be possible to undo.
 
 | Option | Cost of one new field | Verdict |

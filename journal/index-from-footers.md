@@ -55,7 +55,7 @@ the node shrink.
 - **A bad record in the last batch counts as torn,** and so as absent. Calling it damaged would block a sweep on a write
   that nobody acknowledged. If it was real damage, anti-entropy or the survey finds the copy missing.
 - **A copy whose head is lost blocks the sweep, unless it is the only one.** At first the sweep dropped it whenever no peer
-  supplied another, and left the blocking to the survey. A review found two holes. A survey sees only what has committed,
+  supplied another, and left the blocking to the survey. A model's review found two holes. A survey sees only what has committed,
   so with every copy's head damaged, the key could go and the write commit afterwards. And a peer that was merely down
   counted as having none, so the last ciphertext of a held chunk could be unlinked, though footer and catalog hold all
   that its head did. Now it goes only if both other members are witnesses and answer that they have no copy, sound or

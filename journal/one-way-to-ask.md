@@ -10,7 +10,7 @@ at once took p99 from 2 to 291 ms, through a budget that had been added to stop 
 | Opinions on whether a peer is slow or dead | 10 | 1 score, with the view's marks as an input. Raft's election timers and a link's own watch remain |
 | Timed gaps in batchers | 3 | 1, for Raft's confirmations |
 | Named times in `net`, the key client, `replicas`, the catalog's client and the finder of control's leader | 58 | 51 |
-| Named times in the whole product | 225 | 258, with this round's features |
+| Named times in the whole product | 225 | 258, with the features added meanwhile |
 
 ## Choices
 
@@ -24,7 +24,7 @@ My first version charged for redirects. On paper a failover then spent the saved
 
 **Tries without budget** were first bounded for each question, at three a second. With most ranges out of quorum, a node had a thousand questions open and sent 4,200 calls a second.
 One bound for the node would let a dead range starve the failover of another. So questions of a kind share three tries a second *to each peer*, and a success there lifts the wait. In the test, 100 refused questions make about 245 calls in 5 s, where they made about 1,900.
-Background questions share theirs over all peers, spaced by the cluster's size, and leave most saved tries to clients. That restores the bound of 021fbf0's flood test, which an independent reader found weakened.
+Background questions share theirs over all peers, spaced by the cluster's size, and leave most saved tries to clients. That restores the bound of 021fbf0's flood test, which another model's reading found weakened.
 
 **Moving on from a peer that shed the call** was free in the first round, so an overloaded leader made each call into five. It is paid now.
 

@@ -25,7 +25,7 @@ Two model-run reviews read every change to an existing test or checker against i
 
 The script `restores-operator-migrated` is as strict as its original. It only adds `keyfall migrate`.
 
-## What else the second review found
+## What else the second model-run review found
 
 - The first review passed a wider write-off in the restart model, made after seeds had failed. It hid [a second leader](bugs/abandoning-forgets-later-voters.md). That is fixed for ranges, and the model now checks for two leaders.
 - Control's search does not wait for silent key nodes, which the model calls the flaw `SilentNodesHaveNoReplica`. `docs/restarts.md` states that limit, and `docs/promises.md` now does too.

@@ -1,6 +1,6 @@
 # `reprotect --all` exited 0 and kept the credential key
 
-Script: `repro/cases/keys-all_keeps_credential_key.py`. Found by a model-run test of keys and orders.
+External script: `keys-all_keeps_credential_key`. Found by a model-run test of keys and orders.
 
 **How it showed.** One tenant had an open job, and the question was answered with `attach`. The credential key was not replaced.
 

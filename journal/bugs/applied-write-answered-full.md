@@ -1,6 +1,6 @@
 # A PUT that had applied was answered "The storage is full"
 
-Script: `repro/cases/known-applied_write_answered_full.py`. Found by a model-run test of the known issues.
+External script: `known-applied_write_answered_full`. Found by a model-run test of the known issues.
 
 **How it showed.** A commit's reply was lost, the disks filled, and the resend was refused.
 

@@ -1,6 +1,6 @@
 # An archive with changed names was called intact
 
-Script: `repro/cases/keys-archive_names_not_verified.py`. Found by a model-run test of keys and evidence.
+External script: `keys-archive_names_not_verified`. Found by a model-run test of keys and evidence.
 
 **How it showed.** With two names exchanged in `names.json`, or the file gone, a tenant's listing was wrong or impossible, and `audit verify --archive` exited 0.
 

@@ -1,6 +1,6 @@
 # A torn or damaged chain stopped a backup, or the whole restore
 
-Scripts: `repro/cases/power-torn_audit_blocks_offline_backup.py`, `repro/cases/operator-backup_audit_bit_blocks_restore.py`. Found by model-run tests of power cuts and of the operator's tools.
+External scripts: `power-torn_audit_blocks_offline_backup`, `operator-backup_audit_bit_blocks_restore`. Found by model-run tests of power cuts and of the operator's tools.
 
 **How it showed.** Zeroes at a chain's end, as a power cut leaves them, failed `backup create --offline` and every restore. One flipped bit in a backup's audit kept control from being restored, and no update mended it.
 

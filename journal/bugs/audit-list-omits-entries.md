@@ -1,6 +1,6 @@
 # A full voter listed the audit without the entries that it lacked
 
-Script: `repro/cases/keys-audit_list_omits_entries.py`. Found by a model-run test of keys and evidence.
+External script: `keys-audit_list_omits_entries`. Found by a model-run test of keys and evidence.
 
 **How it showed.** `audit list` left out a revocation and every read after it, and `exposure` said that nothing had been read. Both exited 0.
 

@@ -1,6 +1,6 @@
 # `audit list T` showed an earlier customer's entries
 
-Script: `repro/cases/keys-audit_of_wrong_namesake.py`. Found by a model-run test of keys and evidence.
+External script: `keys-audit_of_wrong_namesake`. Found by a model-run test of keys and evidence.
 
 **How it showed.** After a name was reused, an archive gave either tenant's entries by chance. So did the cluster, once both were deleted.
 

@@ -1,6 +1,6 @@
 # The framing of an `aws-chunked` body was stored
 
-Script: `repro/cases/leads-aws_chunked_framing_stored.py`. Found by a model-run test of suspected bugs.
+External script: `leads-aws_chunked_framing_stored`. Found by a model-run test of suspected bugs.
 
 **How it showed.** A PUT named the encoding, with no `STREAMING-` hash and no decoded length. The object had the chunk headers in it.
 

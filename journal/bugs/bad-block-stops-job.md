@@ -1,6 +1,6 @@
 # A bad block in an open segment stopped the job
 
-Script: `repro/cases/known-bad_blocks_stop_job.py`. Found by a model-run test of the known issues.
+External script: `known-bad_blocks_stop_job`. Found by a model-run test of the known issues.
 
 **How it showed.** The job stood at `node-trouble`, though both peers had every chunk. Many bad blocks in a closed segment did the same.
 

@@ -1,6 +1,6 @@
 # Two requests were told that they had deleted one bucket
 
-Script: `repro/cases/history-bucket_deleted_twice.py`. Found by a model-run check of recorded requests.
+External script: `history-bucket_deleted_twice`. Found by a model-run check of recorded requests.
 
 **How it showed.** The first had met an object, and got 204 for the second's deletion.
 

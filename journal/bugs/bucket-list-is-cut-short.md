@@ -1,6 +1,6 @@
 # `ListBuckets` stopped at 10,000 without saying so
 
-Found by a tester's script (`clients-bucket_list_is_cut_short`).
+External script: `clients-bucket_list_is_cut_short`. Found by a model-run test.
 
 **How it showed.** With 10,050 buckets, a listing with no `max-buckets` gave 10,000 and a token. minio-py took them for the whole list.
 

@@ -1,6 +1,6 @@
 # A certificate could lack the time of its fence
 
-Script: `repro/cases/keys-certificate_lacks_fence_time.py`. Found by a model-run test of the keys.
+External script: `keys-certificate_lacks_fence_time`. Found by a model-run test of the keys.
 
 **How it showed.** The field was null for every deleted tenant, and for about a tenth of the jobs in runs with faults.
 

@@ -1,6 +1,6 @@
 # A certificate said that names are sealed while old segments showed them
 
-Script: `repro/cases/known-certificate_says_names_sealed.py`. Found by a model-run test of the stated limits.
+External script: `known-certificate_says_names_sealed`. Found by a model-run test of the stated limits.
 
 **How it showed.** Just after an upgrade from 0.1.0, a job destroyed one of two key versions. Its certificate said that storage nodes seal names, while the other version's segments still showed them.
 

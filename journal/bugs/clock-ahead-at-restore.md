@@ -1,6 +1,6 @@
 # A restore took the steady clock from a wall clock
 
-Script: `repro/cases/leads-clock_ahead_at_restore_ends_retention.py`. Found by a model-run test of leads from reading the code.
+External script: `leads-clock_ahead_at_restore_ends_retention`. Found by a model-run test of leads from reading the code.
 
 **How it showed.** The key nodes' clocks were ahead during `restore --control`. A later jump of all clocks then ended a year's `COMPLIANCE` retention.
 

@@ -1,6 +1,6 @@
 # A clock's blip stopped scheduled rotation
 
-Script: `repro/cases/deploy-clock_blip_stops_scheduled_rotation.py`. Found by a model-run test of deployment and clocks.
+External script: `deploy-clock_blip_stops_scheduled_rotation`. Found by a model-run test of deployment and clocks.
 
 **How it showed.** After the leader's clock had been 30 days ahead for seconds, no key rotated.
 

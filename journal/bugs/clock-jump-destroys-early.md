@@ -1,6 +1,6 @@
 # One clock's jump destroyed a key a week early
 
-Script: `repro/cases/known-clock_jump_destroys_early.py`. Found by a model-run test of the stated limits. A model-run test of the operator's tools found the same with the operator's own clock behind.
+External script: `known-clock_jump_destroys_early`. Found by a model-run test of the stated limits. A model-run test of the operator's tools found the same with the operator's own clock behind.
 
 **How it showed.** The leader's clock was eight days ahead for five seconds, and a key under `key destroy --after 7d` went.
 

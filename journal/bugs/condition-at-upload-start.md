@@ -1,6 +1,6 @@
 # A condition at an upload's start was dropped
 
-Script: `repro/cases/clients-condition_at_upload_start_ignored.py`. Found by a model-run test of the S3 clients.
+External script: `clients-condition_at_upload_start_ignored`. Found by a model-run test of the S3 clients.
 
 **How it showed.** s3cmd sends `If-None-Match` for a large file only with the start, and the object was replaced. `DeleteObjects` and `PutObjectTagging` ignored `If-Match` too.
 

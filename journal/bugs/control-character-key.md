@@ -1,6 +1,6 @@
 # A key that XML cannot hold could not be uploaded in parts
 
-Script: `repro/cases/leads-control_character_key_blocks_multipart.py`. Found by a model-run test of suspected bugs.
+External script: `leads-control_character_key_blocks_multipart`. Found by a model-run test of suspected bugs.
 
 **How it showed.** boto3 could not parse the answer to the start.
 

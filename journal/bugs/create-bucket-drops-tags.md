@@ -1,6 +1,6 @@
 # `CreateBucket` dropped its tags
 
-Script: `repro/cases/clients-create_bucket_drops_tags.py`. Found by a model-run test of the S3 clients.
+External script: `clients-create_bucket_drops_tags`. Found by a model-run test of the S3 clients.
 
 **How it showed.** The bucket was made without them. `x-amz-object-ownership: ObjectWriter` passed as well.
 

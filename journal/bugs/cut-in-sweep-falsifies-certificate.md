@@ -1,6 +1,6 @@
 # A power cut in a sweep lowered the certificate's counts
 
-Script: `repro/cases/power-cut_in_sweep_falsifies_certificate.py`. Found by a model-run test of power cuts.
+External script: `power-cut_in_sweep_falsifies_certificate`. Found by a model-run test of power cuts.
 
 **How it showed.** A node that had rewritten 200 copies was certified with 87. No data was lost.
 

@@ -1,6 +1,6 @@
 # A node that reached no peer said that it was ready
 
-Script: `repro/cases/deploy-cut_off_node_says_ready.py`. Found by a model-run test of deployment.
+External script: `deploy-cut_off_node_says_ready`. Found by a model-run test of deployment.
 
 **How it showed.** A new node behind a firewall gave 503 to every GET, and stayed ready.
 

@@ -1,6 +1,6 @@
 # A rotation of root keys that was cut is never audited
 
-Script: `repro/cases/power-cut_in_rotation_is_never_audited.py`. Found by a model-run test of power cuts.
+External script: `power-cut_in_rotation_is_never_audited`. Found by a model-run test of power cuts.
 
 **How it shows.** Every key node had a new root key, and the audit had no entry about it.
 

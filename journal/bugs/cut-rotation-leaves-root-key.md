@@ -1,6 +1,6 @@
 # A cut rotation leaves a copy of the root key
 
-Script: `repro/cases/power-cut_in_rotation_leaves_root_key.py`. Found by a model-run test of power cuts.
+External script: `power-cut_in_rotation_leaves_root_key`. Found by a model-run test of power cuts.
 
 **How it shows.** The node erased `root.key` as it left, and the draft beside it still had that key.
 

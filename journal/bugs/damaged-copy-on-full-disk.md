@@ -1,6 +1,6 @@
 # A damaged copy on a full disk stopped the job
 
-Script: `repro/cases/store-full_disk_damaged_copy.py`. Found by a model-run test of the store.
+External script: `store-full_disk_damaged_copy`. Found by a model-run test of the store.
 
 **How it showed.** The key stayed, and `status` gave `no-good-copy` for an object that both peers had.
 

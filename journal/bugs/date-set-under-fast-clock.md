@@ -1,6 +1,6 @@
 # A retention that was set under clocks that were ahead ended that much early
 
-Script: `repro/cases/deploy-date_set_under_fast_clock_ends_early.py`. Found by a model-run test of deployment and clocks.
+External script: `deploy-date_set_under_fast_clock_ends_early`. Found by a model-run test of deployment and clocks.
 
 **How it showed.** With every clock 30 days ahead, a `COMPLIANCE` date 30 days and 10 s away ended after 10 s.
 

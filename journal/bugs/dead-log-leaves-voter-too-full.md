@@ -1,6 +1,6 @@
 # Its own Raft log left one of three equal nodes too full to follow
 
-Script: `repro/cases/catalog-full_voter_never_gets_deletes.py`. Found when that script, which had held, was run again.
+External script: `catalog-full_voter_never_gets_deletes`. Found when that script, which had held, was run again.
 
 **How it showed.** Metadata filled three disks of 400 MiB, and every object was deleted. One node stayed at about 390 MiB and never settled, in each of four runs.
 

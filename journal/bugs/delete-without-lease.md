@@ -1,6 +1,6 @@
 # With no lease, wall clocks alone ended a retention of release 0.1.0
 
-Script: `repro/cases/leads-delete_without_lease_ends_old_retention.py`. Found by a model-run test of leads from reading the code.
+External script: `leads-delete_without_lease_ends_old_retention`. Found by a model-run test of leads from reading the code.
 
 **How it showed.** Under clocks that were ahead, a `DELETE` that was sent again after the leases of gateway and leader had ended removed a `COMPLIANCE` version a year early.
 

@@ -1,6 +1,6 @@
 # A delivery locks out a node that was set up by copying
 
-Script: `repro/cases/operator-delivery_locks_out_copied_node.py`. Found by a model-run test of the operator's procedures.
+External script: `operator-delivery_locks_out_copied_node`. Found by a model-run test of the operator's procedures.
 
 **How it shows.** The restart ended with "its join token expired", long after a delivery that had looked fine.
 

@@ -1,6 +1,6 @@
 # A download outlasted its access key
 
-Script: `repro/cases/known-download_outlasts_revocation.py`. Found by a model-run test of the known issues.
+External script: `known-download_outlasts_revocation`. Found by a model-run test of the known issues.
 
 **How it showed.** 96 MiB were read after `access-key revoke` had returned.
 

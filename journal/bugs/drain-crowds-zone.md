@@ -1,6 +1,6 @@
 # A drain put two copies in one zone
 
-Script: `repro/cases/store-drain_crowds_zone.py`. Found by a model-run test of the store.
+External script: `store-drain_crowds_zone`. Found by a model-run test of the store.
 
 **How it showed.** One node of a zone was stopped and the other drained. Half of all groups ended with two copies in one zone.
 

@@ -1,6 +1,6 @@
 # A drain took back an eviction
 
-Script: `repro/cases/operator-drain_takes_back_eviction.py`. Found by a model-run test of the operator's tools.
+External script: `operator-drain_takes_back_eviction`. Found by a model-run test of the operator's tools.
 
 **How it showed.** `node drain` for a node that was still being evicted exited 0. The node got keys again and served clients.
 

@@ -1,6 +1,6 @@
 # A repeated `pki drop-old-ca` lost the old CA
 
-Script: `repro/cases/operator-drop_old_ca_twice_loses_it.py`. Found by a model-run test of the operator's tools.
+External script: `operator-drop_old_ca_twice_loses_it`. Found by a model-run test of the operator's tools.
 
 **How it showed.** After two runs within a second, `ca-until-*.pem` held only the new CA, and saved certificates verified against no file.
 

@@ -1,6 +1,6 @@
 # A name with two addresses never fell back to IPv4
 
-Script: `repro/cases/deploy-dual_stack_name_never_falls_back.py`. Found by a model-run test of deployment.
+External script: `deploy-dual_stack_name_never_falls_back`. Found by a model-run test of deployment.
 
 **How it showed.** The voters formed no cluster, though each answered over IPv4.
 

@@ -1,6 +1,6 @@
 # One duration aborted a key node
 
-Script: `repro/cases/stress-duration_aborts_key_node.py`. Found by a model-run stress test.
+External script: `stress-duration_aborts_key_node`. Found by a model-run stress test.
 
 **How it showed.** A setting of `18446744073709551615s 1000000000ns` ended each key node that it was sent to. And 0 was taken for `delete_grace` and `job_deadline`.
 

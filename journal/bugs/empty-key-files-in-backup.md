@@ -1,6 +1,6 @@
 # The right backup key was called wrong
 
-Script: `repro/cases/power-empty_key_files_block_backup.py`. Found by a model-run test of power cuts.
+External script: `power-empty_key_files_block_backup`. Found by a model-run test of power cuts.
 
 **How it showed.** A first backup that was killed, or met a full disk, left empty key files. Every later run said that the backup key opens no key.
 

@@ -1,6 +1,6 @@
 # An empty replica of a range that had merged away kept its node from settling
 
-Scripts: `repro/cases/catalog-empty_replica_never_settles.py`, `repro/cases/history-empty_replica_of_merged_range_never_settles.py`.
+External scripts: `catalog-empty_replica_never_settles`, `history-empty_replica_of_merged_range_never_settles`.
 
 **Found by** a model-run test of the catalog, and a recorded load under faults.
 

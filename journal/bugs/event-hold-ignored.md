@@ -1,6 +1,6 @@
 # An event hold got 200 and was not set
 
-Script: `repro/cases/clients-event_hold_ignored.py`. Found by a model-run test of the S3 clients.
+External script: `clients-event_hold_ignored`. Found by a model-run test of the S3 clients.
 
 **How it showed.** Puts, copies and `PutObjectRetention` took a current SDK's event hold and set nothing. A retention with only that hold removed `GOVERNANCE`.
 

@@ -1,6 +1,6 @@
 # A node that was being evicted got new objects with their keys
 
-Script: `repro/cases/store-evicted_node_gets_new_keys.py`. Found by a model-run test of the store.
+External script: `store-evicted_node_gets_new_keys`. Found by a model-run test of the store.
 
 **How it showed.** After `node evict` had returned, gateways went on sending the node copies, each with its clear data key, until its last group had moved.
 

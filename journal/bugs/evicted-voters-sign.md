@@ -1,6 +1,6 @@
 # The identities of voters that had left still signed certificates
 
-Script: `repro/cases/known-evicted_voters_sign.py`. Found by a model-run test of the stated limits.
+External script: `known-evicted_voters_sign`. Found by a model-run test of the stated limits.
 
 **How it showed.** The files `node.pem` of two drained voters signed a made-up certificate, which verified.
 

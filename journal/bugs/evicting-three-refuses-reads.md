@@ -1,6 +1,6 @@
 # Reads failed while all holders of a chunk were being evicted
 
-Script: `repro/cases/store-evicting_three_refuses_reads.py`. Found by a model-run test of the store.
+External script: `store-evicting_three_refuses_reads`. Found by a model-run test of the store.
 
 **How it showed.** Three old nodes were evicted one after the other. All were up, but GETs failed until each group had moved.
 

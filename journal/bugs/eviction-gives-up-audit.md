@@ -1,6 +1,6 @@
 # A voter's eviction gave up the only sound copy of audit entries
 
-Script: `repro/cases/known-eviction_gives_up_audit.py`. Found by a model-run test of the stated limits.
+External script: `known-eviction_gives_up_audit`. Found by a model-run test of the stated limits.
 
 **How it showed.** One voter had missed entries, and another had a flipped bit in them. Both were settled, and the third was evicted with exit 0.
 

@@ -1,6 +1,6 @@
 # Two commands exited 0 without having reached the key nodes
 
-Script: `repro/cases/known-exit_0_when_not_reached.py`. Found by a model-run test of the known issues.
+External script: `known-exit_0_when_not_reached`. Found by a model-run test of the known issues.
 
 **How it showed.** Both said in words what they had not reached, and exited 0.
 

@@ -1,6 +1,6 @@
 # The list of exposed objects outgrew the certificate's count
 
-Script: `repro/cases/keys-exposure_differs_from_certificate.py`. Found by a model-run test of the keys.
+External script: `keys-exposure_differs_from_certificate`. Found by a model-run test of the keys.
 
 **How it showed.** The list grew by one after the certificate was signed, and nothing told the new line from the others.
 
@@ -12,7 +12,7 @@ Script: `repro/cases/keys-exposure_differs_from_certificate.py`. Found by a mode
 Marking all that end after the fence would have left ordinary writes out of the count under any load.
 
 **The script** passes only if the exposed upload is not listed, which another promise forbids. It was replaced by one that wants the line, its mark, and all other lines unchanged and as many as certified. That one holds.
-A second reader checked the two. The first can indeed not hold: an unfinished upload is not listed, a finished one must be, and it wants both lists equally long.
+A second model checked the two. The first can indeed not hold: an unfinished upload is not listed, a finished one must be, and it wants both lists equally long.
 The replacement was a little looser, as it allowed any number of other `late` lines, and a mark on the upload that ended before the job. A third,
 `keys-exposure_differs_from_certificate_strict.py`, allows neither and compares whole lines. Both show the fault on 7524ba6 and hold now, and the controls of all three hold on both.
 

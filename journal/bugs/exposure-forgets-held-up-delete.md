@@ -1,6 +1,6 @@
 # The exposure list forgot a version whose delete was held up
 
-Script: `repro/cases/history-exposure_forgets_held_up_delete.py`.
+External script: `history-exposure_forgets_held_up_delete`.
 
 **Found by** a model-run check of a recorded load, in about one job of fifty, with no fault.
 

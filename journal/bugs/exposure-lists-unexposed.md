@@ -1,6 +1,6 @@
 # The exposure list named objects that were never under the key
 
-Scripts: `repro/cases/keys-exposure_lists_unexposed.py` and `repro/cases/history-exposure_names_objects_never_under_key.py`.
+External scripts: `keys-exposure_lists_unexposed` and `history-exposure_names_objects_never_under_key`.
 
 **Found by** two model-run tests, of the key commands and of a recorded load.
 

@@ -1,6 +1,6 @@
 # `exposure` said that an object was not read, though it was
 
-Found by a tester's script (`limits-exposure_misses_cached_read`).
+External script: `limits-exposure_misses_cached_read`. Found by a model-run test.
 
 **How it showed.** An object was read, its key was revoked, and it was read again. `exposure` gave `read: false`.
 

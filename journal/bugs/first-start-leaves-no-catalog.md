@@ -1,6 +1,6 @@
 # A crash at the first start left a cluster with no catalog
 
-Script: `repro/cases/power-cut_at_first_start_leaves_no_catalog.py`.
+External script: `power-cut_at_first_start_leaves_no_catalog`.
 
 **Found by** a model-run test of power cuts.
 

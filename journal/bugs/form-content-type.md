@@ -1,6 +1,6 @@
 # An object of a form's type could not be uploaded in parts
 
-Script: `repro/cases/clients-form_content_type_blocks_multipart.py`. Found by a model-run test of the S3 clients.
+External script: `clients-form_content_type_blocks_multipart`. Found by a model-run test of the S3 clients.
 
 **How it showed.** The start got `NotImplemented`.
 

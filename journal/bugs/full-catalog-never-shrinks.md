@@ -1,6 +1,6 @@
 # A catalog that had filled the disk did not shrink
 
-Script: `repro/cases/catalog-full_voter_never_gets_deletes.py`. Found by a model-run test of the catalog.
+External script: `catalog-full_voter_never_gets_deletes`. Found by a model-run test of the catalog.
 
 **How it showed.** With no object left, nodes stayed full and unsettled, and in some runs every PUT was still refused.
 

@@ -1,6 +1,6 @@
 # New nodes got nothing from full ones
 
-Script: `repro/cases/store-full_cluster_cannot_grow.py`. Found by a model-run test of the store.
+External script: `store-full_cluster_cannot_grow`. Found by a model-run test of the store.
 
 **How it showed.** Three empty nodes joined three full ones. They got no groups, and every PUT was refused.
 

@@ -1,6 +1,6 @@
 # One full node kept a dead one in the cluster
 
-Script: `repro/cases/store-full_node_blocks_eviction.py`. Found by a model-run test of the store.
+External script: `store-full_node_blocks_eviction`. Found by a model-run test of the store.
 
 **How it showed.** Of six nodes one was full and one dead. The dead one stayed `evicting`, so a leaked key was not destroyed, and nothing named the full one.
 

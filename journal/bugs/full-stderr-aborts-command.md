@@ -1,6 +1,6 @@
 # A command aborted when its standard error was full
 
-Script: `repro/cases/keys-full_stderr_aborts_command.py`. Found by a model-run test of keys and jobs.
+External script: `keys-full_stderr_aborts_command`. Found by a model-run test of keys and jobs.
 
 **How it showed.** `reprotect` revoked, and then died of SIGABRT without its certificate.
 

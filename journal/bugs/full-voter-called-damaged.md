@@ -1,6 +1,6 @@
 # A full voter's audit was called damaged, so it could not be archived
 
-Script: `repro/cases/keys-archive_refused_when_voter_is_full.py`. Found by a model-run test of keys and evidence.
+External script: `keys-archive_refused_when_voter_is_full`. Found by a model-run test of keys and evidence.
 
 **How it showed.** `status` advised an archive, which refused. `audit verify --repair` then set the full voter's sound chains aside.
 

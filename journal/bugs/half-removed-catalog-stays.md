@@ -1,6 +1,6 @@
 # A half-removed catalog stayed for good
 
-Script: `repro/cases/power-cut_leaves_clear_catalog_for_good.py`.
+External script: `power-cut_leaves_clear_catalog_for_good`.
 
 **Found by** a model-run test of power cuts.
 

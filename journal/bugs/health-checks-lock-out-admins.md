@@ -1,6 +1,6 @@
 # Health checks locked the admins out
 
-Script: `repro/cases/deploy-health_checks_lock_out_admins.py`. Found by a model-run test of deployment.
+External script: `deploy-health_checks_lock_out_admins`. Found by a model-run test of deployment.
 
 **How it showed.** With 300 monitors on each key node, `key revoke` reached none of them.
 

@@ -1,6 +1,6 @@
 # A sound storage node was called sick when the audit could not be written
 
-Script: `repro/cases/known-healthy_node_evicted_for_audit.py`. Found by a model-run test of the known issues.
+External script: `known-healthy_node_evicted_for_audit`. Found by a model-run test of the known issues.
 
 **How it showed.** The node's only trouble was "no key node can answer", and in three runs of five the cluster began to evict it.
 

@@ -1,6 +1,6 @@
 # A host with its final dot was read as a path
 
-Script: `repro/cases/deploy-host_with_final_dot_read_as_path.py`. Found by a model-run test of deployment.
+External script: `deploy-host_with_final_dot_read_as_path`. Found by a model-run test of deployment.
 
 **How it showed.** A PUT to `BUCKET.DOMAIN.` overwrote an object in the bucket that its key began with.
 

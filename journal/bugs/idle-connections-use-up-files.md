@@ -1,6 +1,6 @@
 # Idle connections used up a node's files
 
-Script: `repro/cases/stress-idle_connections_use_up_files.py`. Found by a model-run stress test.
+External script: `stress-idle_connections_use_up_files`. Found by a model-run stress test.
 
 **How it showed.** Under a limit of 4,096 files no new client was served, and a fence could not be stored.
 

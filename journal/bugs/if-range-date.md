@@ -1,6 +1,6 @@
 # A resumed download joined two versions
 
-Script: `repro/cases/leads-if_range_date_splices_versions.py`. Found by a model-run test of suspected bugs.
+External script: `leads-if_range_date_splices_versions`. Found by a model-run test of suspected bugs.
 
 **How it showed.** An object was overwritten within its first second, and `If-Range` with the date got the rest of the new one.
 

@@ -1,6 +1,6 @@
 # An update that was cut short spoiled a good backup
 
-Script: `repro/cases/power-interrupted_backup_spoils_audit.py`. Found by a model-run test of power cuts.
+External script: `power-interrupted_backup_spoils_audit`. Found by a model-run test of power cuts.
 
 **How it showed.** The folder was listed as current and restored with exit 0, but its certificates named entries that it lacked. `audit verify` and `audit archive` then failed for good.
 

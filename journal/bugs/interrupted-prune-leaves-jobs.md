@@ -1,6 +1,6 @@
 # An interrupted prune left jobs open
 
-Script: `repro/cases/keys-interrupted_prune_leaves_jobs.py`. Found by a model-run test of the keys.
+External script: `keys-interrupted_prune_leaves_jobs`. Found by a model-run test of the keys.
 
 **How it showed.** Some tenants kept a revoked version with no destruction ordered, and a second prune passed them over.
 

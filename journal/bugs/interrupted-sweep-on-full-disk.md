@@ -1,6 +1,6 @@
 # An interrupted sweep never ended on a full disk
 
-Scripts: `repro/cases/power-crash_in_sweep_on_full_disk_stops_job.py` and `repro/cases/store-pauses_wedge_jobs_on_full_disks.py`. Found by model-run tests of power cuts and of the store.
+External scripts: `power-crash_in_sweep_on_full_disk_stops_job` and `store-pauses_wedge_jobs_on_full_disks`. Found by model-run tests of power cuts and of the store.
 
 **How it showed.** The job stood at "the disk is full". After repeated crashes, the Raft log took the last space and some nodes could not start again.
 

@@ -1,6 +1,6 @@
 # A job on full disks refused deletes
 
-Script: `repro/cases/store-job_on_full_disks_refuses_deletes.py`. Found by a model-run test of the store.
+External script: `store-job_on_full_disks_refuses_deletes`. Found by a model-run test of the store.
 
 **How it showed.** While the job ran, nearly every DELETE got "The storage is full. Delete objects".
 

@@ -1,6 +1,6 @@
 # A split's child had no leader, though most voters were up and none had crashed
 
-Scripts: `repro/cases/catalog-slow_split_leaves_range_leaderless.py`, `repro/cases/catalog-missed_split_after_clean_stops.py`.
+External scripts: `catalog-slow_split_leaves_range_leaderless`, `catalog-missed_split_after_clean_stops`.
 
 **Found by** a model-run test of the catalog.
 

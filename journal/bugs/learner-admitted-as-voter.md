@@ -1,6 +1,6 @@
 # A learner's identity was admitted as a voter
 
-Script: `repro/cases/deploy-learner_identity_admitted_as_voter.py`. Found by a model-run test of deployments.
+External script: `deploy-learner_identity_admitted_as_voter`. Found by a model-run test of deployments.
 
 **How it showed.** With `kind` edited in its config, a learner joined as a voter, whose signature never counted.
 

@@ -1,6 +1,6 @@
 # After a rebuild, a node never got a range that it had once held
 
-Script: `repro/cases/leads-learner_never_made_after_rebuild.py`.
+External script: `leads-learner_never_made_after_rebuild`.
 
 **Found by** a model-run test of suspected faults.
 

@@ -1,6 +1,6 @@
 # One tenant's sweep limit stopped the others' jobs
 
-Scripts: `repro/cases/keys-limit_stalls_other_tenants.py`, `repro/cases/stress-limit_starves_other_jobs.py`. Found by a model-run test of keys and jobs and by a model-run stress test.
+External scripts: `keys-limit_stalls_other_tenants`, `stress-limit_starves_other_jobs`. Found by a model-run test of keys and jobs and by a model-run stress test.
 
 **How it showed.** Beside a job that was limited to 100 kB/s, a job with no limit rewrote nothing for a minute.
 

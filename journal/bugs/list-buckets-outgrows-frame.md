@@ -1,6 +1,6 @@
 # `ListBuckets` failed for good beside many tags
 
-Scripts: `repro/cases/stress-list_buckets_outgrows_frame.py`, `repro/cases/clients-list_buckets_fails_with_many_tags.py`. Found by a model-run stress test, and by a model-run test of the S3 clients.
+External scripts: `stress-list_buckets_outgrows_frame`, `clients-list_buckets_fails_with_many_tags`. Found by a model-run stress test, and by a model-run test of the S3 clients.
 
 **How it showed.** Nodes with no replica of the range answered 503.
 

@@ -1,6 +1,6 @@
 # Answers to listings escaped the memory limit
 
-Script: `repro/cases/clients-listing_answers_escape_memory_limit.py`. Found by a model-run test of the S3 clients.
+External script: `clients-listing_answers_escape_memory_limit`. Found by a model-run test of the S3 clients.
 
 **How it showed.** 300 slow readers made a node grow by 1.6 GiB.
 

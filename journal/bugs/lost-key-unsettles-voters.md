@@ -1,6 +1,6 @@
 # One lost key version kept every key node from settling
 
-Script: `repro/cases/known-lost_key_unsettles_voters.py`.
+External script: `known-lost_key_unsettles_voters`.
 
 **Found by** a model-run check of the known issues.
 

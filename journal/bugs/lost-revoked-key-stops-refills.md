@@ -2,7 +2,7 @@
 
 Found by a model-run test of the operator's tools, beside the find of `t8ops-lost_key_stops_whole_sweep.py`.
 
-**How it showed.** Control was restored from a backup that lacked a key version, which was then revoked. On a replaced disk, each group with a chunk under it stayed at `fill-failing`. The tester also saw a drain stand at `copying`.
+**How it showed.** Control was restored from a backup that lacked a key version, which was then revoked. On a replaced disk, each group with a chunk under it stayed at `fill-failing`. The model-run test also saw a drain stand at `copying`.
 Both go on once the key is restored or the objects are deleted.
 
 **Cause**, by reading. A node takes nothing under a revoked key, so the source must rewrite the copy first, and cannot without the key. The fill fails as a whole.

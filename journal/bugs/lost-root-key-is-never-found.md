@@ -10,6 +10,6 @@ Found by a model-run test of the core under faults.
 
 **Cost.** One small read and sync a minute.
 
-**Test.** `a_running_node_vouches_for_no_key_while_its_root_key_file_is_damaged_or_gone`. It fails without the fix and passes with it, and the tester's script holds.
+**Test.** `a_running_node_vouches_for_no_key_while_its_root_key_file_is_damaged_or_gone`. It fails without the fix and passes with it, and the external script holds.
 
 **What failed on the way.** The check read the place that the path's links had at the start. A model-run test of the fix refreshed a linked volume, and the nodes stayed sick. Links are now followed at each check, rotation and erasure: `a_link_is_followed_anew_at_each_check_and_rotation`.

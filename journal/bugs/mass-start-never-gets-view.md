@@ -1,6 +1,6 @@
 # Nodes that started together never got the view
 
-Script: `repro/cases/stress-mass_start_never_gets_view.py`. Found by a model-run stress test.
+External script: `stress-mass_start_never_gets_view`. Found by a model-run stress test.
 
 **How it showed.** With 30 nodes, a view of 3 MB and a shared 100 Mbit/s, none served after 100 s, though the link had carried the views many times over.
 

@@ -1,6 +1,6 @@
 # One node or link kept a merging range frozen
 
-Scripts: `repro/cases/leads-cut_link_keeps_merging_range_frozen.py` and `repro/cases/catalog-merge_waits_for_frozen_node.py`.
+External scripts: `leads-cut_link_keeps_merging_range_frozen` and `catalog-merge_waits_for_frozen_node`.
 
 **Found by** model-run tests that cut a link, or froze a node, while ranges merged.
 

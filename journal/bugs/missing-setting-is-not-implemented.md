@@ -1,6 +1,6 @@
 # `mc stat` called a private bucket public
 
-Found by a tester's script (`clients-missing_policy_is_not_implemented`).
+External script: `clients-missing_policy_is_not_implemented`. Found by a model-run test.
 
 **How it showed.** `mc stat` printed "Anonymous: Enabled", though unsigned requests were refused.
 

@@ -1,6 +1,6 @@
 # No certificate could be had after voters had left
 
-Script: `repro/cases/keys-no_certificate_after_fewer_voters.py`. Found by a model-run test of the keys.
+External script: `keys-no_certificate_after_fewer_voters`. Found by a model-run test of the keys.
 
 **How it showed.** Of five founding voters two were drained. With one of the rest down, or a third drained, `certificate show` exited 1, and `pki renew` did not help.
 

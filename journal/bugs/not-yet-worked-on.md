@@ -1,4 +1,4 @@
-# Faults that testers' scripts show
+# Faults that external scripts show
 
 **Open.** The figures are of 8b37ca8. None loses data.
 

@@ -1,6 +1,6 @@
 # A copy of the null version onto itself undid a write
 
-Scripts: `repro/cases/clients-self_copy_of_null_version_undoes_write.py`, `repro/cases/history-null_self_copy_undoes_overwrite.py`. Found by a model-run test of the S3 clients, and by a model-run check of recorded requests.
+External scripts: `clients-self_copy_of_null_version_undoes_write`, `history-null_self_copy_undoes_overwrite`. Found by a model-run test of the S3 clients, and by a model-run check of recorded requests.
 
 **How it showed.** A copy from `KEY?versionId=null` onto the key ran beside a PUT or DELETE. Both succeeded, and the old bytes were back.
 

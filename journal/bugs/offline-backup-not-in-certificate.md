@@ -1,6 +1,6 @@
 # After a restore, a certificate left out a backup that held the key
 
-Script: `repro/cases/operator-offline_backup_missing_from_certificate.py`. Found by a model-run test of the operator's tools.
+External script: `operator-offline_backup_missing_from_certificate`. Found by a model-run test of the operator's tools.
 
 **How it showed.** A key that a backup had gained by `--offline` was destroyed after the restore. Neither the certificate nor `backup list` named the backup.
 

@@ -1,6 +1,6 @@
 # An offline backup replaced a newer one
 
-Script: `repro/cases/operator-offline_backup_replaces_newer_one.py`. Found by a model-run test of the operator's tools.
+External script: `operator-offline_backup_replaces_newer_one`. Found by a model-run test of the operator's tools.
 
 **How it showed.** `backup create --offline` on a voter that had been down replaced the folder's state with its own, and wrote a destroyed key back. After the restore a revoked access key worked again.
 

@@ -1,6 +1,6 @@
 # An old `catalog/` or `segments/` passed for current
 
-Scripts: `repro/cases/leads-old_catalog_folder_undoes_write.py`, `repro/cases/store-certificate_omits_segments_disk.py`.
+External scripts: `leads-old_catalog_folder_undoes_write`, `store-certificate_omits_segments_disk`.
 
 **Found by** model-run tests of suspected faults, and of the store.
 

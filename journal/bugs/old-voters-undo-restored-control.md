@@ -1,6 +1,6 @@
 # Voters that were taken for lost took a restored control back
 
-Script: `repro/cases/leads-old_voters_undo_refounded_control.py`.
+External script: `leads-old_voters_undo_refounded_control`.
 
 **Found by** a model-run test of suspected bugs.
 

@@ -1,6 +1,6 @@
 # A part that was sent again failed the completion
 
-Script: `repro/cases/operation-part_sent_again_fails_completion.py`. Found by a model-run test of operation.
+External script: `operation-part_sent_again_fails_completion`. Found by a model-run test of operation.
 
 **How it showed.** Beside many resends of the same bytes, a completion got 409.
 

@@ -1,6 +1,6 @@
 # A paused sweep moved data off sound nodes
 
-Script: `repro/cases/keys-pause_moves_data_off_node.py`. Found by a model-run test of the keys.
+External script: `keys-pause_moves_data_off_node`. Found by a model-run test of the keys.
 
 **How it showed.** After a pause of 45 s, four equal nodes ended with 15 to 26 groups.
 

@@ -1,6 +1,6 @@
 # A checksum in a presigned URL was ignored
 
-Script: `repro/cases/known-presigned_checksum_ignored.py`. Found by a model-run test of the known issues.
+External script: `known-presigned_checksum_ignored`. Found by a model-run test of the known issues.
 
 **How it showed.** Another body than the one in the URL's checksum was stored.
 

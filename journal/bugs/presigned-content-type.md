@@ -1,6 +1,6 @@
 # A presigned PUT with content headers in its query was refused
 
-Script: `repro/cases/clients-presigned_put_with_content_type_refused.py`. Found by a model-run test of the S3 clients.
+External script: `clients-presigned_put_with_content_type_refused`. Found by a model-run test of the S3 clients.
 
 **How it showed.** The URLs of the JavaScript SDK 2 got 501.
 

@@ -1,6 +1,6 @@
 # An empty tenant stayed at its quota
 
-Scripts: `repro/cases/keys-quota_never_clears.py`, `repro/cases/history-quota_stuck_after_gateway_crash.py`, `repro/cases/clients-quota_stuck_after_bucket_delete.py`. Found by model-run tests of keys, of recorded histories and of the S3 clients.
+External scripts: `keys-quota_never_clears`, `history-quota_stuck_after_gateway_crash`, `clients-quota_stuck_after_bucket_delete`. Found by model-run tests of keys, of recorded histories and of the S3 clients.
 
 **How it showed.** `tenant usage` said 0 bytes, and every PUT got `QuotaExceeded` for good.
 

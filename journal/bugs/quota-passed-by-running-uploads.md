@@ -1,6 +1,6 @@
 # Running uploads passed a quota without bound
 
-Script: `repro/cases/clients-quota_passed_by_running_uploads.py`. Found by a model-run test of the S3 clients.
+External script: `clients-quota_passed_by_running_uploads`. Found by a model-run test of the S3 clients.
 
 **How it showed.** Eight slow uploads stored 329 MiB under a quota of 8.
 

@@ -1,6 +1,6 @@
 # A read by part gave another part
 
-Script: `repro/cases/clients-read_by_part_gives_another_part.py`. Found by a model-run test of the S3 clients.
+External script: `clients-read_by_part_gives_another_part`. Found by a model-run test of the S3 clients.
 
 **How it showed.** With parts 1, 3 and 4, a read of the listed part 3 gave part 4.
 

@@ -1,6 +1,6 @@
 # A rebuild from a node that had missed a merge left a span with no range
 
-Script: `repro/cases/known-rebuild_after_missed_merge.py`.
+External script: `known-rebuild_after_missed_merge`.
 
 **Found by** a model-run test of the recovery procedures.
 

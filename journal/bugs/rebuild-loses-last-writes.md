@@ -1,6 +1,6 @@
 # The runbook promised too much of a rebuild
 
-Script: `repro/cases/known-rebuild_loses_writes_of_live_node.py`. Found by a model-run test of the known issues.
+External script: `known-rebuild_loses_writes_of_live_node`. Found by a model-run test of the known issues.
 
 **How it showed.** Three of a range's five voters lost their disks at once, which is beyond the promised faults. Objects that were written just before
 gave 404 after `rebuild-ranges`, though the runbook said that a node that was up and level loses none.

@@ -1,6 +1,6 @@
 # A refused change of a bucket took effect
 
-Script: `repro/cases/history-refused_bucket_change_takes_effect.py`. Found by a model-run check of recorded requests.
+External script: `history-refused_bucket_change_takes_effect`. Found by a model-run check of recorded requests.
 
 **How it showed.** A default `COMPLIANCE` retention got 409 from a slow node, and objects were then written under it.
 

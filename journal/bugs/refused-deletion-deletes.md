@@ -1,6 +1,6 @@
 # `tenant delete` exited 3 after it had deleted objects
 
-Script: `repro/cases/known-refused_deletion_deletes.py`. Found by a model-run test of the stated limits.
+External script: `known-refused_deletion_deletes`. Found by a model-run test of the stated limits.
 
 **How it showed.** A hold was set between the count and the order. The deletion stopped at that version, with the others gone and the access keys revoked.
 

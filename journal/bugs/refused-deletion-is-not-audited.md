@@ -1,6 +1,6 @@
 # A refused deletion of a tenant was not audited
 
-Script: `repro/cases/keys-refused_orders_not_audited.py`. Found by a model-run test of the keys.
+External script: `keys-refused_orders_not_audited`. Found by a model-run test of the keys.
 
 **How it showed.** The command exited 3 for a legal hold, and left no entry. Nor did a `reprotect` that an open job refused.
 

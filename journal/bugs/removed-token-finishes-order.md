@@ -1,6 +1,6 @@
 # A removed admin token finished a request that it had begun
 
-Script: `repro/cases/deploy-removed_token_finishes_order.py`. Found by a model-run test of deployments.
+External script: `deploy-removed_token_finishes_order`. Found by a model-run test of deployments.
 
 **How it showed.** A request's head was sent, the token was removed, and the body followed. It made a new token.
 

@@ -1,6 +1,6 @@
 # A repeated creation showed a later secret, unaudited
 
-Script: `repro/cases/keys-replayed_create_shows_later_secret.py`. Found by a model-run test of the keys.
+External script: `keys-replayed_create_shows_later_secret`. Found by a model-run test of the keys.
 
 **How it showed.** The answer had a secret that the order never made, and the audit had no `show-access-key`.
 

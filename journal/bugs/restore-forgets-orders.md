@@ -1,7 +1,7 @@
 # A restore undid revocations, deletions and cancellations
 
-Scripts: `repro/cases/known-restore_revives_access_key.py`, `repro/cases/operator-restore_keeps_destroyed_key.py`,
-`repro/cases/operator-restore_reactivates_deleted_tenants_key.py` and `repro/cases/leads-write_under_revoked_key_after_restore.py`.
+External scripts: `known-restore_revives_access_key`, `operator-restore_keeps_destroyed_key`,
+`operator-restore_reactivates_deleted_tenants_key` and `leads-write_under_revoked_key_after_restore`.
 
 **Found by** model-run tests of the known issues and of the operator's procedures.
 

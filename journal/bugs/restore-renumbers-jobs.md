@@ -1,6 +1,6 @@
 # Jobs got other numbers after a restore, and their lists of exposed objects shrank
 
-Script: `repro/cases/leads-restore_renumbers_jobs_exposure_forgets.py`.
+External script: `leads-restore_renumbers_jobs_exposure_forgets`.
 
 **Found by** a model-run test of suspected bugs.
 

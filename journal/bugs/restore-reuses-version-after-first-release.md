@@ -1,6 +1,6 @@
 # A restore gave a version's number to a second key
 
-Script: `repro/cases/operator-restore_after_old_release_reuses_version.py`.
+External script: `operator-restore_after_old_release_reuses_version`.
 
 **Found by** a model-run test of the operator's procedures.
 

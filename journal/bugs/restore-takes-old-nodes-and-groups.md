@@ -1,6 +1,6 @@
 # A restored control took its backup's nodes and groups for the present
 
-Scripts: `repro/cases/leads-evicted_in_backup_erases_unread_copies.py` and `repro/cases/known-restore_from_before_rejoin.py`.
+External scripts: `leads-evicted_in_backup_erases_unread_copies` and `known-restore_from_before_rejoin`.
 
 The second reads through a node that was drained after the backup. That node is now evicted, as it is under a current backup, and refuses
 clients. So it was run in a form that reads through every node that `node list` shows as a member.

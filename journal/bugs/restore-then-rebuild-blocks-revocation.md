@@ -1,6 +1,6 @@
 # No key could be revoked after a restore and a rebuild of ranges
 
-Script: `repro/cases/operator-restore_then_rebuild_blocks_revocation.py`.
+External script: `operator-restore_then_rebuild_blocks_revocation`.
 
 **Found by** a model-run test of the operator's procedures.
 

@@ -1,6 +1,6 @@
 # `node resume` let an old release into a newer format
 
-Script: `repro/cases/operator-resume_admits_old_release.py`. Found by a model-run test of the operator's tools.
+External script: `operator-resume_admits_old_release`. Found by a model-run test of the operator's tools.
 
 **How it showed.** An evicted node ran on in 0.1.0 while the format rose. After `node resume` it took groups, stored names in the clear, and crashed.
 

@@ -1,6 +1,6 @@
 # A revocation outwaited a dead leader's lease too
 
-Script: `repro/cases/known-revocation_over_six_seconds.py`. Found by a model-run test of the known issues.
+External script: `known-revocation_over_six_seconds`. Found by a model-run test of the known issues.
 
 **How it showed.** It took 8.2 to 8.6 s. The fence was right.
 

@@ -1,6 +1,6 @@
 # Rot in the catalog was never found, and cost every range
 
-Script: `repro/cases/catalog-rot_in_catalog_is_never_found.py`.
+External script: `catalog-rot_in_catalog_is_never_found`.
 
 **Found by** a model-run test that flipped one bit on each node in turn.
 

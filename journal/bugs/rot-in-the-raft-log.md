@@ -1,6 +1,6 @@
 # Rot in the Raft log was found only at a start
 
-Script: `repro/cases/t1core-rot_in_raft_log_is_never_found.py`.
+External script: `t1core-rot_in_raft_log_is_never_found`.
 
 **Found by** a model-run test of the core under faults.
 

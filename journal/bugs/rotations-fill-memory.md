@@ -1,6 +1,6 @@
 # Rotations filled the voters' memory
 
-Script: `repro/cases/stress-rotations_fill_key_node_memory.py`. Found by a model-run test of limits under stress.
+External script: `stress-rotations_fill_key_node_memory`. Found by a model-run test of limits under stress.
 
 **How it showed.** With 70,000 versions each voter held 1.3 GB, and as much after a restart. Under a limit of 1 GiB none started.
 

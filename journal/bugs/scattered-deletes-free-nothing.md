@@ -1,6 +1,6 @@
 # Scattered deletes freed nothing on a full disk
 
-Script: `repro/cases/store-deletes_free_nothing.py`. Found by a model-run test of the store.
+External script: `store-deletes_free_nothing`. Found by a model-run test of the store.
 
 **How it showed.** After every fourth object was deleted, the disks stayed full.
 

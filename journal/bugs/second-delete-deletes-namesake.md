@@ -1,6 +1,6 @@
 # A repeated `DELETE` deleted a later tenant of that name
 
-Script: `repro/cases/known-second_delete_repeat_deletes_namesake.py`. Found by a model-run test of the stated limits.
+External script: `known-second_delete_repeat_deletes_namesake`. Found by a model-run test of the stated limits.
 
 **How it showed.** A tenant was ordered deleted twice. Its name was given away, and a repeat of the second request deleted the new tenant.
 

@@ -1,6 +1,6 @@
 # Slow writes left garbage until the next scrub
 
-Script: `repro/cases/store-slow_writes_leave_garbage.py`. Found by a model-run test of the store.
+External script: `store-slow_writes_leave_garbage`. Found by a model-run test of the store.
 
 **How it showed.** Objects whose copies take 60 MB took about 160 MB, which stayed after they were deleted.
 

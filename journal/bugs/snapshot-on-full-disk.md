@@ -1,6 +1,6 @@
 # A snapshot that did not fit restarted its node for ever
 
-Script: `repro/cases/catalog-snapshot_on_full_disk_ends_node.py`. Found by a model-run test of the catalog.
+External script: `catalog-snapshot_on_full_disk_ends_node`. Found by a model-run test of the catalog.
 
 **How it showed.** The node ran out of space and restarted about every two seconds, with over twice its headroom free.
 

@@ -1,6 +1,6 @@
 # A snapshot was spooled in the clear
 
-Script: `repro/cases/catalog-snapshot_spooled_in_clear.py`.
+External script: `catalog-snapshot_spooled_in_clear`.
 
 **Found by** a model-run test that searched the image of a refilled node's disk.
 

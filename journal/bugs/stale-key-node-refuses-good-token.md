@@ -1,6 +1,6 @@
 # A key node that was cut off called a good token unknown
 
-Script: `repro/cases/deploy-stale_key_node_refuses_good_token.py`. Found by a model-run test of deployments.
+External script: `deploy-stale_key_node_refuses_good_token`. Found by a model-run test of deployments.
 
 **How it showed.** `key revoke` with a new token failed with 401, since the first key node in `admin.toml` had not heard of it. A command turns to another node only on 503.
 

@@ -1,6 +1,6 @@
 # Pair reads gave old answers
 
-Script: `repro/cases/known-stale_pair_read.py`.
+External script: `known-stale_pair_read`.
 
 **Found by** reading the protocol, and then shown by a model-run test on nine storage nodes.
 

@@ -1,6 +1,6 @@
 # A node that could no longer compare its groups stayed settled
 
-Script: `repro/cases/store-stale_settled.py`. Found by a model-run test of the store.
+External script: `store-stale_settled`. Found by a model-run test of the store.
 
 **How it showed.** A node with two cut links, or with syncs that hung, lacked hundreds of copies while `node list` called every node settled.
 

@@ -1,6 +1,6 @@
 # One passing error of a sweep made a sound node sick
 
-Scripts: `repro/cases/keys-again_makes_every_node_sick.py`, `repro/cases/keys-paused_sweep_evicts_healthy_node.py`, `repro/cases/store-stale_sweep_trouble.py`. Found by model-run tests of the keys and of the store.
+External scripts: `keys-again_makes_every_node_sick`, `keys-paused_sweep_evicts_healthy_node`, `store-stale_sweep_trouble`. Found by model-run tests of the keys and of the store.
 
 **How it showed.** After a second revocation, a restart or a short cut, nodes under `sweep limit` or `sweep pause` stayed sick, and were evicted.
 

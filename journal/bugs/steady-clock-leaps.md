@@ -1,6 +1,6 @@
 # The steady clock leapt after an outage of control
 
-Scripts: `repro/cases/deploy-steady_clock_leaps.py`, `repro/cases/deploy-steady_clock_leap_evicts_node.py`. Found by a model-run test of deployment and clocks.
+External scripts: `deploy-steady_clock_leaps`, `deploy-steady_clock_leap_evicts_node`. Found by a model-run test of deployment and clocks.
 
 **How it showed.** One voter ran on through an outage, another led afterwards, and then the first took over. Retention and `delete_grace` ended early by the outage's length, and a stopped node was evicted at once.
 

@@ -1,6 +1,6 @@
 # A steady, slow download was cut
 
-Script: `repro/cases/clients-steady_slow_download_is_cut.py`. Found by a model-run test of the S3 clients.
+External script: `clients-steady_slow_download_is_cut`. Found by a model-run test of the S3 clients.
 
 **How it showed.** Readers at up to 40 KiB/s were dropped, though 2 KiB/s is promised.
 

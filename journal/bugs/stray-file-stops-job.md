@@ -1,6 +1,6 @@
 # A stranger's harmless file stopped a job
 
-Script: `repro/cases/operation-stray_file_stops_job.py`. Found by a model-run test of operation.
+External script: `operation-stray_file_stops_job`. Found by a model-run test of operation.
 
 **How it showed.** With root's empty `.keep` among the segments, a job stood at "Permission denied", which named no file.
 

@@ -1,6 +1,6 @@
 # The suggested delivery left files that the node could not read
 
-Script: `repro/cases/deploy-suggested_delivery_locks_out_nodes.py`. Found by a model-run test of deployments.
+External script: `deploy-suggested_delivery_locks_out_nodes`. Found by a model-run test of deployments.
 
 **How it showed.** The command that `pki` printed ran `join` as root. Key nodes then could not read their admins, and no node started again.
 

@@ -1,6 +1,6 @@
 # A machine that was suspended woke with its lease
 
-Script: `repro/cases/known-suspended_node_keeps_lease.py`. Found by a model-run test of the stated limits.
+External script: `known-suspended_node_keeps_lease`. Found by a model-run test of the stated limits.
 
 **How it showed.** A node slept through `access-key revoke`, and then served the revoked key.
 

@@ -1,6 +1,6 @@
 # `aws s3 sync --exact-timestamps` fetched everything again
 
-Script: `repro/cases/leads-sync_exact_timestamps_downloads_again.py`. Found by a model-run test of suspected bugs.
+External script: `leads-sync_exact_timestamps_downloads_again`. Found by a model-run test of suspected bugs.
 
 **How it showed.** No unchanged file was ever skipped.
 

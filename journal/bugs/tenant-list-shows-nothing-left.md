@@ -1,6 +1,6 @@
 # `tenant list` showed untouched jobs as having nothing left
 
-Script: `repro/cases/keys-tenant_list_shows_nothing_left.py`. Found by a model-run test of the keys.
+External script: `keys-tenant_list_shows_nothing_left`. Found by a model-run test of the keys.
 
 **How it showed.** Of 40 paused jobs, eight showed 0 B, with no node unknown. `status T` was right.
 

@@ -1,6 +1,6 @@
 # A join token from the midst of a change of CA admitted any host
 
-Script: `repro/cases/operator-token_during_ca_change_admits_any_host.py`. Found by a model-run test of the operator's tools.
+External script: `operator-token_during_ca_change_admits_any_host`. Found by a model-run test of the operator's tools.
 
 **How it showed.** A token that was printed between `pki new-ca` and `pki renew` admitted a second host, after its deadline.
 

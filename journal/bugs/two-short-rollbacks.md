@@ -1,6 +1,6 @@
 # Two disks that went back a second undid a write that a third had
 
-Script: `repro/cases/known-two_short_rollbacks.py`.
+External script: `known-two_short_rollbacks`.
 
 **Found by** a model-run test of the manual's stated limits.
 

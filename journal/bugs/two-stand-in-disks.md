@@ -1,6 +1,6 @@
 # Two nodes got their own disks back, and acknowledged objects were gone
 
-Script: `repro/cases/known-two_stand_in_disks.py`.
+External script: `known-two_stand_in_disks`.
 
 **Found by** a model-run test of the manual's stated limits.
 

@@ -1,6 +1,6 @@
 # A node wrote beneath a disk that was unmounted
 
-Script: `repro/cases/operation-unmounted_disk_is_written_beneath.py`. Found by a model-run test of sick nodes.
+External script: `operation-unmounted_disk_is_written_beneath`. Found by a model-run test of sick nodes.
 
 **How it showed.** After a lazy unmount a key node stayed ready and made its 64 MiB ballast on the disk beneath, and a storage node wrote its small files there.
 

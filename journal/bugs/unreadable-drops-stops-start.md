@@ -1,6 +1,6 @@
 # A bad block in a small file stopped a storage node's start
 
-Scripts: `repro/cases/known-unreadable_drops_stops_start.py`, `repro/cases/store-unreadable_drops_log_stops_node.py`. Found by model-run tests of the stated limits and of the store.
+External scripts: `known-unreadable_drops_stops_start`, `store-unreadable_drops_log_stops_node`. Found by model-run tests of the stated limits and of the store.
 
 **How it showed.** With a read error in `segments/drops`, the start ended with that error, and named no file.
 

@@ -1,6 +1,6 @@
 # An upgrade from 0.1.0 stopped the cluster while one node was down
 
-Scripts: `repro/cases/operator-upgrade_with_a_voter_down_stops_cluster.py`, `repro/cases/operator-eviction_hangs_during_upgrade.py`.
+External scripts: `operator-upgrade_with_a_voter_down_stops_cluster`, `operator-eviction_hangs_during_upgrade`.
 
 **Found by** a model-run test of the operator's procedures.
 

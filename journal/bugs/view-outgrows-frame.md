@@ -1,6 +1,6 @@
 # No node could start once the view was over 32 MiB
 
-Script: `repro/cases/stress-view_outgrows_frame.py`. Found by a model-run test of limits under stress.
+External script: `stress-view_outgrows_frame`. Found by a model-run test of limits under stress.
 
 **How it showed.** After 165,000 accepted tenants, a restarted storage node waited for ever.
 

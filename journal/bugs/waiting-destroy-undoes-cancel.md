@@ -1,6 +1,6 @@
 # A waiting `key destroy` overrode a later cancellation
 
-Script: `repro/cases/keys-waiting_destroy_undoes_cancel.py`. Found by a model-run test of keys and orders.
+External script: `keys-waiting_destroy_undoes_cancel`. Found by a model-run test of keys and orders.
 
 **How it showed.** `key destroy --wait` waited for a sweep. Another version was revoked, and both were set for next week. When the sweep ended, both were destroyed.
 

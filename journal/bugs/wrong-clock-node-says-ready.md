@@ -1,6 +1,6 @@
 # A node with a wrong clock said that it was ready
 
-Script: `repro/cases/deploy-wrong_clock_node_says_ready.py`. Found by a model-run test of deployment.
+External script: `deploy-wrong_clock_node_says_ready`. Found by a model-run test of deployment.
 
 **How it showed.** Every request got `RequestTimeTooSkewed`. No probe, metric or problem showed it.
 

@@ -1,6 +1,6 @@
 # Parsed XML escaped the memory limit
 
-Script: `repro/cases/leads-xml_bodies_escape_memory_limit.py`. Found by a model-run test of suspected bugs.
+External script: `leads-xml_bodies_escape_memory_limit`. Found by a model-run test of suspected bugs.
 
 **How it showed.** Sixteen bodies of empty `<Part/>` elements took 1.5 GiB.
 

@@ -1,6 +1,6 @@
 # XML with a reference past U+FFFF was refused
 
-Script: `repro/cases/clients-xml_reference_above_ffff_refused.py`. Found by a model-run test of the S3 clients.
+External script: `clients-xml_reference_above_ffff_refused`. Found by a model-run test of the S3 clients.
 
 **How it showed.** minio-py could not delete or tag a key with an emoji.
 

@@ -1,4 +1,4 @@
-# Suspicions that testers left
+# Suspicions that model-run tests left
 
 Those that were real have their files in `bugs/`. These were not, by reading.
 
