@@ -104,8 +104,11 @@ impl Host {
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
         let stopped = self.stopped.clone();
-        let _there = self.attachment.as_ref().map(|it| it.runtime.enter());
-        tokio::spawn(async move {
+        // A runtime that has closed drops the task at once. Inside `tokio::spawn` that panics if the
+        // task owns a pool of threads.
+        let runtime =
+            self.attachment.as_ref().map_or_else(Handle::current, |it| it.runtime.clone());
+        runtime.spawn(async move {
             tokio::select! {
                 biased;
                 () = stopped.cancelled() => None,

@@ -5,6 +5,7 @@ use futures::future::join_all;
 use keyfall_net::pki::{Authority, Identity, Trust};
 use keyfall_net::{Lane, MAX_FRAME_BYTES, Net, Peer, Role, RpcError};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::*;
@@ -273,6 +274,32 @@ async fn disks_share_one_connection_and_stop_one_by_one() {
     start_disk(&b, 0);
     assert!(call(B).await.is_ok());
     assert_eq!(relay.accepted.load(SeqCst), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_reaches_a_stopped_disk_may_drop_the_last_of_its_threads() {
+    // Tokio catches a panic in such a drop.
+    static ENDED: AtomicUsize = AtomicUsize::new(0);
+    struct Threads(Option<Runtime>);
+    impl Drop for Threads {
+        fn drop(&mut self) {
+            self.0.take().unwrap().shutdown_background();
+            ENDED.fetch_add(1, SeqCst);
+        }
+    }
+    let runtime = || Builder::new_current_thread().build().unwrap();
+    let (node, closed) = (pair().await.a, runtime());
+    let disk = node.for_disk(0, closed.handle().clone());
+    disk.handle(move |_, Echo(bytes)| {
+        let threads = Threads(Some(runtime()));
+        async move {
+            drop(threads);
+            bytes
+        }
+    });
+    closed.shutdown_background();
+    assert_eq!(start_disk(&node, 1).call(A, hello(), PATIENT).await, Err(RpcError::Broken));
+    assert_eq!(ENDED.load(SeqCst), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
