@@ -40,7 +40,7 @@ impl Format for Lineage {
 struct StopRecord(Written, Lineage);
 
 impl Format for StopRecord {
-    const MAGIC: [u8; 4] = *b"KFCS";
+    const MAGIC: [u8; 4] = *b"KFLS";
     const VERSION: u16 = 5;
 }
 
