@@ -1,11 +1,12 @@
-"""What a node still gets once an operator has evicted it."""
+"""Nodes that an operator has sent away."""
 
 from __future__ import annotations
 
 import time
 
+from .faults import failing
 from .lab import Lab
-from .verdicts import expect, require
+from .verdicts import expect, require, within
 
 
 def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> None:
@@ -30,3 +31,20 @@ def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> Non
     time.sleep(1)
 
     expect(logged() - before < 50 * 900, "its Raft log has grown by the new names")
+
+
+def test_a_job_ends_beside_a_drained_node_that_cannot_erase(lab: Lab) -> None:
+    lab.found("evict_after=10s", zones="abcd")
+    fault = failing(lab, "unlink", f"{lab.data('storage-3')}/segments*", "error")
+    lab.restart_with("storage-3", fault.env)
+    lab.settle()
+    lab.bucket("acme").store(40)
+    fault.begin()
+    lab.order("node", "drain", "storage-3", "--yes")
+
+    lab.begin_job("acme")
+
+    is_done = within(70, lambda: lab.is_done("acme"), every=1)
+    expect(is_done, f"it waits for {lab.blockers('acme')}")
+    disks = lab.admin("certificate", "show", "acme")["disks_outstanding"]
+    expect([it["node"] for it in disks] == ["storage-3"], f"the certificate lists {disks}")

@@ -90,5 +90,6 @@ fn aborts(state: &State, outages: &Outages, ages: &impl Ages) -> Vec<Step> {
 /// A node that may have the last copies of a group begins to leave once that group is rebuilt.
 fn evictions(state: &State, outages: &Outages) -> Vec<Step> {
     let overdue = outages.overdue().into_iter().filter(|_| !outages.is_widespread());
-    overdue.filter(|id| state.is_safe(Without::Member(*id))).map(Step::EvictSilent).collect()
+    let overdue = overdue.filter(|id| state.is_safe(Without::Member(*id)));
+    overdue.chain(outages.stuck_drains()).map(Step::EvictSilent).collect()
 }

@@ -59,6 +59,13 @@ impl<'a> Outages<'a> {
         self.staying_after(self.state.view.settings.evict_after).collect()
     }
 
+    /// The drained nodes that have been too sick to empty their disks for `evict_after`.
+    pub(super) fn stuck_drains(&self) -> impl Iterator<Item = NodeId> {
+        let limit = self.state.view.settings.evict_after;
+        let overdue = self.lasted.iter().filter(move |(_, lasted)| **lasted >= limit);
+        overdue.map(|(id, _)| *id).filter(|id| self.state.is_drain_stuck(*id))
+    }
+
     /// The staying nodes that a job waits for, and that are not just restarting.
     pub(super) fn awaited_by_jobs(&self) -> BTreeSet<NodeId> {
         let is_awaited = |id: &NodeId| {

@@ -117,7 +117,19 @@ impl State {
         record.departure.as_ref().is_some_and(|leaving| empty_at >= Some(leaving.since))
     }
 
+    /// Whether the cluster needs nothing more from this drained node, which is too sick to empty its
+    /// disk. Jobs wait for it as long as it is a member.
+    pub fn is_drain_stuck(&self, id: NodeId) -> bool {
+        self.view.condition(id).draining
+            && !self.view.is_fit(id)
+            && !self.has_emptied_disk(id)
+            && self.is_safe(Without::Disk(id))
+    }
+
     pub(super) fn evict_silent(&mut self, id: NodeId) {
+        if self.is_drain_stuck(id) {
+            return self.evict(CLUSTER_ACTOR, id);
+        }
         let silent = self.staying_storage().any(|(other, _)| other == id) && !self.view.is_fit(id);
         if silent && self.is_safe(Without::Member(id)) {
             let name = self.view.nodes[&id].name.clone();

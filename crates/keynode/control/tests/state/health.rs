@@ -74,6 +74,24 @@ fn a_sick_node_that_emptied_its_disk_before_its_eviction_rejoins() {
 }
 
 #[test]
+fn a_drained_node_that_is_too_sick_to_empty_its_disk_is_evicted_in_time() {
+    for has_emptied in [false, true] {
+        let mut world = World::new(5);
+        world.change_node(11, NodeChange::Drain).unwrap();
+        world.finish_departures();
+        let empty_at = has_emptied.then_some(world.state.view.revision);
+        world.stand(11, Standing { empty_at, ..troubled(Work::Store) });
+        world.pass(MINUTE * 9);
+        world.plan();
+        assert_eq!(world.membership(11), Leaving);
+        world.pass(MINUTE);
+        world.plan();
+        assert_eq!(world.membership(11), if has_emptied { Leaving } else { Evicted });
+        assert_eq!(world.state.nodes[&NodeId(11)].unerased_since.is_some(), !has_emptied);
+    }
+}
+
+#[test]
 fn status_names_the_nodes_whose_disks_are_full() {
     let mut world = World::new(3);
     world.stand(11, troubled(Work::Space));
