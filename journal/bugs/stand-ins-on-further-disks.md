@@ -21,3 +21,5 @@ Nor was disk 0 for long: only two of the five were, so the ranges kept their maj
 An old copy or a damaged disk is not held, as it is no mount point.
 
 **Tests.** `two_stand_ins_in_a_group_give_way_to_their_disks_whichever_disks_they_are` and `two_empty_disks_in_a_group_count_after_ten_minutes_even_beside_a_new_witness` were seen to fail without the fix.
+
+**The wait was not shown.** `status` named no problem for it, and `node list` only a failing fill, after half a minute. Each held stand-in is now an `other-disk` in both at once. The second test failed without that too.

@@ -30,7 +30,7 @@ impl Reporter {
         let up: Vec<_> = up.map(|(id, _)| *id).collect();
         let troubles = up.iter().filter_map(|node| self.own_trouble(*node));
         let limps = up.iter().filter_map(|node| self.limping(*node));
-        let stand_ins = up.iter().filter_map(|node| self.lost_group(*node));
+        let stand_ins = up.iter().filter_map(|node| self.other_disk(*node));
         let failures = up.iter().filter_map(|node| self.failing_requests(*node));
         let clocks = up.iter().filter_map(|node| self.wrong_clock(*node));
         self.ranges_without_quorum()
@@ -141,8 +141,23 @@ impl Reporter {
         needed.into_iter().map(|node| self.on_node(node, "no-quorum", advice(node))).collect()
     }
 
+    /// One of the node's groups waits for its earlier disk.
+    pub(super) fn other_disk(&self, node: NodeId) -> Option<Blocker> {
+        let advice = || {
+            format!(
+                "It runs on another disk than before, which may be a bare mount point. One of its \
+                 groups has only one other copy, and takes no writes while it waits for the earlier \
+                 disk. Mount that disk. If it is lost, end the wait with `keyfall node resume {}`.",
+                quoted(self.name(node))
+            )
+        };
+        self.lost_group(node).or_else(|| {
+            self.state.is_held_as_stand_in(node).then(|| self.on_node(node, "other-disk", advice()))
+        })
+    }
+
     /// The node keeps a group of which no member has the disk that it had.
-    pub(super) fn lost_group(&self, node: NodeId) -> Option<Blocker> {
+    fn lost_group(&self, node: NodeId) -> Option<Blocker> {
         let advice = || {
             format!(
                 "Every member of one of its groups runs on another disk than before. Start one on its own disk. \

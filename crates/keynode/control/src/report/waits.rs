@@ -73,7 +73,7 @@ impl Reporter {
             return self.unplanned(node);
         }
         let failing = fillers.iter().filter_map(|id| self.fill_failure(*id));
-        let mut blockers: Vec<_> = failing.chain(self.lost_group(node)).collect();
+        let mut blockers: Vec<_> = failing.chain(self.other_disk(node)).collect();
         let copying =
             fillers.iter().map(|id| self.on_node(*id, "copying", "It is fetching groups."));
         if blockers.is_empty() {

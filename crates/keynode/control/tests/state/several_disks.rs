@@ -199,7 +199,15 @@ fn two_empty_disks_in_a_group_count_after_ten_minutes_even_beside_a_new_witness(
     world.pass(Duration::from_mins(9));
     let refusal = world.fill(group, NodeId(disks[0])).unwrap_err().to_string();
     assert!(refusal.contains("`keyfall node resume node-11/1`"), "{refusal}");
+    let waits = |world: &World| {
+        let problems = world.reporter().cluster_status().problems.into_iter();
+        Vec::from_iter(problems.filter(|it| it.kind == "other-disk").map(|it| it.advice))
+    };
+    let advice = waits(&world);
+    assert!(advice.len() == 2 && advice[0].contains("resume node-11/1`"), "{advice:?}");
+    assert!(world.info(disks[0]).blockers.iter().any(|it| it.advice == advice[0]));
     world.pass(Duration::from_mins(1));
+    assert_eq!(waits(&world), [""; 0]);
     disks.iter().for_each(|id| world.refill(*id));
 }
 

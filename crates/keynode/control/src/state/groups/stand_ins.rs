@@ -26,6 +26,14 @@ impl State {
             && (self.waits_by_time(id) || ranges_wait())
     }
 
+    /// Whether a group with one witness takes no writes, as it waits for this node's earlier disk.
+    pub fn is_held_as_stand_in(&self, id: NodeId) -> bool {
+        self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
+            && self.groups_kept_on(id).any(|(_, group)| {
+                group.witnesses().any(|witness| witness != id) && self.must_not_join(id, group)
+            })
+    }
+
     /// Ranges stop when many nodes miss their only mount. They see no further disk, so on a node
     /// with several, or with no range, their going on shows nothing.
     fn waits_by_time(&self, id: NodeId) -> bool {
