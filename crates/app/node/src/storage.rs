@@ -1,5 +1,6 @@
 //! The parts of a storage node and of its further disks, in the order in which they start.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,7 @@ use keyfall_custodian::{Custodian, Opener};
 use keyfall_disk::{Ballast, Disk, Queue};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
-use keyfall_member::{Applicant, Member, MemberConfig, VolumeKind};
+use keyfall_member::{Applicant, JoinError, Member, MemberConfig, VolumeKind};
 use keyfall_net::Net;
 use keyfall_proto::control::CatalogsErased;
 use keyfall_repair::Repair;
@@ -69,7 +70,13 @@ async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
     applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
     let note_start =
         |start| host.memory.iter().for_each(|it| keyfall_raft::note_start(&**it, start));
-    let member = applicant.join_and_tell(note_start).await?;
+    let member = match applicant.join_and_tell(note_start).await {
+        // Only the bare error has the node start again.
+        Err(JoinError::Disk(error)) if error.kind() == ErrorKind::Interrupted => {
+            return Err(error.into());
+        }
+        joined => joined?,
+    };
     Ok(Joined { member, segments, custodian_net, ballast })
 }
 

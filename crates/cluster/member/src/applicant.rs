@@ -47,6 +47,7 @@ pub enum JoinError {
 pub struct Applicant {
     config: MemberConfig,
     suspects_folder: bool,
+    forgoes_folder: bool,
     disks: Option<Arc<Disks>>,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
@@ -94,6 +95,7 @@ impl Applicant {
         Ok(Self {
             config,
             suspects_folder: false,
+            forgoes_folder: false,
             disks: None,
             boot_time,
             nonce,
@@ -148,11 +150,14 @@ impl Applicant {
     }
 
     /// If [`Member::check_stamp`] may fail, has the registration itself void this node's reports.
-    /// So no key is destroyed on their word while the node waits for the volume. If this start is a
-    /// new incarnation, which waits for none, control lists the volume as outstanding.
+    /// So no key is destroyed on their word while the node waits for the volume. A new incarnation
+    /// waits for none until it has stamped it, so control then lists the volume as outstanding.
     pub async fn look_at_stamp(&mut self, kind: VolumeKind) {
         // A stamp that does not read now may do so at that check.
-        self.suspects_folder |= !self.volumes().run(move |it| it.is_as_last_noted(kind)).await;
+        if !self.volumes().run(move |it| it.is_as_last_noted(kind)).await {
+            self.suspects_folder = true;
+            self.forgoes_folder |= self.volumes().run(Volumes::forgoes_a_volume).await;
+        }
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
@@ -175,6 +180,9 @@ impl Applicant {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
         self.store_mark(registered.disk).await?;
+        if self.suspects_folder && self.volumes().is_format_4() {
+            self.volumes().run(move |it| it.disown_if_it_forgoes_a_volume(found)).await?;
+        }
         if !self.finder.net().me().is_further_disk() {
             self.volumes().run(Volumes::label_volumes).await;
         }
@@ -243,6 +251,7 @@ impl Applicant {
             host_proof,
             steady,
             suspects_folder: self.suspects_folder,
+            forgoes_folder: self.forgoes_folder,
         };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {

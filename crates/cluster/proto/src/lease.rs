@@ -64,6 +64,9 @@ pub struct Register {
     /// The host key's signature of [`host_challenge`] for `nonce`.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub host_proof: HostProof,
+    /// The disk's incarnation has yet to stamp a suspect folder, and so takes whichever is there.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub forgoes_folder: bool,
 }
 
 /// Which host starts with the identity from which join token.

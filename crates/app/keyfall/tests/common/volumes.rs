@@ -19,6 +19,23 @@ pub fn exchange(one: &Path, other: &Path) {
     }
 }
 
+/// Leaves an empty folder in its place.
+pub fn unmount(node: &Node, folder: &str) {
+    fs::rename(node.data_dir.join(folder), node.dir().join("real")).unwrap();
+    fs::create_dir(node.data_dir.join(folder)).unwrap();
+}
+
+/// Damages a stopped node's catalog. The node registers a new incarnation, and ends before any stamp.
+pub fn begin_second_incarnation(cluster: &Cluster, node: &Node) {
+    let files = files_under(&node.data_dir.join("catalog"));
+    fs::write(files.iter().find(|file| file.ends_with("manifest")).unwrap(), [7; 64]).unwrap();
+    let obstacle = node.data_dir.join("catalog/2");
+    fs::write(&obstacle, "").unwrap();
+    let said = refusal(cluster, node);
+    assert!(said.contains("it will be refilled"), "{said}");
+    fs::remove_file(obstacle).unwrap();
+}
+
 /// Starts a node that must end, and returns what it has logged since.
 pub fn refusal(cluster: &Cluster, node: &Node) -> String {
     let log = || fs::read_to_string(node.dir().join("keyfall.log")).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! A key node is upgraded from format 4, whose volumes have no superblock, with another's volume.
+//! A node is upgraded from format 4, whose volumes have no superblock, with a volume not its own.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use keyfall_testing::files_under;
 use keyfall_types::FormatVersion;
 
-use crate::common::volumes::{assert_refused, exchange};
+use crate::common::volumes::{assert_refused, begin_second_incarnation, exchange, unmount};
 use crate::common::{Cluster, Node, eventually, root_key};
 use crate::{fixtures_dir, unpack_as_is};
 
@@ -104,4 +104,21 @@ fn another_clusters_audit_is_refused_and_a_peers_costs_nothing() {
     assert_refused(&cluster, &nodes[0], "audit", &without_tenants, "no tenant of this cluster");
     assert_eq!(outstanding_after_a_job(&cluster), [""; 0]);
     cluster.run("audit verify");
+}
+
+#[test]
+fn a_volume_that_a_new_incarnation_lacks_before_the_format_rises_stays_outstanding() {
+    let (cluster, _) = stopped_cluster();
+    let node = cluster.storage_nodes().remove(0);
+    // The node that stays down keeps the cluster in format 4.
+    for other in cluster.nodes().iter().filter(|it| it.name != "storage-3" && it.name != node.name)
+    {
+        cluster.dev(&format!("start {} --no-wait", other.name));
+    }
+    begin_second_incarnation(&cluster, &node);
+    unmount(&node, "segments");
+    cluster.dev("start storage-1 --no-wait");
+    eventually("a stamp", || node.data_dir.join("segments/stamp").exists().then_some(()));
+    assert!(node.data_dir.join("member").exists(), "the format has risen");
+    assert_eq!(outstanding_after_a_job(&cluster), ["storage-1"]);
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::common::volumes::{begin_second_incarnation, unmount};
 use crate::common::{Cluster, eventually};
 use crate::incident::forge;
 use crate::{assert_says, audited, fill};
@@ -95,8 +96,7 @@ async fn an_erasure_says_nothing_of_a_volume_that_was_missing_or_old() {
     for (node, folder) in nodes.iter().zip(["segments", "segments", "catalog"]) {
         cluster.dev(&format!("stop {}", node.name));
         cluster.run(&format!("node evict {} --wait --yes", node.name));
-        fs::rename(node.data_dir.join(folder), node.dir().join("real")).unwrap();
-        fs::create_dir(node.data_dir.join(folder)).unwrap();
+        unmount(node, folder);
     }
     fs::rename(old, nodes[0].data_dir.join("segments")).unwrap();
     cluster.run("reprotect acme --yes");
@@ -113,6 +113,24 @@ async fn an_erasure_says_nothing_of_a_volume_that_was_missing_or_old() {
         json!([accounted_for(&cluster), Vec::from_iter(listed)]),
         json!([0, ["storage-4", "storage-5", "storage-6"]])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_goes_missing_before_a_new_incarnation_has_stamped_it_is_listed() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme")[0]).await;
+    let missing = [None, Some("segments"), Some("catalog")];
+    for (node, folder) in cluster.storage_nodes().iter().zip(missing) {
+        cluster.wait_until_settled();
+        cluster.dev(&format!("stop {}", node.name));
+        begin_second_incarnation(&cluster, node);
+        folder.inspect(|folder| unmount(node, folder));
+        cluster.dev(&format!("start {}", node.name));
+    }
+    cluster.run("reprotect acme --yes");
+    let certificate = cluster.json("certificate show acme");
+    let listed = certificate["disks_outstanding"].as_array().unwrap().iter().map(|it| &it["node"]);
+    assert_eq!(Vec::from_iter(listed), ["storage-2", "storage-3"]);
 }
 
 #[test]

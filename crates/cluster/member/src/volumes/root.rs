@@ -10,6 +10,9 @@ use keyfall_types::{DiskCounter, FormatVersion, NodeId, Timestamp};
 use super::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, format_4};
 use crate::boot::Clocks;
 
+/// What [`Volumes::disown`] leaves.
+const DISOWNED_COUNTER: DiskCounter = DiskCounter(2);
+
 pub(super) enum RootFile {
     Slots { file: SlotFile<Superblock>, synced_serial: u64 },
     Format4(format_4::RootFiles),
@@ -164,6 +167,18 @@ impl Volumes {
             (root.disk.trusted, root.stamp.counter) = (false, DiskCounter(0));
         };
         self.update(forget).and_then(|_| self.distrust())
+    }
+
+    /// Control of format 4 keeps no record of volumes, but does keep one of a disowned disk. `found`
+    /// is the mark that this start registered with. Fails with [`io::ErrorKind::Interrupted`] if the
+    /// node must register again.
+    pub(crate) fn disown_if_it_forgoes_a_volume(&self, found: Option<DiskMark>) -> io::Result<()> {
+        let was_disowned = found.is_some_and(|it| !it.trusted && it.counter <= DISOWNED_COUNTER);
+        if was_disowned || !self.forgoes_a_volume() {
+            return Ok(());
+        }
+        self.disown()?;
+        Err(io::Error::new(io::ErrorKind::Interrupted, "one of its volumes is empty or old"))
     }
 
     /// Earlier releases refuse the directory from then on. Returns false if it must be tried again.

@@ -103,6 +103,15 @@ impl Volumes {
         self.note_of(kind).is_none_or(|note| self.age_by(note, kind) == Age::Current)
     }
 
+    /// Whether a volume is in doubt that only an earlier incarnation has stamped. No check waits for
+    /// such a volume, though it may have copies. Blocks.
+    pub(crate) fn forgoes_a_volume(&self) -> bool {
+        let notes = self.0.root.lock().disk.notes.clone();
+        notes.into_iter().any(|(kind, note)| {
+            note.stamp.incarnation != self.incarnation_of(kind) && !self.is_as_last_noted(kind)
+        })
+    }
+
     fn age_by(&self, note: Note, kind: VolumeKind) -> Age {
         let data_dir = &*self.0.data_dir;
         let prefix = format!("{}/", kind.path(note.stamp.incarnation));

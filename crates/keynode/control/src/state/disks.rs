@@ -203,13 +203,18 @@ impl State {
     /// The node keeps its incarnation, as its Raft replica has forgotten nothing. If the former
     /// folder comes back, the record stays for the one that stood in for it.
     pub(super) fn note_other_keys_folder(&mut self, id: NodeId) -> ControlResult<()> {
-        let Some(node) = self.view.nodes.get(&id).filter(|it| it.kind != NodeKind::Storage) else {
+        if self.view.nodes.get(&id).is_none_or(|it| it.kind == NodeKind::Storage) {
             return invalid("that is no key node");
-        };
-        let (detail, left) = (format!("{}, its folder of keys", node.name), self.next_revision());
+        }
+        self.note_former_folder(id, "its folder of keys");
+        Ok(())
+    }
+
+    pub(super) fn note_former_folder(&mut self, id: NodeId, which: &str) {
+        let (detail, left) =
+            (format!("{}, {which}", self.view.nodes[&id].name), self.next_revision());
         self.nodes[&id].former_disks.note_folder(left);
         self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
-        Ok(())
     }
 
     /// Nodes with one root key have the same key files. So one of them may have been upgraded with

@@ -151,6 +151,9 @@ impl State {
         } else if suspects_folder {
             self.distrust_folder(id);
         }
+        if request.forgoes_folder && self.format() >= FormatVersion::V5 {
+            self.note_former_folder(id, "its `segments` or `catalog`");
+        }
         self.note_folder_wait(id, suspects_folder);
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);

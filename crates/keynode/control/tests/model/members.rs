@@ -50,6 +50,7 @@ impl World<'_> {
             Register {
                 steady: None,
                 suspects_folder: false,
+                forgoes_folder: false,
                 nonce,
                 name,
                 kind,

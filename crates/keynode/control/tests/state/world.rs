@@ -123,6 +123,7 @@ impl World {
         Register {
             steady: None,
             suspects_folder: false,
+            forgoes_folder: false,
             nonce: rand::random(),
             name,
             kind,
@@ -252,7 +253,9 @@ impl World {
     }
 
     pub fn info(&self, id: u32) -> NodeInfo {
-        self.reporter().nodes().into_iter().find(|node| node.id == NodeId(id)).unwrap()
+        let nodes = self.reporter().nodes();
+        let disks = nodes.iter().flat_map(|node| &node.disks);
+        nodes.iter().chain(disks).find(|node| node.id == NodeId(id)).unwrap().clone()
     }
 
     pub fn membership(&self, id: u32) -> Membership {
