@@ -8,4 +8,6 @@
 
 Turning the drain into an eviction for silence was not built: that ends if the node recovers, and would take back the operator's order.
 
+**A wrong first try.** The planner alone passed its test, but changed nothing on processes: the leader skipped planning while every staying node was fit.
+
 **Tests.** `a_drained_node_that_is_too_sick_to_empty_its_disk_is_evicted_in_time`, and on processes `test_a_job_ends_beside_a_drained_node_that_cannot_erase`. Both failed before the change.

@@ -235,6 +235,7 @@ impl Service {
             && earlier.is_empty()
             && state.view.degraded_groups().next().is_none()
             && state.staying_storage().all(|(id, _)| state.view.is_fit(id))
+            && !state.storage_members().any(|(id, _)| state.is_drain_stuck(id))
             && (&shares, &state.view.conditions) == (&planning.lock().shares, &seen.conditions)
         {
             return Ok(());
