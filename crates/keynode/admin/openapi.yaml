@@ -196,7 +196,7 @@ paths:
         "200": { description: The serials of the certificates that list the disk, content: { application/json: { schema: { type: array, items: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/exposure:
-    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: cursor, in: query, schema: { type: string } }]
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: cursor, in: query, schema: { type: string } }, { name: packed, in: query, schema: { type: boolean } }]
     get:
       summary: The object versions that had a copy under a key that the newest job revoked, prunes aside, or the job of a certificate
       responses:
@@ -208,6 +208,7 @@ paths:
                 type: object
                 properties:
                   job: { type: integer }
+                  packed: { type: [string, "null"], description: "With `packed=true`, in place of `versions`: a dense form that only the `keyfall` command reads" }
                   lacks_marks: { type: boolean, description: "An old release ended the job, so a version may be late and not be marked" }
                   predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
                   since: { type: [string, "null"], format: date-time, description: "On the first page: the leak, or else the revocation" }
@@ -238,6 +239,25 @@ paths:
                           description: Ids, as in the audit's entries for reads. Null once collected, or above 65,536
                           type: [array, "null"]
                           items: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/reads/audited:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: since, in: query, schema: { $ref: "#/components/schemas/Time" } }, { name: cursor, in: query, schema: { type: string } }]
+    get:
+      summary: The ids of the chunks that the audit shows to have been read under a revoked key
+      responses:
+        "200":
+          description: A page, which may be empty or repeat others. Ask again with `next` until that is null
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReadIds" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/reads/logged:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: since, in: query, schema: { $ref: "#/components/schemas/Time" } }, { name: cursor, in: query, schema: { type: string } }]
+    get:
+      summary: The object versions that the access log shows to have been read or copied
+      description: "Each id is the first 16 bytes of the BLAKE3 of `length (4) | bucket | length (4) | key | length (4) | version_id | modified, in ms since 1970 (8)`, with integers in little-endian"
+      responses:
+        "200":
+          description: A page, which may be empty or repeat others. Ask again with `next` until that is null
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReadIds" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/timeline:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
@@ -1004,6 +1024,12 @@ components:
         destroyed_at: { $ref: "#/components/schemas/Time" }
         disks_outstanding: { type: integer }
         disks_accounted_for: { type: integer, description: Those of them that have an addendum }
+    ReadIds:
+      type: object
+      properties:
+        ids: { type: string, description: "In base64: ids of 16 bytes, one after another" }
+        has_gaps: { type: boolean, description: The access log may lack some reads }
+        next: { type: [string, "null"] }
     ListPart:
       description: Consecutive versions of a list of exposed objects, late ones aside
       type: object

@@ -37,14 +37,39 @@ pub struct AccessRecord {
     pub objects: Vec<LoggedObject>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedObject {
     pub bucket: String,
     pub key: String,
     pub version_id: Option<String>,
 }
 
+/// Stands for an object version where millions are sent or kept.
+pub fn version_digest(bucket: &str, key: &str, version_id: &str, modified: Timestamp) -> [u8; 16] {
+    let mut hasher = blake3::Hasher::new();
+    for text in [bucket, key, version_id] {
+        hasher.update(&(text.len() as u32).to_le_bytes()).update(text.as_bytes());
+    }
+    let hash = hasher.update(&modified.0.to_le_bytes()).finalize();
+    std::array::from_fn(|nth| hash.as_bytes()[nth])
+}
+
 impl AccessRecord {
+    /// The [`version_digest`] of what this request read or copied.
+    pub fn version_read(&self) -> Option<[u8; 16]> {
+        let (bucket, key, version_id) = match self.operation.as_deref()? {
+            "GetObject" if self.status < 300 => {
+                (self.bucket.as_ref()?, self.key.as_ref()?, &self.version_id)
+            }
+            // One that failed, or whose client hung up, may have been made all the same.
+            "CopyObject" | "UploadPartCopy" if !(300..499).contains(&self.status) => {
+                self.objects.last().map(|it| (&it.bucket, &it.key, &it.version_id))?
+            }
+            _ => return None,
+        };
+        Some(version_digest(bucket, key, version_id.as_ref()?, self.modified?))
+    }
+
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
         postcard::to_io(self, bytes).expect("memory takes any write");
     }

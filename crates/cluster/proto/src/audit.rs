@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use keyfall_net::requests;
-use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{ChunkId, KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyError, Purpose};
@@ -64,6 +64,22 @@ pub struct ListAudit {
     pub cursor: AuditCursor,
     /// A page may be shorter and still not be the last.
     pub limit: u32,
+}
+
+/// One page of the chunks that clients have read under a tenant's revoked keys. From format 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReadChunks {
+    pub tenant: TenantId,
+    pub since: Timestamp,
+    pub cursor: AuditCursor,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadChunks {
+    /// Each is here once, but may be in other pages too.
+    pub chunks: Vec<ChunkId>,
+    /// `None` after the last page.
+    pub next: Option<AuditCursor>,
 }
 
 /// The last entries of all chains that pass the filter, newest first.
@@ -231,6 +247,7 @@ requests! {
     RecordActions => Result<(), KeyError>, "audit.record", Foreground, [Key];
     AuditHeads => Result<Vec<ChainHead>, KeyError>, "audit.heads", Foreground, [Key];
     ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];
+    ListReadChunks => Result<ReadChunks, KeyError>, "audit.read-chunks", Background, [Key];
     NewestAudit => Result<Vec<AuditLine>, KeyError>, "audit.newest", Background, [Key];
     VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
     SkipAuditWait => bool, "audit.skip-wait", Foreground, [Key];

@@ -10,7 +10,8 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
     AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining, CloseChain,
-    ListAudit, NewestAudit, OperatorAction, RecordActions, SkipAuditWait, VerifyAudit,
+    ListAudit, ListReadChunks, NewestAudit, OperatorAction, ReadChunks, RecordActions,
+    SkipAuditWait, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Names;
@@ -227,6 +228,13 @@ impl Audit {
         page.await.map_err(|error| error.to_string())
     }
 
+    async fn read_chunks_in_copies(&self, asked: ListReadChunks) -> Answer<ReadChunks> {
+        let library = self.fetch_all_committed().await?;
+        let copies = library.copies();
+        let page = library.disk.run(Queue::Reads, move || list::read_chunks(&copies, asked));
+        page.await.map_err(|error| error.to_string())
+    }
+
     async fn newest_copies(&self, asked: NewestAudit) -> Answer<Vec<AuditLine>> {
         let library = self.fetch_all_committed().await?;
         let (copies, names) = (library.copies(), Names::of(&library.member.view()));
@@ -259,6 +267,7 @@ impl Audit {
         });
         self.on(async |audit, AuditHeads| audit.heads().await);
         self.on(async |audit, asked: ListAudit| audit.list(FromCopies(asked)).await);
+        self.on(async |audit, asked: ListReadChunks| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
         self.on(async |audit, CheckRemaining { leaving }| {
@@ -270,6 +279,9 @@ impl Audit {
         self.on(async |audit, SkipAuditWait| audit.0.library.skip_wait());
         self.on(async |audit, FromCopies(asked): FromCopies<ListAudit>| {
             audit.list_copies(asked).await
+        });
+        self.on(async |audit, FromCopies(asked): FromCopies<ListReadChunks>| {
+            audit.read_chunks_in_copies(asked).await
         });
         self.on(async |audit, FromCopies(asked): FromCopies<NewestAudit>| {
             audit.newest_copies(asked).await

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use keyfall_proto::audit::{AuditCursor, AuditLine, AuditPage, ListAudit, NewestAudit};
+use keyfall_proto::audit::{
+    AuditCursor, AuditLine, AuditPage, ListAudit, ListReadChunks, NewestAudit, ReadChunks,
+};
 use keyfall_proto::operator::Names;
 use keyfall_types::{TenantId, Timestamp};
 
@@ -21,6 +23,9 @@ const MAX_LINES: usize = 10_000;
 const MAX_NEWEST: usize = 500;
 /// With this many chunk ids a page is full, however few lines it has.
 const MAX_CHUNKS: usize = 50_000;
+/// A page of chunks that were read ends after so many entries or reads: about 0.1 s of a core.
+const MAX_ENTRIES_SEARCHED: usize = 50_000;
+const MAX_READS_SEARCHED: usize = 1 << 19;
 /// About as many reads as a listing remembers.
 const RECALLED_BYTES: u64 = 48 << 20;
 
@@ -88,6 +93,48 @@ impl<'a> Source<'a> {
     }
 }
 
+/// A tenant's entries in all chains, in order of time.
+struct Merge<'a> {
+    tenant: Option<TenantId>,
+    sources: Vec<Source<'a>>,
+    /// The next of each source.
+    upcoming: BTreeMap<(Timestamp, usize), Found<'a>>,
+}
+
+impl<'a> Merge<'a> {
+    fn new(
+        copies: &'a [Arc<ChainCopy>],
+        tenant: Option<TenantId>,
+        cursor: &AuditCursor,
+    ) -> io::Result<Self> {
+        let sources =
+            copies.iter().map(|copy| Source { copy, offset: offset_in(cursor, copy), walk: None });
+        let mut merge = Self { tenant, sources: sources.collect(), upcoming: BTreeMap::new() };
+        (0..copies.len()).try_for_each(|place| merge.advance(place))?;
+        Ok(merge)
+    }
+
+    fn advance(&mut self, place: usize) -> io::Result<()> {
+        let next = self.sources[place].next(self.tenant)?;
+        self.upcoming.extend(next.map(|it| ((it.entry.time, place), it)));
+        Ok(())
+    }
+
+    fn next_if(&mut self, fits: impl FnOnce(&Entry) -> bool) -> io::Result<Option<Found<'a>>> {
+        let first = self.upcoming.first_entry().filter(|first| fits(&first.get().entry));
+        let Some(first) = first else { return Ok(None) };
+        let ((_, place), found) = first.remove_entry();
+        self.advance(place).map(|()| Some(found))
+    }
+
+    /// Moves `cursor` past the entries that were taken. `None` if no others are left.
+    fn rest(&self, mut cursor: AuditCursor) -> Option<AuditCursor> {
+        let moved = self.sources.iter().filter(|source| source.offset > 0);
+        cursor.0.extend(moved.map(|source| (source.copy.name.clone(), source.offset)));
+        (!self.upcoming.is_empty()).then_some(cursor)
+    }
+}
+
 fn read_stretch(
     copy: &ChainCopy,
     tenant: Option<TenantId>,
@@ -136,37 +183,50 @@ pub(crate) fn page(
     asked: ListAudit,
     listings: &Listings,
 ) -> io::Result<AuditPage> {
-    let ListAudit { tenant, mut cursor, limit } = asked;
+    let ListAudit { tenant, cursor, limit } = asked;
     let mut listed = listings.take(&(tenant, cursor.clone()));
-    let sources =
-        copies.iter().map(|copy| Source { copy, offset: offset_in(&cursor, copy), walk: None });
-    let (mut sources, mut upcoming) = (Vec::from_iter(sources), BTreeMap::new());
-    for (place, source) in sources.iter_mut().enumerate() {
-        upcoming.extend(source.next(tenant)?.map(|it| ((it.entry.time, place), it)));
-    }
+    let mut merge = Merge::new(copies, tenant, &cursor)?;
     let (mut lines, mut chunks, limit) = (Vec::new(), 0, (limit as usize).min(MAX_LINES));
     while chunks < MAX_CHUNKS
-        && let Some(first) = upcoming.first_entry()
-        && (lines.is_empty() || lines.len() + first.get().entry.shares().len().max(1) <= limit)
+        && let Some(found) = merge.next_if(|entry| {
+            lines.is_empty() || lines.len() + entry.shares().len().max(1) <= limit
+        })?
     {
-        let ((_, place), found) = first.remove_entry();
         if listed.is_none() && !found.entry.shares().is_empty() {
             listed = Some(recall(copies, tenant, &cursor)?);
         }
         let new = found.lines(names, |share| listed.as_mut().is_none_or(|it| it.insert(share)));
         chunks += new.iter().map(|line| line.chunks.len()).sum::<usize>();
         lines.extend(new);
-        upcoming.extend(sources[place].next(tenant)?.map(|it| ((it.entry.time, place), it)));
     }
-    if upcoming.is_empty() {
-        return Ok(AuditPage { lines, next: None });
+    let next = merge.rest(cursor);
+    if let Some((cursor, listed)) = next.clone().zip(listed) {
+        listings.keep((tenant, cursor), listed);
     }
-    let moved = sources.iter().filter(|source| source.offset > 0);
-    cursor.0.extend(moved.map(|source| (source.copy.name.clone(), source.offset)));
-    if let Some(listed) = listed {
-        listings.keep((tenant, cursor.clone()), listed);
+    Ok(AuditPage { lines, next })
+}
+
+/// It makes no lines, and so is many times quicker than a listing.
+pub(crate) fn read_chunks(
+    copies: &[Arc<ChainCopy>],
+    ListReadChunks { tenant, since, cursor }: ListReadChunks,
+) -> io::Result<ReadChunks> {
+    let (mut merge, mut chunks) = (Merge::new(copies, Some(tenant), &cursor)?, Vec::new());
+    for _ in 0..MAX_ENTRIES_SEARCHED {
+        let Some(Found { entry, .. }) = merge.next_if(|_| chunks.len() < MAX_READS_SEARCHED)?
+        else {
+            break;
+        };
+        match entry.event {
+            _ if entry.time < since => {}
+            Event::Read { chunks: read, .. } => chunks.extend(read),
+            Event::Shares(shares) => chunks.extend(shares.iter().map(|share| share.chunk)),
+            _ => {}
+        }
     }
-    Ok(AuditPage { lines, next: Some(cursor) })
+    chunks.sort_unstable_by_key(|chunk| u128::from_le_bytes(chunk.0));
+    chunks.dedup();
+    Ok(ReadChunks { chunks, next: merge.rest(cursor) })
 }
 
 /// The reads that the pages before this one have shown, as far as they are near it.

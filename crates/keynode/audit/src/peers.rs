@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keyfall_net::{Net, Request, requests};
-use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
+use keyfall_proto::audit::{
+    AuditLine, AuditPage, ListAudit, ListReadChunks, NewestAudit, ReadChunks,
+};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,7 @@ requests! {
     AllTips => Option<Holdings>, "audit.all-tips", Foreground, [Key];
     ReadPiece => Answer<Bytes>, "audit.read", Background, [Key];
     FromCopies<ListAudit> => Answer<AuditPage>, "audit.list-copies", Background, [Key];
+    FromCopies<ListReadChunks> => Answer<ReadChunks>, "audit.read-chunks-copies", Background, [Key];
     FromCopies<NewestAudit> => Answer<Vec<AuditLine>>, "audit.newest-copies", Background, [Key];
     CheckCopies => Answer<BTreeMap<String, Finding>>, "audit.check", Background, [Key];
 }

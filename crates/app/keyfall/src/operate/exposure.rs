@@ -5,6 +5,7 @@ mod late;
 mod reads;
 mod sections;
 
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -22,6 +23,8 @@ use super::evidence::exists;
 use super::{Session, tenant_name};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
+
+const USUAL_LINE_BYTES: usize = 320;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -93,14 +96,14 @@ pub async fn write(
     // The previous release names no sections.
     let cursors =
         if first.sections.is_empty() { Vec::from_iter(first.next) } else { first.sections };
-    let rest = sections::pages(api, list, cursors);
+    let rest = sections::pages(api, list, cursors, first.since.is_some());
     let reads = Reads::find(api, &list.tenant, first.since).await?;
     let late =
         if first.lacks_marks { Late::find(api, list, first.job).await? } else { Late::default() };
     let marks = Arc::new(Marks { reads, late, out });
     let rest = rest.map(|page| {
         let marks = marks.clone();
-        let rendering = spawn_blocking(move || marks.render(page?.versions()?));
+        let rendering = spawn_blocking(move || marks.render(page?.unpack()?));
         async { rendering.await? }
     });
     let first_page = stream::iter([marks.render(first.versions)]);
@@ -134,8 +137,11 @@ struct Rendered {
 
 impl Marks {
     fn render(&self, versions: Vec<ExposedVersion>) -> Result<Rendered> {
-        let (mut lines, mut counted, mut totals) =
-            (Vec::new(), Counted::default(), Totals::default());
+        let (mut lines, mut counted, mut totals) = (
+            Vec::with_capacity(versions.len() * USUAL_LINE_BYTES),
+            Counted::default(),
+            Totals::default(),
+        );
         for mut version in versions {
             version.late |= self.late.includes(&version)?;
             counted.add(&version);
@@ -145,7 +151,7 @@ impl Marks {
             if self.out.json {
                 serde_json::to_writer(&mut lines, &line)?;
             } else {
-                lines.extend(csv(&line).as_bytes());
+                write_csv(&mut lines, &line)?;
             }
             lines.push(b'\n');
         }
@@ -153,20 +159,26 @@ impl Marks {
     }
 }
 
-fn csv(Line { version, read }: &Line) -> String {
-    let ExposedVersion { bucket, key, version_id, size, held, modified, deleted, certain, .. } =
-        version;
-    let [bucket, key, version_id] = [bucket, key, version_id].map(|text| cell(text));
-    let read = read.map(|read| read.to_string()).unwrap_or_default();
-    format!(
-        "{bucket},{key},{version_id},{size},{held},{modified},{deleted},{certain},{read},{}",
-        version.late
-    )
+fn write_csv(to: &mut Vec<u8>, Line { version, read }: &Line) -> io::Result<()> {
+    let flag = |value| if value { ",true" } else { ",false" };
+    for text in [&version.bucket, &version.key, &version.version_id] {
+        write_cell(to, text);
+    }
+    write!(to, "{}{},{}", version.size, flag(version.held), version.modified)?;
+    for value in [Some(version.deleted), Some(version.certain), *read, Some(version.late)] {
+        to.extend(value.map_or(",", flag).as_bytes());
+    }
+    Ok(())
 }
 
 /// A name is a tenant's text, which neither a terminal nor a spreadsheet may run.
-fn cell(text: &str) -> String {
-    let guard = if text.trim_start().starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };
-    let text = output::plain(&text.replace('\\', r"\\"));
-    format!("\"{guard}{}\"", text.replace('"', "\"\""))
+fn write_cell(to: &mut Vec<u8>, text: &str) {
+    to.push(b'"');
+    to.extend(text.trim_start().starts_with(['=', '+', '-', '@', '\'']).then_some(b'\''));
+    if text.contains(|letter: char| letter.is_control() || matches!(letter, '\\' | '"')) {
+        to.extend(output::plain(&text.replace('\\', r"\\")).replace('"', "\"\"").as_bytes());
+    } else {
+        to.extend(text.as_bytes());
+    }
+    to.extend(b"\",");
 }

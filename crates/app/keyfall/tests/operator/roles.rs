@@ -21,6 +21,8 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}/certificate.html",
     "GET /tenants/{tenant}/addenda",
     "GET /tenants/{tenant}/access-log",
+    "GET /tenants/{tenant}/reads/logged",
+    "GET /tenants/{tenant}/reads/audited",
     "GET /certificates",
     "GET /keys/{fingerprint}",
     "GET /audit",

@@ -10,7 +10,6 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query};
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use keyfall_net::Net;
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::ClusterView;
@@ -20,7 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::cursor::{Cursor, Gap};
-use super::bodies::{AccessLogPage, ApiError, ErrorCode, LogGap};
+use super::bodies::{AccessLogPage, ApiError, Base64, ErrorCode, LogGap, ReadIds};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -31,6 +30,8 @@ const SEGMENTS_AT_ONCE: usize = 16;
 /// A page ends with the segment that takes it past either.
 const PAGE_RECORDS: usize = 20_000;
 const PAGE_TIME: Duration = Duration::from_secs(3);
+/// In place of [`PAGE_RECORDS`], where each takes 16 bytes.
+const PAGE_DIGESTS: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,25 +50,56 @@ pub async fn of_tenant(
     Path(name): Path<String>,
     Query(search): Query<Search>,
 ) -> Answer<AccessLogPage> {
-    let tenant = super::evidence::tenant_id(&caller, name).await?;
+    records(&caller, live_tenant(&caller, name).await?, search).await
+}
+
+pub async fn of_strangers(caller: Caller, Query(search): Query<Search>) -> Answer<AccessLogPage> {
+    records(&caller, NO_TENANT, search).await
+}
+
+pub async fn versions_read(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(search): Query<Search>,
+) -> Answer<ReadIds> {
+    let tenant = live_tenant(&caller, name).await?;
+    let Page { items, gaps, next } =
+        page(&caller, tenant, search, PAGE_DIGESTS, |record| record.version_read()).await?;
+    Ok(Json(ReadIds { ids: Base64(items.into_flattened()), has_gaps: !gaps.is_empty(), next }))
+}
+
+async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
+    let tenant = super::evidence::tenant_id(caller, name).await?;
     if caller.member()?.view().tenants[&tenant].is_emptied() {
         return Err(ApiError::new(
             ErrorCode::NotFound,
             "the tenant is deleted, and its access log with it",
         ));
     }
-    page(&caller, tenant, search).await.map(Json)
+    Ok(tenant)
 }
 
-pub async fn of_strangers(caller: Caller, Query(search): Query<Search>) -> Answer<AccessLogPage> {
-    page(&caller, NO_TENANT, search).await.map(Json)
+async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Answer<AccessLogPage> {
+    let Page { items: mut records, gaps, next } =
+        page(caller, tenant, search, PAGE_RECORDS, Some).await?;
+    records.sort_by_key(|record| record.time);
+    Ok(Json(AccessLogPage { records, gaps, next }))
 }
 
-async fn page(
+struct Page<T> {
+    items: Vec<T>,
+    gaps: Vec<LogGap>,
+    next: Option<String>,
+}
+
+/// What `pick` makes of the next records, until there are `enough` such items.
+async fn page<T: Send + 'static>(
     caller: &Caller,
     tenant: TenantId,
     search: Search,
-) -> Result<AccessLogPage, ApiError> {
+    enough: usize,
+    pick: fn(AccessRecord) -> Option<T>,
+) -> Result<Page<T>, ApiError> {
     /// Each may hold some tens of MB.
     static PAGES: Semaphore = Semaphore::const_new(4);
     let Search { since, until, access_key, bucket, prefix, cursor } = search;
@@ -90,30 +122,33 @@ async fn page(
     let window = cursor.bound(asked);
     let filter = AccessFilter { tenant, former_keys, window, access_key, bucket, prefix };
     let segments = next_segments(net, &view, &cursor, window).await;
-    let (mut records, mut gaps, mut is_last) =
-        (Vec::new(), Vec::new(), segments.len() < SEGMENTS_PER_PAGE);
-    let reads = Vec::from_iter(segments.iter().map(|copies| read(net, copies, &filter)));
-    let (mut reads, began) = (stream::iter(reads).buffered(SEGMENTS_AT_ONCE), Instant::now());
-    for copies in &segments {
-        cursor.after = Some(copies[0].0.rank());
-        if let Some((extent, bytes)) = reads.next().await.flatten()
-            && let Ok(found) = AccessRecord::all_in(&bytes).collect::<Result<Vec<_>, _>>()
-        {
-            records.extend(found.into_iter().map(|(record, _)| record));
-            gaps.extend(cursor.cover(extent));
-        }
-        if records.len() >= PAGE_RECORDS || began.elapsed() >= PAGE_TIME {
-            is_last = false;
-            break;
+    let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
+    let (mut taken, mut fullest) = (0, PAGE_RECORDS);
+    while taken < segments.len() && items.len() < enough && began.elapsed() < PAGE_TIME {
+        // Segments that do not fit would be read again for the next page.
+        let at_once = ((enough - items.len()) / fullest).clamp(1, SEGMENTS_AT_ONCE);
+        let reads = segments[taken..].iter().take(at_once);
+        let found = join_all(Vec::from_iter(reads.map(|it| decode(net, it, &filter, pick)))).await;
+        fullest = found.iter().flatten().map(|(_, items)| items.len()).fold(1, usize::max);
+        for segment in found {
+            cursor.after = Some(segments[taken][0].0.rank());
+            taken += 1;
+            if let Some((extent, more)) = segment {
+                items.extend(more);
+                gaps.extend(cursor.cover(extent));
+            }
+            if items.len() >= enough {
+                break;
+            }
         }
     }
+    let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
     gaps.retain(|&Gap(_, from, to)| asked.overlaps(from, to));
-    records.sort_by_key(|record| record.time);
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
     let gaps =
         gaps.into_iter().map(|Gap(id, from, to)| LogGap { node: name(id), from, to }).collect();
-    Ok(AccessLogPage { records, gaps, next: (!is_last).then(|| cursor.encode()) })
+    Ok(Page { items, gaps, next: (!is_last).then(|| cursor.encode()) })
 }
 
 /// Has every gateway store what it has answered so far.
@@ -151,6 +186,23 @@ async fn next_segments(
         }
     }
     segments.into_values().take(SEGMENTS_PER_PAGE).collect()
+}
+
+async fn decode<T: Send + 'static>(
+    net: &Net,
+    copies: &[(Extent, NodeId)],
+    filter: &AccessFilter,
+    pick: fn(AccessRecord) -> Option<T>,
+) -> Option<(Extent, Vec<T>)> {
+    let (extent, bytes) = read(net, copies, filter).await?;
+    let picking = tokio::task::spawn_blocking(move || {
+        let mut items = Vec::new();
+        for decoded in AccessRecord::all_in(&bytes) {
+            items.extend(pick(decoded.ok()?.0));
+        }
+        Some((extent, items))
+    });
+    picking.await.ok()?
 }
 
 async fn read(

@@ -7,6 +7,7 @@ use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use super::grant::{Grant, Role};
+pub use super::packed::{Base64, PackedVersions, ReadIds};
 
 /// Requests with the same value in this header are one order, and must have the same body.
 pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";
@@ -303,6 +304,9 @@ pub struct RebuildRanges {
 pub struct ExposedVersions {
     pub job: keyfall_types::JobId,
     pub versions: Vec<keyfall_proto::exposure::ExposedVersion>,
+    /// In place of `versions`, if that was asked for.
+    #[serde(default)]
+    pub packed: Option<PackedVersions>,
     /// The job ended before format 4, so a version may be late and not be marked.
     #[serde(default)]
     pub lacks_marks: bool,

@@ -12,16 +12,16 @@ use keyfall_audit::receipt::{Export, Receipt};
 use keyfall_net::Request;
 use keyfall_net::pki::Signature;
 use keyfall_proto::audit::{
-    AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
+    AuditFilter, AuditReport, BadCursor, ListAudit, ListReadChunks, NewestAudit, VerifyAudit,
 };
 use keyfall_proto::operator::{
     Administration, CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList,
     ListCertificates, ListKeys, Names, SignCertificate, Tenants,
 };
-use keyfall_types::TenantId;
+use keyfall_types::{FormatVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::bodies::{self, ApiError, AuditEntries, ErrorCode};
+use super::bodies::{self, ApiError, AuditEntries, Base64, ErrorCode, ReadIds};
 use super::caller::Caller;
 use super::error::Answer;
 use crate::printable;
@@ -64,6 +64,15 @@ pub struct Search {
     orders: bool,
     #[serde(default)]
     text: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Since {
+    #[serde(default)]
+    since: Timestamp,
+    #[serde(default)]
+    cursor: String,
 }
 
 pub async fn certificate(
@@ -150,6 +159,19 @@ pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntr
     Ok(Json(AuditEntries { entries: page.lines, was_restored: was_restored(&caller)?, next }))
 }
 
+pub async fn chunks_read(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(Since { since, cursor }): Query<Since>,
+) -> Answer<ReadIds> {
+    let cursor = cursor.parse().map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
+    caller.refuse_before(FormatVersion::V5)?;
+    let tenant = tenant_id(&caller, name).await?;
+    let page = caller.keys(ListReadChunks { tenant, since, cursor }, LIST_TIMEOUT).await?;
+    let ids = Base64(page.chunks.iter().flat_map(|chunk| chunk.0).collect());
+    Ok(Json(ReadIds { ids, has_gaps: false, next: page.next.map(|next| next.to_string()) }))
+}
+
 fn was_restored(caller: &Caller) -> Result<bool, ApiError> {
     Ok(caller.member()?.era().0 > 0)
 }
@@ -206,12 +228,7 @@ pub async fn receipt(caller: Caller, Json(body): Json<bodies::NewReceipt>) -> An
     let _done = caller
         .administer(Administration::Note { action: "export-evidence".into(), detail })
         .await?;
-    let export = Export {
-        at: keyfall_types::Timestamp::now(),
-        by: caller.order.actor.clone(),
-        sha256,
-        tenants,
-    };
+    let export = Export { at: Timestamp::now(), by: caller.order.actor.clone(), sha256, tenants };
     Ok(Json(export.sign(&caller.node.identity())))
 }
 

@@ -16,7 +16,7 @@ use keyfall_types::{FormatVersion, Revision, TenantId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use super::bodies::{ApiError, ErrorCode, ExposedVersions};
+use super::bodies::{ApiError, ErrorCode, ExposedVersions, PackedVersions};
 use super::caller::Caller;
 use super::evidence::tenant_id;
 
@@ -33,13 +33,15 @@ pub struct Asked {
     serial: Option<u64>,
     #[serde(default)]
     cursor: String,
+    #[serde(default)]
+    packed: bool,
 }
 
 pub async fn page(
     caller: Caller,
     State(cache): State<Arc<Cache>>,
     Path(name): Path<String>,
-    Query(Asked { serial, cursor }): Query<Asked>,
+    Query(Asked { serial, cursor, packed }): Query<Asked>,
 ) -> Result<Response, ApiError> {
     let (tenant, member) = (tenant_id(&caller, name).await?, caller.member()?);
     let view = member.view();
@@ -89,9 +91,10 @@ pub async fn page(
     let sections = rest.iter().flat_map(|rest| sections(&rest.start, &range_starts));
     let sections = sections.filter(|_| cursor.is_empty()).map(|it| cursors.write(&it)).collect();
     let (next, predates_restore) = (rest.map(|it| cursors.write(&it)), job.0 < member.era().0);
-    let page = ExposedVersions {
+    let mut page = ExposedVersions {
         job,
         versions,
+        packed: None,
         lacks_marks,
         predates_restore,
         since,
@@ -100,8 +103,11 @@ pub async fn page(
         next,
     };
     // Dozens of pages are written at once, and leases share this runtime.
-    let written = tokio::task::spawn_blocking(|| Json(page).into_response()).await;
-    written.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
+    let written = tokio::task::spawn_blocking(move || {
+        page.packed = packed.then(|| PackedVersions::new(&std::mem::take(&mut page.versions)));
+        Json(page).into_response()
+    });
+    written.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
 }
 
 /// Any storage node passes the call on to the range. They take turns, as many pages are asked for at once.

@@ -13,6 +13,7 @@ mod grant;
 mod key_nodes;
 mod keys;
 mod nodes;
+mod packed;
 mod rights;
 mod tenants;
 pub mod webhook;
@@ -63,6 +64,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/audit/newest", get(evidence::newest_audit))
         .route("/tenants/{tenant}/exposure", get(exposure::page).with_state(Arc::default()))
         .route("/tenants/{tenant}/access-log", get(access_log::of_tenant))
+        .route("/tenants/{tenant}/reads/logged", get(access_log::versions_read))
+        .route("/tenants/{tenant}/reads/audited", get(evidence::chunks_read))
         .route("/access-log", get(access_log::of_strangers))
         .route("/evidence/receipts", post(evidence::receipt))
         .route("/audit/verify", post(evidence::verify_audit))

@@ -41,6 +41,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
         ("GET", ["tenants", _] | ["tenants", _, "timeline"])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])
+        | ("GET", ["tenants", _, "reads", "logged" | "audited"])
         | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)
         }

@@ -1,7 +1,10 @@
 //! Reads that several voters have each recorded in their own chain.
 
+use std::collections::BTreeSet;
+
 use keyfall_audit::{Archive, Share};
 use keyfall_proto::keys::ReadId;
+use keyfall_types::Timestamp;
 
 use super::*;
 
@@ -61,6 +64,31 @@ async fn each_read_is_listed_once_whatever_the_pages_and_whoever_gives_them() {
         assert_lists(lines, &chunks);
         assert_eq!(rig.problems(&[]).await, []);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_chunks_that_were_read_are_those_of_the_listing_over_several_pages() {
+    let rig = Rig::new().await;
+    let mut expected = rig.share_unevenly(240_000).await;
+    let [read, swept] = [(); 2].map(|()| ChunkId::random());
+    for (chunk, purpose) in [(read, Purpose::Read), (swept, Purpose::Sweep)] {
+        let release = Release { tenant: TENANT, version: KeyVersion(1), chunks: vec![chunk] };
+        rig.nodes[&0].1.record_releases(NodeId(10), purpose, vec![release]).await.unwrap();
+    }
+    expected.push(read.to_string());
+    let find = async |tenant, since| {
+        let (mut found, mut next, mut pages) = (BTreeSet::new(), Some(AuditCursor::default()), 0);
+        while let Some(cursor) = next {
+            let since = Timestamp(since);
+            let page = rig.ask(pages % 3, ListReadChunks { tenant, since, cursor }).await;
+            found.extend(page.chunks.iter().map(ChunkId::to_string));
+            (next, pages) = (page.next, pages + 1);
+        }
+        (found, pages)
+    };
+    assert!(find(TENANT, 0).await == (BTreeSet::from_iter(expected), 2));
+    assert!(find(TENANT, u64::MAX).await.0.is_empty());
+    assert!(find(TENANT.next(), 0).await.0.is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,74 +3,76 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use keyfall_proto::access_log::{AccessRecord, LoggedObject};
+use keyfall_admin::bodies::ReadIds;
+use keyfall_proto::access_log::version_digest;
 use keyfall_proto::audit::AuditLine;
 use keyfall_proto::exposure::ExposedVersion;
 use keyfall_types::{ChunkId, Timestamp};
 
-use crate::client::Api;
-use crate::operate::access_log::{self, Line};
+use crate::client::{Api, escaped, tenant_path};
 use crate::operate::audit;
 use crate::operate::evidence::exists;
 
 #[derive(Default)]
 pub struct Reads {
-    /// Each with the time at which it was written.
-    versions: HashSet<(LoggedObject, Timestamp)>,
+    versions: Ids,
     /// The audit has the reads that used a revoked key, even where the access log has a gap.
-    chunks: HashSet<ChunkId>,
-    pub has_gaps: bool,
+    chunks: Ids,
+}
+
+#[derive(Default)]
+struct Ids {
+    all: HashSet<[u8; 16]>,
+    has_gaps: bool,
 }
 
 impl Reads {
-    /// `since` is `None` while the cluster keeps no access log.
+    /// `since` is `None` until the upgrade to format 5, when there is only the audit's listing.
     pub async fn find(api: &Api, tenant: &str, since: Option<Timestamp>) -> Result<Self> {
-        let mut reads = Self { has_gaps: since.is_none(), ..Self::default() };
-        let note_entry = |entry: AuditLine| {
-            let chunks = entry.chunks.iter().filter(|_| Some(entry.time) >= since);
-            reads.chunks.extend(chunks.filter_map(|id| id.parse::<ChunkId>().ok()));
-            Ok(())
+        let Self { mut versions, mut chunks } = Self::default();
+        let has_log = if let Some(since) = since {
+            let since = escaped(&since.to_string());
+            let path = |kind| tenant_path(tenant, &format!("/reads/{kind}?since={since}"));
+            let second = api.for_stream(1);
+            let logged = async { exists(versions.fetch(&second, path("logged")).await) };
+            tokio::try_join!(logged, chunks.fetch(api, path("audited")))?.0
+        } else {
+            let note = |entry: AuditLine| {
+                chunks.all.extend(chunk_ids(&entry.chunks));
+                Ok(())
+            };
+            audit::each_entry(api, Some(tenant), note).await?;
+            false
         };
-        audit::each_entry(api, Some(tenant), note_entry).await?;
-        let note_line = |line: Line<'_>| {
-            match line {
-                Line::Record(record) => reads.versions.extend(read_by(record).zip(record.modified)),
-                Line::Gap { .. } => reads.has_gaps = true,
-            }
-            Ok(())
-        };
-        if since.is_some() {
-            let search =
-                access_log::Args { tenant: Some(tenant.into()), since, ..Default::default() };
-            // A deleted tenant has no log.
-            let has_log = exists(access_log::each_line(api, &search, note_line).await)?;
-            reads.has_gaps |= !has_log;
-        }
-        Ok(reads)
+        // A deleted tenant has none either.
+        versions.has_gaps |= !has_log;
+        Ok(Self { versions, chunks })
     }
 
     /// `None` if no read is known, but one may be in a gap.
     pub fn include(&self, version: &ExposedVersion) -> Option<bool> {
-        let (bucket, key) = (version.bucket.clone(), version.key.clone());
-        let object = LoggedObject { bucket, key, version_id: Some(version.version_id.clone()) };
-        let mut chunks = version.chunks.iter().flatten().filter_map(|id| id.parse().ok());
-        let is_read = self.versions.contains(&(object, version.modified))
-            || chunks.any(|id| self.chunks.contains(&id));
-        (is_read || !self.has_gaps).then_some(is_read)
+        let ExposedVersion { bucket, key, version_id, modified, chunks, .. } = version;
+        let is_read =
+            self.versions.all.contains(&version_digest(bucket, key, version_id, *modified))
+                || chunk_ids(chunks.as_deref().unwrap_or_default())
+                    .any(|id| self.chunks.all.contains(&id));
+        (is_read || !self.versions.has_gaps).then_some(is_read)
     }
 }
 
-fn read_by(record: &AccessRecord) -> Option<LoggedObject> {
-    match record.operation.as_deref()? {
-        "GetObject" if record.status < 300 => Some(LoggedObject {
-            bucket: record.bucket.clone()?,
-            key: record.key.clone()?,
-            version_id: record.version_id.clone(),
-        }),
-        // One that failed, or whose client hung up, may have been made all the same.
-        "CopyObject" | "UploadPartCopy" if !(300..499).contains(&record.status) => {
-            record.objects.last().cloned()
+impl Ids {
+    async fn fetch(&mut self, api: &Api, path: String) -> Result<()> {
+        let mut next = Some(String::new());
+        while let Some(cursor) = next {
+            let page: ReadIds = api.get(&format!("{path}&cursor={cursor}")).await?;
+            self.all.extend(page.ids.0.as_chunks::<16>().0);
+            self.has_gaps |= page.has_gaps;
+            next = page.next;
         }
-        _ => None,
+        Ok(())
     }
+}
+
+fn chunk_ids(names: &[String]) -> impl Iterator<Item = [u8; 16]> {
+    names.iter().filter_map(|name| Some(name.parse::<ChunkId>().ok()?.0))
 }

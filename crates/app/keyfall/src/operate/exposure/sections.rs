@@ -9,11 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{Stream, stream};
-use keyfall_proto::exposure::ExposedVersion;
-use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
+use keyfall_admin::bodies::{Base64, ExposedVersions, PackedVersions};
 use parking_lot::Mutex;
-use serde::Deserialize;
-use serde_json::value::RawValue;
 use tempfile::SpooledTempFile;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -23,18 +20,17 @@ use crate::client::Api;
 const SECTIONS_AT_ONCE: usize = 32;
 const BYTES_IN_MEMORY_PER_SECTION: usize = 4 << 20;
 
-/// Its versions, as compressed JSON.
-pub struct Page(Vec<u8>);
-
-impl Page {
-    pub fn versions(&self) -> Result<Vec<ExposedVersion>> {
-        Ok(serde_json::from_str(&String::from_utf8(decompress_size_prepended(&self.0)?)?)?)
-    }
-}
-
 /// The first sections are fetched from now on, before the stream is polled.
-pub fn pages(api: &Api, list: &Args, cursors: Vec<String>) -> impl Stream<Item = Result<Page>> {
-    let start = |(number, cursor)| Section::start(api.for_stream(number), list.clone(), cursor);
+/// The previous release cannot give `packed` pages.
+pub fn pages(
+    api: &Api,
+    list: &Args,
+    cursors: Vec<String>,
+    packed: bool,
+) -> impl Stream<Item = Result<PackedVersions>> {
+    let start = move |(number, cursor)| {
+        Section::start(api.for_stream(number), list.clone(), cursor, packed)
+    };
     let mut later = cursors.into_iter().enumerate().map(start);
     let running = VecDeque::from_iter(later.by_ref().take(SECTIONS_AT_ONCE));
     stream::try_unfold((running, later), |(mut running, mut later)| async {
@@ -61,24 +57,24 @@ struct Section {
 }
 
 impl Section {
-    fn start(api: Api, list: Args, cursor: String) -> Self {
+    fn start(api: Api, list: Args, cursor: String, packed: bool) -> Self {
         let spool = Arc::new(Mutex::new(SpooledTempFile::new(BYTES_IN_MEMORY_PER_SECTION)));
         let ((sender, progress), filled) = (unbounded_channel(), spool.clone());
         std::thread::spawn(move || {
-            let outcome = crate::wait(fetch(&api, &list, cursor, &filled, &sender));
+            let outcome = crate::wait(fetch(&api, &list, cursor, packed, &filled, &sender));
             _ = sender.send(outcome.map(|()| None));
         });
         Self { spool, progress, bytes_read: 0 }
     }
 
-    async fn next_page(&mut self) -> Result<Option<Page>> {
+    async fn next_page(&mut self) -> Result<Option<PackedVersions>> {
         let progress = self.progress.recv().await.context("a part of the list was not fetched")?;
         let Some(length) = progress? else { return Ok(None) };
         let (mut spool, mut page) = (self.spool.lock(), vec![0; length]);
         spool.seek(SeekFrom::Start(self.bytes_read))?;
         spool.read_exact(&mut page)?;
         self.bytes_read += length as u64;
-        Ok(Some(Page(page)))
+        Ok(Some(PackedVersions(Base64(page))))
     }
 }
 
@@ -86,18 +82,16 @@ async fn fetch(
     api: &Api,
     list: &Args,
     cursor: String,
+    packed: bool,
     spool: &Spool,
     progress: &UnboundedSender<Progress>,
 ) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Unparsed {
-        versions: Box<RawValue>,
-        next: Option<String>,
-    }
-    let mut cursor = Some(cursor);
+    let (mut cursor, form) = (Some(cursor), if packed { "&packed=true" } else { "" });
     while let Some(at) = cursor {
-        let Unparsed { versions, next } = api.get(&list.path(&at)).await?;
-        let (page, mut spool) = (compress_prepend_size(versions.get().as_bytes()), spool.lock());
+        let ExposedVersions { versions, packed, next, .. } =
+            api.get(&(list.path(&at) + form)).await?;
+        let PackedVersions(Base64(page)) = packed.unwrap_or_else(|| PackedVersions::new(&versions));
+        let mut spool = spool.lock();
         let written = spool.seek(SeekFrom::End(0)).and_then(|_| spool.write_all(&page));
         written.context("cannot write a temporary file; set TMPDIR to a folder with free space")?;
         drop(spool);
