@@ -11,11 +11,10 @@ use keyfall_types::TenantId;
 use rand::seq::IteratorRandom;
 
 use super::orders::audit_entry;
+use super::questions::COUNT_WAIT;
 use super::service::Service;
 use crate::state::{Command, DeletionStep, State};
 
-/// Under the time after which the leader ends a count.
-const COUNT_WAIT: Duration = Duration::from_secs(100);
 const EMPTY_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn being_emptied(state: &State) -> impl Iterator<Item = TenantId> {

@@ -22,7 +22,10 @@ use crate::state::{Command, Outcome};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const STORE_WAIT: Duration = Duration::from_millis(500);
-const COUNT_WAIT: Duration = Duration::from_secs(20);
+/// Under the time after which the leader ends a count. A full range takes about 20 s.
+pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
+/// For a dry run, while some range may not answer at all.
+const PARTIAL_COUNT_WAIT: Duration = Duration::from_secs(20);
 
 impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
@@ -144,7 +147,9 @@ impl Service {
             Some((node, net.call(node, GetHoldings(tenant), HOLDINGS_WAIT).await.ok()?))
         };
         let holdings = join_all(asked.map(|(node, _)| ask(node)).collect::<Vec<_>>());
-        let (counted, holdings) = tokio::join!(self.count(tenant, COUNT_WAIT), holdings);
+        let may_lack_ranges = self.reporter().ranges_without_quorum().is_some();
+        let patience = if may_lack_ranges { PARTIAL_COUNT_WAIT } else { COUNT_WAIT };
+        let (counted, holdings) = tokio::join!(self.count(tenant, patience), holdings);
         Ok(self.reporter().dry_run(tenant, counted?, holdings.into_iter().flatten().collect()))
     }
 

@@ -17,11 +17,11 @@ use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
+use super::questions::COUNT_WAIT;
 use super::service::Service;
 use crate::state::{CLUSTER_ACTOR, Command, State};
 
 const TICK: Duration = Duration::from_secs(1);
-const COUNT_WAIT: Duration = Duration::from_secs(100);
 const COUNTS_AT_ONCE: usize = 8;
 /// A count that has taken this long is no longer among those.
 const SLOW_COUNT: Duration = Duration::from_secs(5);

@@ -1,5 +1,6 @@
 //! What the leader does unasked, and handing out its state and its view.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_control::state::Backup;
@@ -11,6 +12,24 @@ use keyfall_types::{KeyVersion, TenantId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_dry_run_waits_for_a_count_that_takes_a_minute() {
+    let cluster = Cluster::new().await;
+    let scan = |goes_on| {
+        STORAGE
+            .iter()
+            .for_each(|id| cluster.nodes[id].is_scanning.store(goes_on, Ordering::Relaxed));
+    };
+    scan(true);
+    let (member, minute) = (cluster.member(1).await, Duration::from_mins(1));
+    let asking = member.call_control_for(DryRun { tenant: "acme".into() }, 2 * minute);
+    let (report, ()) = tokio::join!(asking, async {
+        sleep(minute).await;
+        scan(false);
+    });
+    assert!(report.unwrap().counted_all);
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_voter_whose_replica_was_made_again_does_the_chores_when_it_leads() {

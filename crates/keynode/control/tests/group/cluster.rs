@@ -56,6 +56,8 @@ pub struct Node {
     pub fences: Arc<Fences>,
     /// Of a key node: whether it has its key files.
     pub holds_keys: Arc<AtomicBool>,
+    /// Of a storage node: it has no evidence to give yet.
+    pub is_scanning: Arc<AtomicBool>,
     member: watch::Receiver<Option<Member>>,
     task: JoinHandle<StartError>,
 }
@@ -108,10 +110,17 @@ impl Cluster {
         let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
         serve_keys(&net, self.audit.clone());
         let (fences, holds_keys) = (Arc::<Fences>::default(), Arc::new(AtomicBool::new(true)));
+        let is_scanning = Arc::<AtomicBool>::default();
         let (joined, member) = watch::channel(None);
-        let task =
-            tokio::spawn(run(net.clone(), config, fences.clone(), holds_keys.clone(), joined));
-        self.nodes.insert(id, Node { net, fences, holds_keys, member, task });
+        let task = tokio::spawn(run(
+            net.clone(),
+            config,
+            fences.clone(),
+            holds_keys.clone(),
+            is_scanning.clone(),
+            joined,
+        ));
+        self.nodes.insert(id, Node { net, fences, holds_keys, is_scanning, member, task });
     }
 
     pub async fn crash(&mut self, id: u32) {
@@ -201,6 +210,7 @@ async fn run(
     config: io::Result<MemberConfig>,
     fences: Arc<Fences>,
     holds_keys: Arc<AtomicBool>,
+    is_scanning: Arc<AtomicBool>,
     joined: watch::Sender<Option<Member>>,
 ) -> StartError {
     let config = match config {
@@ -236,7 +246,9 @@ async fn run(
     loop {
         let view = views.borrow_and_update().clone();
         if control.is_none() {
-            give_evidence(&net, &member, &view).await;
+            if !is_scanning.load(Ordering::Relaxed) {
+                give_evidence(&net, &member, &view).await;
+            }
         } else if holds_keys.load(Ordering::Relaxed) {
             member.report_keys(KeyReport {
                 held: view.revision,

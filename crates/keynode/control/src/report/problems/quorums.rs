@@ -16,7 +16,7 @@ fn has_majority(range: &RangeDescriptor, counts: impl Fn(NodeId) -> bool) -> boo
 
 impl Reporter {
     /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
-    pub(in crate::report) fn ranges_without_quorum(&self) -> Option<Blocker> {
+    pub(crate) fn ranges_without_quorum(&self) -> Option<Blocker> {
         let state = &self.state;
         let answers = |node| state.is_up(node) && !self.takes_no_calls(node);
         let ranges = state.directory.onward_from(&Position::default());
