@@ -43,6 +43,8 @@ pub struct PeerWaits {
     pub wait_ms: u32,
     /// The share of probes that met a stall, over about the last minute.
     pub stalled_per_mille: u16,
+    /// How many separate times in the last seconds a probe took as long as a lost packet would make it.
+    pub long_stalls: u8,
 }
 
 impl PeerWaits {

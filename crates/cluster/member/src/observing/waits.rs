@@ -12,6 +12,8 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const SECONDS_KEPT: usize = 8;
 /// A wait this long is more than a network's jitter.
 const SHORTEST_STALL: Duration = Duration::from_millis(5);
+/// On a quiet link, TCP sends a lost packet again after 200 ms, or once the next probe has arrived.
+const LONG_STALL: Duration = Duration::from_millis(100);
 /// A few probes in a hundred meet a stall, so it takes hundreds to tell two nodes apart.
 const ROUNDS_OF_STALLS: f32 = 300.0;
 
@@ -83,9 +85,12 @@ impl Record {
         let mut seconds: Vec<_> = waits.chunks_exact(ROUNDS_PER_SECOND).map(longest_ms).collect();
         seconds.resize(SECONDS_KEPT, 0);
         seconds.sort_unstable();
+        let is_long = |wait: &Option<Duration>| wait.is_none_or(|wait| wait >= LONG_STALL);
+        let spells = waits.chunk_by(|a, b| is_long(a) == is_long(b));
         PeerWaits {
             wait_ms: seconds[SECONDS_KEPT / 2],
             stalled_per_mille: (self.stalled_share * 1000.0).round() as u16,
+            long_stalls: spells.filter(|spell| is_long(&spell[0])).count() as u8,
         }
     }
 }
@@ -94,14 +99,25 @@ impl Record {
 mod tests {
     use super::*;
 
-    /// The waits of two peers after 100 rounds, given each round's trips in milliseconds.
-    fn waits_after(trips: impl Fn(usize) -> [Option<u64>; 2]) -> Vec<u32> {
+    /// Of two peers after 100 rounds, given each round's trips in milliseconds.
+    fn report_after(trips: impl Fn(usize) -> [Option<u64>; 2]) -> impl Iterator<Item = PeerWaits> {
         let mut waits = Waits::default();
         for round in 0..100 {
             let trips = trips(round).map(|ms| ms.map(Duration::from_millis));
             waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect());
         }
-        waits.report().values().map(|peer| peer.wait_ms).collect()
+        waits.report().into_values()
+    }
+
+    fn waits_after(trips: impl Fn(usize) -> [Option<u64>; 2]) -> Vec<u32> {
+        report_after(trips).map(|peer| peer.wait_ms).collect()
+    }
+
+    #[test]
+    fn each_lost_packet_is_a_long_stall_and_a_pause_is_only_one() {
+        let trips = |n| [Some(if n % 14 == 0 { 201 } else { 1 }), (n < 85).then_some(1)];
+        let report = report_after(trips).map(|peer| (peer.wait_ms, peer.long_stalls));
+        assert_eq!(Vec::from_iter(report), [(0, 3), (0, 1)]);
     }
 
     #[test]

@@ -23,14 +23,21 @@ struct Watch {
     seconds: u64,
 }
 
-/// Each node watches the next five, and `wait_ms` says what it waits for each.
-fn probing(wait_ms: impl Fn(u32, u32) -> u32) -> impl Fn(u32) -> Observations {
+/// Each node watches the next five, and `waits` says what it finds of each.
+fn watching(waits: impl Fn(u32, u32) -> PeerWaits) -> impl Fn(u32) -> Observations {
     move |watcher| {
         let watched = (1..=5).map(|step| 11 + (watcher - 11 + step) % NODES);
-        let waits =
-            |id| (NodeId(id), PeerWaits { wait_ms: wait_ms(watcher, id), stalled_per_mille: 0 });
+        let waits = |id| (NodeId(id), waits(watcher, id));
         Observations { peers: watched.map(waits).collect(), ..Observations::default() }
     }
+}
+
+fn probing(wait_ms: impl Fn(u32, u32) -> u32) -> impl Fn(u32) -> Observations {
+    watching(move |watcher, id| PeerWaits { wait_ms: wait_ms(watcher, id), ..PeerWaits::default() })
+}
+
+fn stalling(count: impl Fn(u32, u32) -> u8) -> impl Fn(u32) -> Observations {
+    watching(move |by, id| PeerWaits { long_stalls: count(by, id), ..PeerWaits::default() })
 }
 
 fn one_waited_for(wait_ms: u32) -> impl Fn(u32) -> Observations {
@@ -118,6 +125,29 @@ fn a_node_that_is_busy_or_only_a_little_slow_is_relieved_and_never_sick() {
     let busy = |wait_ms| move |id| Observations { is_busy: true, ..one_waited_for(wait_ms)(id) };
     assert_eq!(Watch::in_zones(3).after(60, busy(900)), [(BAD, false)]);
     assert_eq!(Watch::in_zones(3).after(60, busy(PeerWaits::UNANSWERED)), [(BAD, true)]);
+}
+
+#[test]
+fn a_node_that_loses_a_few_packets_is_relieved_and_never_sick() {
+    let (mut watch, lossy) =
+        (Watch::in_zones(3), |n| stalling(move |_, id| n * u8::from(id == BAD)));
+    assert_eq!(watch.after(20, lossy(2)), []);
+    assert_eq!(watch.after(1, lossy(3)), [(BAD, false)]);
+    assert_eq!(watch.after(60, lossy(2)), [(BAD, false)]);
+    assert_eq!(watch.after(60, lossy(9)), [(BAD, false)]);
+    assert_eq!(watch.after(10, lossy(1)), []);
+}
+
+#[test]
+fn lost_packets_mark_nobody_if_few_watchers_or_many_nodes_have_them() {
+    let counts: [fn(u32, u32) -> u8; 3] = [
+        |watcher, _| if [18, 19].contains(&watcher) { 9 } else { 0 },
+        |_, id| if id < 17 { 9 } else { 0 },
+        |_, id| if id == BAD { 6 } else { 1 },
+    ];
+    for count in counts {
+        assert_eq!(Watch::in_zones(3).after(20, stalling(count)), []);
+    }
 }
 
 #[test]

@@ -12,10 +12,14 @@ use keyfall_types::NodeId;
 const TIMES_USUAL: u32 = 4;
 const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80 };
 const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250 };
+/// A node that loses a twentieth of its packets has about four, which its wait seldom shows.
+const LIMPS_AT_LONG_STALLS: u32 = 3;
 /// The rest must carry what these shed. One zone of three may limp as a whole.
 const NODES_PER_SUSPECT: usize = 3;
 
 pub type Reports<'a> = BTreeMap<NodeId, &'a Observations>;
+/// For each node, its watchers and what they waited.
+type Testimony = BTreeMap<NodeId, Vec<(NodeId, PeerWaits)>>;
 
 #[derive(Clone, Copy)]
 pub struct Finding {
@@ -52,22 +56,31 @@ pub fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
     *values.select_nth_unstable(last / 2).1
 }
 
-/// For each node, its watchers and what they waited. A watcher that finds fault with most of its
-/// peers is left out.
-fn testimony(reports: &Reports) -> BTreeMap<NodeId, Vec<(NodeId, u32)>> {
-    let mut testimony = BTreeMap::<_, Vec<_>>::new();
+/// A watcher that finds fault with most of its peers is left out.
+fn testimony(reports: &Reports) -> Testimony {
+    let mut testimony = Testimony::new();
     let typical = |report: &Observations| lower_median(report.peers.values().map(|it| it.wait_ms));
     let watchers = reports.values().filter(|report| !report.peers.is_empty());
     let bar = PROBES.bar(lower_median(watchers.map(|report| typical(report))));
     for (watcher, report) in reports {
         if typical(report) <= bar {
             for (id, waits) in &report.peers {
-                testimony.entry(*id).or_default().push((*watcher, waits.wait_ms));
+                testimony.entry(*id).or_default().push((*watcher, *waits));
             }
         }
     }
     testimony.retain(|_, watchers| watchers.len() > 1);
     testimony
+}
+
+/// For each node, the figure that most of its watchers reach.
+fn agreed(
+    alike: &Reports,
+    testimony: &Testimony,
+    figure: impl Fn(&PeerWaits) -> u32,
+) -> BTreeMap<NodeId, u32> {
+    let of = |id| Some(lower_median(testimony.get(id)?.iter().map(|(_, waits)| figure(waits))));
+    alike.keys().filter_map(|id| Some((*id, of(id)?))).collect()
 }
 
 /// The nodes that answer none of their watchers, or not most of those that can call out at all.
@@ -134,14 +147,13 @@ fn add_further_disks(
 fn findings_among(
     view: &ClusterView,
     alike: &Reports,
-    testimony: &BTreeMap<NodeId, Vec<(NodeId, u32)>>,
+    testimony: &Testimony,
 ) -> BTreeMap<NodeId, Finding> {
     let zone = |id: &NodeId| &view.nodes[id].zone;
     let mut findings = BTreeMap::new();
-    let agreed = |id: &NodeId| Some((*id, lower_median(testimony.get(id)?.iter().map(|it| it.1))));
-    let waits = alike.keys().filter_map(agreed).collect();
+    let waits = agreed(alike, testimony, |it| it.wait_ms);
     for (id, is_grave) in PROBES.outliers(view, &waits) {
-        let accusers = testimony[&id].iter().filter(|(_, wait)| *wait > PROBES.limps_at_ms);
+        let accusers = testimony[&id].iter().filter(|(_, it)| it.wait_ms > PROBES.limps_at_ms);
         let zones: BTreeSet<_> = accusers.map(|(watcher, _)| zone(watcher)).collect();
         // If one other zone alone complains, the link between the two zones may be at fault.
         let is_its_own = is_grave && (zones.len() > 1 || zones.contains(zone(&id)));
@@ -168,7 +180,19 @@ fn findings_among(
     let cut_off = ends_of_broken_links(alike, |id| findings.contains_key(id), most_cut_off);
     let finding = Finding { symptom: Symptom::BrokenLinks, is_to_blame: false };
     findings.extend(cut_off.into_iter().map(|id| (id, finding)));
+    let mut stalling = often_stalled(view, agreed(alike, testimony, |it| it.long_stalls.into()));
+    stalling.retain(|id| !findings.contains_key(id));
+    if findings.len() + stalling.len() <= most {
+        let finding = Finding { symptom: Symptom::LateAnswers, is_to_blame: false };
+        findings.extend(stalling.into_iter().map(|id| (id, finding)));
+    }
     findings
+}
+
+fn often_stalled(view: &ClusterView, long_stalls: BTreeMap<NodeId, u32>) -> Vec<NodeId> {
+    let bar = LIMPS_AT_LONG_STALLS + lower_median(long_stalls.values().copied()) * TIMES_USUAL;
+    let bar_for = |id| bar - u32::from(view.condition(id).limp.is_some());
+    long_stalls.into_iter().filter(|(id, count)| *count >= bar_for(*id)).map(|it| it.0).collect()
 }
 
 /// No node is to blame if many stand out, or most of its zone.
