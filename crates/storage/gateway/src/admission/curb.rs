@@ -3,6 +3,9 @@
 //! Every gateway's margin for bursts is a queue there once a tenant keeps it full. So beside other
 //! tenants, a surge with slow requests gets no more in until that queue has drained. It then gets back
 //! as much margin as it needs for half its rate, which is little if the queue was what slowed it.
+//!
+//! A curb slows only clients that wait for their answers, and would keep any others queueing. The
+//! drain tells them apart: a tenant whose requests keep coming while it gets no answers is excused.
 
 use std::time::Duration;
 
@@ -15,12 +18,21 @@ const SLOW: Duration = Duration::from_millis(20);
 /// A tenant whose requests keep this much of their delay under the curb is slow by itself.
 const DELAY_LEFT_IF_NO_GAIN: f32 = 0.75;
 const LEAST_MARGIN: u64 = 2;
-const MARGIN_IN_GRACE: u64 = 8;
 const MOST_MARGIN: u64 = ALWAYS_AT_WORK / 2 + 1;
 /// After a minute its requests are timed afresh.
 const CURB_LASTS_TICKS: u64 = 1200;
-/// A second shows whether a backlog grows under a curb, or clears without one.
-const TRIAL_TICKS: u64 = 20;
+const CALM_AFTER_TICKS: u64 = 20;
+/// By then a steady load has become the usual one.
+const LEAST_EXCUSE_TICKS: u64 = 180;
+/// Excuses end by the clock, so that the gateways behind a load balancer then drain together.
+const EXCUSES_END_EVERY_TICKS: u64 = 200;
+/// Behind a load balancer, clients that wait still arrive until the other gateways have drained too.
+const DRAIN_TICKS_TO_EXCUSE: u64 = 6;
+const MOST_DRAIN_TICKS: u64 = 10;
+/// A drain is judged by what has arrived and ended in so many whole ticks.
+const TICKS_JUDGED: u64 = 2;
+/// So many may come from clients that were only slow to send their next request.
+const LATE_ARRIVALS: u64 = 3;
 /// Behind a load balancer, a tenant's clients would all end up waiting at the strictest gateway.
 const BACKLOG_PER_FURTHER_REQUEST: u64 = 16;
 const MOST_BACKLOG_GROWTH: u64 = 64;
@@ -31,14 +43,17 @@ const REQUESTS_TO_FORGET: u32 = 1000;
 enum Phase {
     #[default]
     Calm,
-    /// From this tick on, it is curbed if it surges and its requests are slow on average.
+    /// It surges, and is curbed once its requests are slow on average.
+    Watched,
+    /// Its clients do not wait for their answers.
     Excused {
-        until: u64,
+        since: u64,
     },
-    /// Until so many more of its requests have ended.
+    /// It gets no more in. `left` of its requests have yet to end.
     Draining {
         since: u64,
         left: u64,
+        ticks_to_excuse: u64,
     },
     Curbed {
         since: u64,
@@ -58,11 +73,14 @@ pub(super) struct Curb {
     requests_timed: u32,
     /// Of this surge.
     most_demand: u64,
-    grace_until: u64,
 }
 
 fn delay(work: Duration) -> Duration {
     work.saturating_sub(TARGET)
+}
+
+fn end_of_excuse(since: u64) -> u64 {
+    (since + LEAST_EXCUSE_TICKS).next_multiple_of(EXCUSES_END_EVERY_TICKS)
 }
 
 impl Curb {
@@ -86,78 +104,81 @@ impl Curb {
         let next = if may_curb { self.next_phase(load) } else { Phase::Calm };
         // The queue's own time and the time without it are each measured apart.
         match (std::mem::replace(&mut self.phase, next), next) {
-            (Phase::Calm | Phase::Excused { .. }, Phase::Draining { .. }) => {
-                self.requests_timed = 0
-            }
+            (Phase::Calm | Phase::Watched, Phase::Draining { .. }) => self.requests_timed = 0,
             (Phase::Draining { .. }, Phase::Curbed { .. }) => {
                 (self.least_work, self.requests_timed) = Default::default();
-                self.grace_until = load.now + TRIAL_TICKS;
             }
             _ => {}
         }
         let margin = match next {
-            Phase::Calm | Phase::Excused { .. } => return None,
-            Phase::Draining { .. } => LEAST_MARGIN,
+            Phase::Calm | Phase::Watched | Phase::Excused { .. } => return None,
+            Phase::Draining { .. } => 0,
             Phase::Curbed { first_delay, first_demand, .. } => {
                 let left = delay(self.least_work).div_duration_f32(first_delay);
                 let own_share = (left / DELAY_LEFT_IF_NO_GAIN).min(1.0);
                 let target = LEAST_TARGET + (TARGET - LEAST_TARGET).mul_f32(own_share);
-                let margin = LEAST_MARGIN.max((MOST_MARGIN as f32 * own_share).round() as u64)
+                LEAST_MARGIN.max((MOST_MARGIN as f32 * own_share).round() as u64)
                     + load.demand().saturating_sub(first_demand) / BACKLOG_PER_FURTHER_REQUEST
-                    + load.allowed_by_rate(target);
-                self.with_grace(margin, load)
+                    + load.allowed_by_rate(target)
             }
         };
         Some(margin + load.not_working())
     }
 
-    /// Clients that do not wait for their answers can clear their backlog in the first second in which
-    /// their requests are quick. They are then let go, where a tight curb would keep them queueing.
-    fn with_grace(&mut self, margin: u64, load: &Load) -> u64 {
-        let has_cleared = load.now < self.grace_until && load.waiting == 0;
-        if margin > MARGIN_IN_GRACE || has_cleared {
-            self.grace_until = load.now + TRIAL_TICKS;
-        }
-        if load.now < self.grace_until { margin.max(MARGIN_IN_GRACE) } else { margin }
-    }
-
     /// Whether the tenant's backlog may be the curb's doing. One that keeps growing lifts the curb.
     pub fn explains_backlog(&self, now: u64) -> bool {
         match self.phase {
-            Phase::Calm => false,
+            Phase::Calm | Phase::Watched => false,
             // The gate has yet to see the rate without it.
-            Phase::Excused { until } => now + TRIAL_TICKS < until + TICKS as u64,
+            Phase::Excused { since } => now < since + TICKS as u64,
             Phase::Draining { .. } | Phase::Curbed { .. } => true,
         }
     }
 
     fn next_phase(&self, load: &Load) -> Phase {
         let (now, surges) = (load.now, load.is_crowded() && load.has_unusual_arrivals());
-        let draining = Phase::Draining { since: now, left: load.working() };
+        let drain =
+            |ticks_to_excuse| Phase::Draining { since: now, left: load.working(), ticks_to_excuse };
         match self.phase {
             // One request is enough. The others' p99 allows for a tenth of a second in ten.
-            Phase::Calm if surges && self.last_work >= SLOW => draining,
-            Phase::Excused { until } if now >= until && !surges => Phase::Calm,
-            Phase::Excused { until } if now >= until && self.mean_work >= SLOW => draining,
-            Phase::Draining { since, left } if left == 0 || now >= since + TICKS as u64 => {
-                match self.mean_work >= SLOW {
-                    true => Phase::Curbed {
-                        since: now,
-                        first_delay: delay(self.mean_work),
-                        first_demand: self.most_demand,
-                    },
-                    false => Phase::Excused { until: now },
-                }
+            Phase::Calm if surges && self.last_work >= SLOW => drain(DRAIN_TICKS_TO_EXCUSE),
+            Phase::Watched if !surges => Phase::Calm,
+            Phase::Watched if self.mean_work >= SLOW => drain(DRAIN_TICKS_TO_EXCUSE),
+            Phase::Excused { since } if now < end_of_excuse(since) => self.phase,
+            // A drain would only add to the refusals.
+            Phase::Excused { .. } if load.sum(|tick| tick.refused) > 0 => self.phase,
+            // A steady load would have caught up, so the last drain may have been too short.
+            Phase::Excused { .. } if surges && self.mean_work >= SLOW => drain(MOST_DRAIN_TICKS),
+            Phase::Excused { .. } => Phase::Watched,
+            Phase::Draining { since, left, ticks_to_excuse }
+                if left < LEAST_MARGIN || now >= since + TICKS as u64 =>
+            {
+                self.judge_drain(load, now - since, ticks_to_excuse)
             }
-            // Its clients do not wait for their answers, so the curb would end in refusals.
             Phase::Curbed { first_demand, .. }
                 if load.demand() > first_demand + MOST_BACKLOG_GROWTH =>
             {
-                Phase::Excused { until: now + TRIAL_TICKS }
+                Phase::Excused { since: now }
             }
             Phase::Curbed { since, .. } if now >= since + CURB_LASTS_TICKS => Phase::Calm,
-            Phase::Curbed { .. } if now > load.last_crowded + TRIAL_TICKS => Phase::Calm,
+            Phase::Curbed { .. } if now > load.last_crowded + CALM_AFTER_TICKS => Phase::Calm,
             unchanged => unchanged,
+        }
+    }
+
+    /// The next phase of a drain that has lasted for `ticks`.
+    fn judge_drain(&self, load: &Load, ticks: u64, ticks_to_excuse: u64) -> Phase {
+        let arrived = load.sum_of_last(TICKS_JUDGED, |tick| tick.arrived);
+        let ended = load.sum_of_last(TICKS_JUDGED, |tick| tick.ended);
+        if self.mean_work < SLOW {
+            Phase::Watched
+        } else if ticks >= ticks_to_excuse && arrived > ended * 2 + LATE_ARRIVALS {
+            Phase::Excused { since: load.now }
+        } else if ticks >= MOST_DRAIN_TICKS || ticks >= TICKS_JUDGED && arrived <= 1 {
+            let (first_delay, first_demand) = (delay(self.mean_work), self.most_demand);
+            Phase::Curbed { since: load.now, first_delay, first_demand }
+        } else {
+            self.phase
         }
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_types::TenantId;
+use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use s3s::S3Result;
 use tokio::time::Instant;
@@ -48,6 +48,7 @@ const TENANT_STAYS_TICKS: u64 = 200;
 struct Tick {
     arrived: u64,
     admitted: u64,
+    refused: u64,
     ended: u64,
     /// Those that went to work in this tick, and are still at it.
     working: u64,
@@ -80,6 +81,12 @@ struct Load {
 impl Load {
     fn sum(&self, count: impl Fn(&Tick) -> u64) -> u64 {
         self.ticks.iter().map(count).sum()
+    }
+
+    /// Over whole ticks, of which there are one fewer than `TICKS`.
+    fn sum_of_last(&self, ticks: u64, count: impl Fn(&Tick) -> u64) -> u64 {
+        let numbers = self.now.saturating_sub(ticks)..self.now;
+        numbers.map(|number| count(&self.ticks[number as usize % TICKS])).sum()
     }
 
     fn tick(&mut self, number: u64) -> &mut Tick {
@@ -211,7 +218,8 @@ impl Loads {
 pub(crate) struct Gate {
     budget: Budget,
     most_requests: u64,
-    opened: Instant,
+    /// Also by the wall clock, so that all gateways number their ticks alike.
+    opened: (Instant, Timestamp),
     loads: Mutex<Loads>,
 }
 
@@ -227,8 +235,8 @@ pub(crate) struct Pass {
 }
 
 impl Gate {
-    pub fn new(most_requests: u64) -> Arc<Self> {
-        let (budget, opened) = (Budget::new(0), Instant::now());
+    pub fn new(most_requests: u64, now: Timestamp) -> Arc<Self> {
+        let (budget, opened) = (Budget::new(0), (Instant::now(), now));
         Arc::new(Self { budget, most_requests, opened, loads: Mutex::default() })
     }
 
@@ -245,7 +253,7 @@ impl Gate {
     /// Returns the tick.
     fn update(&self, tenant: TenantId, work: Option<Duration>, change: impl Fn(&mut Load)) -> u64 {
         let mut loads = self.loads.lock();
-        let now = (self.opened.elapsed().as_millis() / TICK.as_millis()) as u64;
+        let now = self.opened.1.plus(self.opened.0.elapsed()).0 / TICK.as_millis() as u64;
         loads.advance_to(now);
         change(&mut loads.all);
         let most_held = loads.most_held();
@@ -313,7 +321,10 @@ impl Pass {
 impl Drop for Pass {
     fn drop(&mut self) {
         if self.share.is_none() {
-            self.gate.update(self.tenant, None, |load| load.waiting -= 1);
+            self.gate.update(self.tenant, None, |load| {
+                load.waiting -= 1;
+                load.tick(load.now).refused += 1;
+            });
             return;
         }
         let since = self.stop_working();

@@ -14,6 +14,10 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+fn gate() -> Arc<Gate> {
+    Gate::new(2048, Timestamp(1_800_000_000_000))
+}
+
 /// A cluster that serves one request a millisecond, in turn.
 struct Model {
     gate: Arc<Gate>,
@@ -29,7 +33,7 @@ impl Model {
     }
 
     fn with_tail(tail: Duration) -> Arc<Self> {
-        let (gate, began) = (Gate::new(2048), Instant::now());
+        let (gate, began) = (gate(), Instant::now());
         Arc::new(Self { gate, began, server: Default::default(), tail })
     }
 
@@ -124,7 +128,7 @@ async fn a_second_at_a_quarter_of_the_speed_turns_nobody_away() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_that_wait_for_their_clients_keep_nobody_out() {
-    let (gate, began, mut passes) = (Gate::new(2048), Instant::now(), Vec::new());
+    let (gate, began, mut passes) = (gate(), Instant::now(), Vec::new());
     for _ in 0..1000 {
         let mut pass = gate.admit(GREEDY).await.unwrap();
         pass.set_working(false);
@@ -135,7 +139,7 @@ async fn requests_that_wait_for_their_clients_keep_nobody_out() {
 
 #[tokio::test(start_paused = true)]
 async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_clients_do_not() {
-    let gate = Gate::new(2048);
+    let gate = gate();
     gate.follow_control(Some(4), false);
     let mut passes = join_all((0..4).map(|_| async { gate.admit(GREEDY).await.unwrap() })).await;
     assert!(gate.admit(GREEDY).await.is_err());
@@ -165,7 +169,7 @@ const CORES: usize = 5;
 
 impl Site {
     fn new(gateways: usize, delay: fn(u64) -> Duration) -> Self {
-        let gates = (0..gateways).map(|_| Gate::new(2048)).collect();
+        let gates = (0..gateways).map(|_| gate()).collect();
         Self {
             gates,
             cores: tokio::sync::Semaphore::new(CORES),
@@ -279,6 +283,17 @@ async fn a_curb_holds_on_a_cluster_whose_speed_varies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_curb_holds_on_a_cluster_whose_queue_takes_long_to_drain() {
+    // Behind a load balancer, the first drain may be too short to show that the clients wait.
+    for (is_balanced, from_s) in [(false, 1), (true, 12)] {
+        let site = Site { spells: [3; 5], is_balanced, ..Site::new(12, |_| ms(2)) };
+        let (_, quiet) = tokio::join!(site.rate_of_clients(512, 20), site.steady(QUIET, 100, 20));
+        let p99 = p99(quiet[100 * from_s..].to_vec());
+        assert!(p99 < ms(50), "{p99:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_steady_load_that_is_taken_for_a_surge_is_never_refused_and_is_let_go() {
     let delays: [fn(u64) -> Duration; 4] = [
         |second| ms(if second == 0 { 130 } else { 10 }),
@@ -297,7 +312,8 @@ async fn a_new_steady_load_that_is_taken_for_a_surge_is_never_refused_and_is_let
 #[tokio::test(start_paused = true)]
 async fn a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary() {
     let mut longest_waits = Vec::new();
-    for (mean_ms, seed) in [10, 13, 16, 20].into_iter().cycle().zip(0..32) {
+    let quick = [10, 13, 16, 20].into_iter().cycle().zip(0..32);
+    for (mean_ms, seed) in quick.chain([25, 30, 35, 40, 50].into_iter().cycle().zip(32..72)) {
         let (site, mut random) = (Site::new(1, |_| ms(5)), SmallRng::seed_from_u64(seed));
         let request = async |at_ms: u64, luck: f64| {
             // Caches are cold at first, and in half of the cases the machine then stands still.

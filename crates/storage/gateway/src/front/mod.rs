@@ -78,7 +78,8 @@ impl Front {
     ) -> io::Result<Self> {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
-        let (gate, rates) = (Gate::new(config.limits.requests), Rates::new(member.clone()));
+        let gate = Gate::new(config.limits.requests, Timestamp::now());
+        let rates = Rates::new(member.clone());
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         // s3s sees no signature, but checks access only if it has this.
