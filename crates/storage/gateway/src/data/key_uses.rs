@@ -1,7 +1,7 @@
 //! Tells control which access keys are in use.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use keyfall_member::Member;
 use keyfall_proto::operator::{NOTE_KEY_USE_EVERY, NoteKeyUses};
@@ -24,7 +24,6 @@ struct Uses {
 
 impl KeyUses {
     pub fn note(&self, member: &Member, id: &str) {
-        let is_fresh = |at: &Instant| at.elapsed() < NOTE_KEY_USE_EVERY;
         if self.0.read().noted.get(id).is_some_and(is_fresh)
             || member.view().format < FormatVersion::V5
         {
@@ -34,16 +33,29 @@ impl KeyUses {
         uses.noted.insert(id.into(), Instant::now());
         uses.unreported.push(id.into());
         if uses.unreported.len() == 1 {
-            let (uses, member) = (self.0.clone(), member.clone());
-            tokio::spawn(async move {
-                sleep(GATHER_FOR).await;
-                let ids = std::mem::take(&mut uses.write().unreported);
-                let has_failed = member.call_control(NoteKeyUses(ids.clone())).await.is_err();
-                // After a failure, a key's next use is news again.
-                uses.write()
-                    .noted
-                    .retain(|id, at| is_fresh(at) && !(has_failed && ids.contains(id)));
-            });
+            tokio::spawn(report(Arc::downgrade(&self.0), member.clone()));
         }
     }
+}
+
+/// Runs until control knows every use, since a key's next one may be a day away.
+async fn report(uses: Weak<RwLock<Uses>>, member: Member) {
+    loop {
+        sleep(GATHER_FOR).await;
+        let Some(uses) = uses.upgrade() else { return };
+        let ids = uses.read().unreported.clone();
+        let count = ids.len();
+        if member.call_control(NoteKeyUses(ids)).await.is_ok() {
+            let mut uses = uses.write();
+            uses.noted.retain(|_, at| is_fresh(at));
+            uses.unreported.drain(..count);
+            if uses.unreported.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+fn is_fresh(noted: &Instant) -> bool {
+    noted.elapsed() < NOTE_KEY_USE_EVERY
 }
