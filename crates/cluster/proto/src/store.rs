@@ -33,6 +33,10 @@ pub enum StoreError {
     Io(String),
     #[error("the record was refused: {0}")]
     Invalid(String),
+    /// Another holder may still have its own copy's data key in memory.
+    #[error("no key node has the key version of this copy")]
+    #[serde(with = "keyfall_types::only_v5")]
+    KeyLost(()),
 }
 
 /// A client's write. Answered once the record is synced.

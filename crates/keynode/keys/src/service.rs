@@ -24,7 +24,7 @@ use keyfall_proto::keys::{
 use keyfall_proto::operator::WebhookSecret;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{KeyVersion, Revision, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -167,7 +167,7 @@ impl KeyService {
         if view.restoration.is_key_unverified(tenant, version) {
             return Err(KeyError::unavailable("the active key is in doubt; see `keyfall status`"));
         }
-        let held = self.key(key_name(&view, tenant, version).ok_or_else(behind)?).await?;
+        let held = self.tenant_key(key_name(&view, tenant, version).ok_or_else(behind)?).await?;
         let turn = self.wait_turn(chunks.len()).await?;
         let mut keys = Vec::with_capacity(chunks.len());
         for slice in chunks.chunks(SLICE) {
@@ -290,7 +290,7 @@ impl KeyService {
                     .and_then(|()| key_name(view, tenant, version).ok_or_else(behind))
                 {
                     // Asking another key node would not help, and would hold up the rest of the batch.
-                    Ok(name) if self.0.ring.is_lost(&name) => self.key(name).await,
+                    Ok(name) if self.0.ring.is_lost(&name) => self.tenant_key(name).await,
                     Ok(name) => Ok(self.key(name).await?),
                     Err(refusal) => Err(refusal),
                 };
@@ -345,6 +345,14 @@ impl KeyService {
 
     async fn key(&self, name: KeyName) -> Result<Arc<HeldKey>, KeyError> {
         self.0.ring.load(name).await.ok_or_else(|| self.cannot("does not hold the key"))
+    }
+
+    /// Tells a key that is lost from one that another key node, or a later try, may have.
+    async fn tenant_key(&self, name: KeyName) -> Result<Arc<HeldKey>, KeyError> {
+        self.key(name).await.map_err(|error| {
+            let can_tell = self.0.member.view().format >= FormatVersion::V5;
+            if can_tell && self.0.ring.is_lost(&name) { KeyError::Lost(()) } else { error }
+        })
     }
 
     fn cannot(&self, why: &str) -> KeyError {

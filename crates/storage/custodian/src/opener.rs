@@ -143,6 +143,7 @@ impl Opener {
                 Ok(Some(plaintext)) if digest(&plaintext) == chunk.digest => {
                     return Ok(Some(plaintext));
                 }
+                Err(KeyError::Lost(())) => return Err(StoreError::KeyLost(())),
                 Err(error @ KeyError::Unavailable(_)) => {
                     return Err(StoreError::Key(error.to_string()));
                 }
@@ -164,6 +165,7 @@ impl Opener {
         }
         match self.unwrap(envelope, place).await.map(|key| open(&key, record)) {
             Ok(Some(plaintext)) => Ok(plaintext),
+            Err(KeyError::Lost(())) => Err(StoreError::KeyLost(())),
             Err(error @ KeyError::Unavailable(_)) => Err(StoreError::Key(error.to_string())),
             _ => self.examine(chunk.group, chunk.id, Purpose::Read).await,
         }
@@ -289,7 +291,7 @@ impl Opener {
         let each = move |(record, key): (Record, Result<Result<Rekey, Flaw>, KeyError>)| {
             let key = key.map_err(|error| match error {
                 // A key node that is merely unable to answer fails the whole call.
-                KeyError::Unavailable(_) => Unsealed::KeyLost,
+                KeyError::Lost(()) | KeyError::Unavailable(_) => Unsealed::KeyLost,
                 other => refused(&other),
             })?;
             key.and_then(|key| reseal(&key, record)).map_err(|flaw| {

@@ -31,8 +31,15 @@ pub(crate) fn unavailable(part: &'static str, cause: impl Display) -> S3Error {
     s3_error!(ServiceUnavailable, "The {part} did not answer. Try again.")
 }
 
-pub(crate) fn not_stored(error: ReplicaError) -> S3Error {
-    if error == ReplicaError::DiskFull { full() } else { unavailable("store", error) }
+pub(crate) fn store_failed(error: ReplicaError) -> S3Error {
+    match error {
+        ReplicaError::DiskFull => full(),
+        ReplicaError::KeyLost => s3_error!(
+            ServiceUnavailable,
+            "The storage key for this data is lost. Ask the operator to run `keyfall status`."
+        ),
+        other => unavailable("store", other),
+    }
 }
 
 pub(crate) fn full() -> S3Error {

@@ -33,6 +33,8 @@ pub enum ReplicaError {
     DiskFull,
     #[error("no storage node holds a good copy of the data")]
     Missing,
+    #[error("no key node has the tenant's key version; see `keyfall status`")]
+    KeyLost,
 }
 
 #[derive(Clone)]

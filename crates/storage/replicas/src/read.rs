@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyfall_net::{Ask, Lane, Miss};
+use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, StoreError};
 use keyfall_types::{GroupEpoch, NodeId, TenantId};
@@ -34,11 +34,17 @@ struct Lacking {
     /// When the read first saw that epoch.
     since: Instant,
     nodes: Vec<NodeId>,
+    /// These have a copy, but its key is lost.
+    keyless: Vec<NodeId>,
 }
 
 impl Lacking {
     fn new(epoch: Option<GroupEpoch>) -> Self {
-        Self { epoch, since: Instant::now(), nodes: Vec::new() }
+        Self { epoch, since: Instant::now(), nodes: Vec::new(), keyless: Vec::new() }
+    }
+
+    fn has_heard(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node) || self.keyless.contains(&node)
     }
 }
 
@@ -83,6 +89,13 @@ impl Inner {
             {
                 return Vec::new();
             }
+            if !lacking.keyless.is_empty()
+                && group
+                    .nodes()
+                    .all(|node| lacking.has_heard(node) || self.score(&view, node) == Score::Silent)
+            {
+                return Vec::new();
+            }
             let me = self.net.me();
             let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node)).to_vec();
             // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
@@ -103,6 +116,10 @@ impl Inner {
                     tracing::error!(%node, chunk = %chunk.id, "a copy opened, but to the wrong content");
                 }
                 Ok(Err(StoreError::NotHere | StoreError::Damaged)) => {}
+                Ok(Err(StoreError::KeyLost(()))) => {
+                    lacking.lock().keyless.push(node);
+                    return Err(Miss::Elsewhere(ReplicaError::KeyLost));
+                }
                 Ok(Err(error)) => return Err(Miss::Refused(unavailable(error))),
                 Err(error) => return Err(Miss::Elsewhere(unavailable(error))),
             }
@@ -113,6 +130,7 @@ impl Inner {
             Err(Miss::Elsewhere(ReplicaError::Missing))
         };
         self.net.ask(&READ, holders, ask).await.map_err(|cause| match cause {
+            _ if !lacking.lock().keyless.is_empty() => ReplicaError::KeyLost,
             Some(ReplicaError::Missing) if began.elapsed() >= GIVE_UP_AFTER => too_late(),
             cause => cause.unwrap_or_else(too_late),
         })

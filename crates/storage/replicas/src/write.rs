@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_proto::keys::KeyError;
 use keyfall_proto::store::{PutCopy, StoreError};
 use keyfall_proto::view::{ClusterView, Group, MAJORITY};
 use keyfall_types::{KeyVersion, NodeId};
@@ -53,13 +54,15 @@ impl Replicas {
             FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
             _ => (0..GROUPS_PER_ROUND).collect(),
         };
-        let attempt = async |_: usize, _| {
-            self.0.try_write(owner, &content, &tried).await.map_err(|error| {
+        let attempt = async |_: usize, _| match self.0.try_write(owner, &content, &tried).await {
+            answer @ (Ok(_) | Err(ReplicaError::KeyLost)) => Ok(answer),
+            Err(error) => {
                 full_groups.fetch_add((error == ReplicaError::DiskFull).into(), Relaxed);
-                Miss::Elsewhere(error)
-            })
+                Err(Miss::Elsewhere(error))
+            }
         };
         let written = self.0.net.ask(&WRITE, tries, attempt).await;
+        let written = written.unwrap_or_else(|cause| Err(cause.unwrap_or_else(too_late)));
         let mut unused = tried.into_inner().chunks;
         unused.retain(|chunk| !written.as_ref().is_ok_and(|(used, _)| used == chunk));
         if !unused.is_empty() {
@@ -67,7 +70,7 @@ impl Replicas {
             to_drop.extend(unused.into_iter().map(|chunk| (chunk, owner.clone())));
             to_drop.truncate(MAX_UNUSED);
         }
-        written.map_err(|cause| cause.unwrap_or_else(too_late))
+        written
     }
 
     /// The tries since the last call that failed, or lost to another.
@@ -84,7 +87,10 @@ impl Inner {
         content: &[u8],
         tried: &Mutex<Tried>,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
-        let key = self.keys.take(owner.object.tenant).await.map_err(unavailable)?;
+        let key = self.keys.take(owner.object.tenant).await.map_err(|error| match error {
+            KeyError::Lost(()) => ReplicaError::KeyLost,
+            other => unavailable(other),
+        })?;
         let view = self.member.view();
         let score = |node| match self.score(&view, node) {
             score if tried.lock().nodes.contains(&node) => score.max(Score::Slow),

@@ -1,4 +1,4 @@
-//! When a read may call a chunk missing, if its group moves on from a member that is down.
+//! When a read may call a chunk missing, or its key lost.
 
 use std::time::Duration;
 
@@ -28,6 +28,15 @@ fn view(epoch: GroupEpoch, members: [u32; 3]) -> ClusterView {
     view
 }
 
+async fn read(network: &Network, member: Member) -> Result<Bytes, ReplicaError> {
+    let net = network.join(GATEWAY, Role::Storage);
+    let keys = KeyClient::new(net.clone(), member.clone());
+    let replicas = Replicas::new(net, member, keys, watch::channel(0).1);
+    let (digest, len) = (keyfall_crypto::digest(CONTENT), CONTENT.len() as u32);
+    let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
+    replicas.read(TENANT, &chunk, Demand::Once).await
+}
+
 /// The read has waited 5 s for node 1 when node 4 takes its place. The members lack the chunk
 /// until `repair` later.
 async fn read_across_a_move(repair: Duration) -> Result<Bytes, ReplicaError> {
@@ -40,17 +49,12 @@ async fn read_across_a_move(repair: Duration) -> Result<Bytes, ReplicaError> {
         });
         net
     });
-    let net = network.join(GATEWAY, Role::Storage);
     let (member, handle) = Member::fake(GATEWAY, view(GroupEpoch(1), [1, 2, 3]));
-    let keys = KeyClient::new(net.clone(), member.clone());
-    let replicas = Replicas::new(net, member, keys, watch::channel(0).1);
-    let (digest, len) = (keyfall_crypto::digest(CONTENT), CONTENT.len() as u32);
-    let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
     let moving = async {
         sleep_until(moved).await;
         handle.publish(view(GroupEpoch(2), [4, 2, 3]));
     };
-    tokio::join!(replicas.read(TENANT, &chunk, Demand::Once), moving).0
+    tokio::join!(read(&network, member), moving).0
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,4 +65,28 @@ async fn a_read_from_before_a_move_gets_a_chunk_that_is_repaired_just_after_it()
 #[tokio::test(start_paused = true)]
 async fn a_read_from_before_a_move_calls_a_chunk_missing_that_no_member_gets() {
     assert_eq!(read_across_a_move(Duration::from_secs(3600)).await, Err(ReplicaError::Missing));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_under_a_lost_key_ends_once_no_holder_that_runs_can_open_its_copy() {
+    let lost = Some(Err(StoreError::KeyLost(())));
+    for (other, outcome) in [
+        (lost.clone(), Err(ReplicaError::KeyLost)),
+        (Some(Err(StoreError::NotHere)), Err(ReplicaError::KeyLost)),
+        (None, Err(ReplicaError::KeyLost)),
+        (Some(Ok(Bytes::from(CONTENT))), Ok(Bytes::from(CONTENT))),
+    ] {
+        for odd_one in 1..=3 {
+            let (network, began) = (Network::new(1), Instant::now());
+            let _members = [1, 2, 3].map(|id| {
+                let reply = if id == odd_one { other.clone()? } else { lost.clone()? };
+                let net = network.join(NodeId(id), Role::Storage);
+                net.handle(move |_, _: ReadChunk| std::future::ready(reply.clone()));
+                Some(net)
+            });
+            let (member, _handle) = Member::fake(GATEWAY, view(GroupEpoch(1), [1, 2, 3]));
+            assert_eq!(read(&network, member).await, outcome);
+            assert!(began.elapsed() < Duration::from_secs(1), "{other:?}");
+        }
+    }
 }

@@ -99,6 +99,10 @@ pub enum KeyError {
     Unavailable(String),
     #[error("there is no such access key")]
     NoSuchAccessKey,
+    /// Every voter that could have it has looked in vain.
+    #[error("no key node has the key version; see `keyfall status`")]
+    #[serde(with = "keyfall_types::only_v5")]
+    Lost(()),
 }
 
 impl KeyError {

@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::budget::{Share, counted};
-use crate::error::unavailable;
+use crate::error::{store_failed, unavailable};
 use crate::front::await_lease;
 use crate::panics::uncontained;
 
@@ -159,7 +159,7 @@ async fn read(
     memory: Memory,
 ) -> S3Result<Bytes> {
     let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk, demand))).await;
-    let plain = plain.map_err(|error| unavailable("store", error))?;
+    let plain = plain.map_err(store_failed)?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
     Ok(counted(bytes, memory))
 }

@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 use self::hashing::Hashing;
 use super::quota::Uploading;
 use super::{Backend, CHUNKS_IN_FLIGHT};
-use crate::error::{not_stored, unavailable};
+use crate::error::{store_failed, unavailable};
 
 /// A body whose chunks are stored, but to which nothing refers yet.
 pub(crate) struct Staged {
@@ -132,7 +132,7 @@ impl Chunks {
         digests.add(chunk.clone()).await?;
         let (backend, owner) = (self.backend.clone(), self.owner.clone());
         self.storing.push_back(tokio::spawn(async move {
-            backend.replicas.write(&owner, chunk).await.map_err(not_stored)
+            backend.replicas.write(&owner, chunk).await.map_err(store_failed)
         }));
         Ok(())
     }
