@@ -221,6 +221,7 @@ impl Round {
             revoked: Mutex::default(),
             destroyed: Mutex::default(),
             absent_disks: Mutex::default(),
+            upgraded_us: Mutex::default(),
             is_restoring: false.into(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::{Kind, during, recover, refusal};
 use crate::cluster::{Node, Role};
 use crate::context::Context;
+use crate::history::now_us;
 use crate::jobs::{Destroyed, SideJob, await_sweep_of_every_tenant};
 use crate::report::Problem;
 
@@ -89,6 +90,7 @@ impl Upgrade<'_> {
             Ok(())
         };
         context.eventually("the cluster's format to rise", has_risen).await?;
+        *context.upgraded_us.lock() = Some(now_us());
         context.note("the cluster's format has risen");
         Ok(())
     }
