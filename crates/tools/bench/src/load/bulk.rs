@@ -40,8 +40,7 @@ pub async fn preload(target: &Target, dataset: &Dataset, args: &DataArgs) -> Res
     for block in resumed_at.unwrap_or(0)..count.div_ceil(BLOCK_OBJECTS) {
         // The next block may have begun too, though its first object is missing.
         let may_exist = resumed_at.is_some_and(|first| block <= first + 1);
-        let write_nth = async |nth| {
-            let object = dataset.own_object(nth);
+        let write_object = async |object| {
             if may_exist && exists(target, dataset.place(object)).await? {
                 return Ok(None);
             }
@@ -50,7 +49,8 @@ pub async fn preload(target: &Target, dataset: &Dataset, args: &DataArgs) -> Res
                 .map(Some)
         };
         let in_block = block * BLOCK_OBJECTS..count.min((block + 1) * BLOCK_OBJECTS);
-        let mut written = stream::iter(in_block).map(write_nth).buffer_unordered(parallel);
+        let in_block = dataset.own_objects_by_name(in_block);
+        let mut written = stream::iter(in_block).map(write_object).buffer_unordered(parallel);
         while let Some(size) = written.try_next().await? {
             objects += u64::from(size.is_some());
             bytes += size.unwrap_or(0);

@@ -4,6 +4,8 @@
 //! read an object, but only its owner writes it, so its generations are written in rising order.
 //! `shared` has the exception.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use rand::Rng;
 
@@ -83,6 +85,19 @@ impl Dataset {
 
     pub fn own_objects(&self) -> impl DoubleEndedIterator<Item = u64> {
         (0..self.own_object_count()).map(|nth| self.own_object(nth))
+    }
+
+    /// Writes to neighbouring names share a commit. Each machine begins at another name, so that they
+    /// do not crowd one range. The small tenants keep their turns.
+    pub fn own_objects_by_name(&self, span: Range<u64>) -> Vec<u64> {
+        let mut objects: Vec<u64> = span.map(|nth| self.own_object(nth)).collect();
+        objects.sort_by_cached_key(|&object| {
+            let Place { tenant, held, key, .. } = self.place(object);
+            (tenant == LARGE_TENANT).then_some((held, key))
+        });
+        let first = objects.len() as u64 * self.args.machine / self.args.machines;
+        objects.rotate_left(first as usize);
+        objects
     }
 
     pub fn draw_read(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {
@@ -192,6 +207,9 @@ mod tests {
                 format!("bench --endpoint unused --objects 9001 --machines 15 --machine {machine}");
             let dataset = Dataset::new(&Line::parse_from(line.split(' ')).data, 11).unwrap();
             let own: BTreeSet<u64> = dataset.own_objects().collect();
+            let mut by_name = dataset.own_objects_by_name(0..dataset.own_object_count());
+            by_name.sort();
+            assert!(by_name.iter().eq(&own));
             for draw in 0..2000 {
                 assert!(own.contains(&dataset.draw_write(
                     &mut rand::rng(),
