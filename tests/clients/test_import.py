@@ -251,6 +251,38 @@ def test_what_cannot_be_carried_is_named_and_the_rest_arrives(minio: Minio, tena
     assert "NoSuchBucket" in said["missing"]
     assert [it["Name"] for it in tenant.client().list_buckets()["Buckets"]] == [source.name]
     source.assert_same_in(tenant)
+    assert "--without policy" in said[source.name]
+    assert len(minio.run_import(tenant, source.option, "--without=acl")[1]) == 1
+    assert minio.run_import(tenant, source.option, "--without=acl,policy")[1] == []
+
+
+@pytest.mark.parametrize("locked", [False, True])
+def test_what_the_source_has_deleted_for_good_is_named(
+    minio: Minio, tenant: Tenant, *, locked: bool
+) -> None:
+    source, s3 = Source(minio, locked=locked), tenant.client()
+    # The listings have two pages each.
+    with ThreadPoolExecutor(8) as pool:
+        versions = list(pool.map(source.put, (f"{n:04}" for n in range(1010))))
+    gone = [versions[n] for n in (0, 500, 999, 1000, 1009)]
+    source.put("0500/below")
+    if locked:
+        source.put("0500")
+        where: Any = {"Bucket": source.name, "Key": "0007"}
+        gone.append(where | {"VersionId": source.s3.delete_object(**where)["VersionId"]})
+        source.put("0007")
+    assert minio.run_import(tenant, source.option)[1] == []
+    for version in gone:
+        source.s3.delete_object(**version)
+
+    for options in (["--verify"], []):
+        _, problems = minio.run_import(tenant, source.option, *options)
+        named = sorted((it["key"], it["version_id"]) for it in problems)
+        assert named == sorted((it["Key"], it["VersionId"]) for it in gone)
+
+    for version in gone:
+        s3.delete_object(**version)
+    assert minio.run_import(tenant, source.option, "--verify")[1] == []
 
 
 def test_an_import_outlasts_its_own_kill_a_nodes_and_a_job(minio: Minio, tenant: Tenant) -> None:
@@ -348,3 +380,14 @@ def test_every_bucket_comes_from_another_keyfall_over_https(tenant: Tenant, s3: 
     listings = [raw.send_signed(it, "GET", "/data?versions=").body for it in (tenant, other)]
     ours, theirs = (re.findall(rb"<VersionId>(.*?)<", listing) for listing in listings)
     assert (len(ours), ours) == (11, theirs)
+
+
+def test_a_bucket_that_the_source_has_deleted_is_named(tenant: Tenant, s3: S3Client) -> None:
+    source, other = Minio(tenant.url, s3), tenant.cluster.new_tenant()
+    env = dict(zip(KEYS, (tenant.access_key, tenant.secret_key), strict=True))
+    env["AWS_CA_BUNDLE"] = tenant.ca
+    s3.create_bucket(Bucket="old")
+    assert source.run_import(other, env=env)[1] == []
+    s3.delete_bucket(Bucket="old")
+    assert [it["bucket"] for it in source.run_import(other, env=env)[1]] == ["old"]
+    assert source.run_import(other, "--bucket=data", env=env)[1] == []

@@ -21,6 +21,10 @@ const NOT_CARRIED: [(&str, Option<&str>); 6] = [
     ("logging", Some("TargetBucket")),
 ];
 
+pub fn setting_names() -> impl Iterator<Item = &'static str> {
+    NOT_CARRIED.into_iter().map(|(name, _)| name).chain(CARRIED)
+}
+
 pub(crate) struct Bucket {
     pub import: Arc<Import>,
     pub name: String,
@@ -147,14 +151,17 @@ impl Bucket {
         let import = &self.import;
         let note = |kind, outcome: Result<(), Failure>| {
             let named = |failure| {
-                Failure::not_carried(format!("its {kind} setting is not carried: {failure}"))
+                Failure::not_carried(format!(
+                    "its {kind} setting is not carried: {failure}. To accept that, give `--without {kind}`"
+                ))
             };
             import.note((&self.name, None), outcome.map_err(named))
         };
-        for (kind, element) in NOT_CARRIED {
+        let is_wanted = |kind: &str| import.left_out.iter().all(|it| it != kind);
+        for (kind, element) in NOT_CARRIED.into_iter().filter(|(kind, _)| is_wanted(kind)) {
             note(kind, import.patiently(|_| self.refuse_if_set(kind, element)).await)?;
         }
-        for kind in CARRIED {
+        for kind in CARRIED.into_iter().filter(|kind| is_wanted(kind)) {
             note(kind, import.patiently(|target| self.carry(target, kind)).await)?;
         }
         Ok(())

@@ -8,6 +8,7 @@ mod copy;
 mod description;
 mod history;
 mod key;
+mod leftovers;
 mod listing;
 mod profile;
 mod retry;
@@ -17,13 +18,15 @@ use std::sync::atomic::AtomicUsize;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_s3_client::{Client, Method, Request};
+use keyfall_s3_client::{Client, Error, Method, Request};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Bucket;
+pub use crate::bucket::setting_names;
+use crate::listing::Store;
 pub use crate::profile::{public_roots, source_client};
 
 const BUCKETS_AT_ONCE: usize = 4;
@@ -36,6 +39,8 @@ pub struct Import {
     /// Tasks that were given up since the last success.
     given_up: AtomicUsize,
     verifies: bool,
+    /// The buckets' settings that the operator can do without.
+    left_out: Vec<String>,
     parallel: usize,
     /// One permit for each body that is on its way.
     transfers: Semaphore,
@@ -71,6 +76,7 @@ impl Import {
         source: Client,
         targets: Vec<Client>,
         verifies: bool,
+        left_out: Vec<String>,
         parallel: usize,
         on_problem: impl Fn(Problem) + Send + Sync + 'static,
     ) -> Arc<Self> {
@@ -82,6 +88,7 @@ impl Import {
             next_target,
             given_up,
             verifies,
+            left_out,
             parallel,
             transfers,
             counts,
@@ -95,14 +102,16 @@ impl Import {
 
     /// Imports these buckets, or with none all of the source's. Fails only if it cannot go on.
     pub async fn run(self: &Arc<Self>, mut buckets: Vec<String>) -> Result<()> {
-        if buckets.is_empty() {
-            let listed = self.source.send(Request::new(Method::GET, "", "")).await;
-            buckets = listed
-                .and_then(|it| it.texts("Name"))
-                .context("cannot list the source's buckets")?;
+        let takes_all = buckets.is_empty();
+        if takes_all {
+            buckets =
+                bucket_names(&self.source).await.context("cannot list the source's buckets")?;
         }
         buckets.sort();
         buckets.dedup();
+        if takes_all {
+            leftovers::name_buckets(self, &buckets).await?;
+        }
         let import = |name: String| async move {
             self.import_bucket(&name).await.with_context(|| format!("in the bucket {name:?}"))
         };
@@ -116,9 +125,17 @@ impl Import {
             let task = AbortOnDropHandle::new(tokio::spawn(key::import(bucket.clone(), versions)));
             async { task.await? }
         };
-        listing::keys(&bucket).try_for_each_concurrent(self.parallel, import_key).await?;
+        let keys = listing::keys(&bucket, Store::Source, "");
+        keys.try_for_each_concurrent(self.parallel, import_key).await?;
+        if self.verifies || !bucket.was_empty {
+            leftovers::name_versions(&bucket).await?;
+        }
         bucket.carry_settings().await?;
         self.counts.lock().buckets += 1;
         Ok(())
     }
+}
+
+async fn bucket_names(store: &Client) -> Result<Vec<String>, Error> {
+    store.send(Request::new(Method::GET, "", "")).await?.texts("Name")
 }

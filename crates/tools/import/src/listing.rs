@@ -7,19 +7,32 @@ use futures::{Stream, TryStreamExt, stream};
 use keyfall_s3_client::{Client, Entry, Error, Marker};
 
 use crate::bucket::Bucket;
-use crate::retry::Failure;
+use crate::retry::Failure::{Source, Target};
 
-/// The source's versions of each key, oldest first.
-pub(crate) fn keys(bucket: &Bucket) -> impl Stream<Item = Result<Vec<Entry>>> {
+#[derive(Clone, Copy)]
+pub(crate) enum Store {
+    Source,
+    Keyfall,
+}
+
+/// One store's versions of each key under `prefix`, oldest first.
+pub(crate) fn keys(
+    bucket: &Bucket,
+    store: Store,
+    prefix: &str,
+) -> impl Stream<Item = Result<Vec<Entry>>> {
     let (import, name) = (&*bucket.import, &*bucket.name);
     let next_page = move |state: Option<(Option<Marker>, Vec<Entry>)>| async move {
         let Some((from, mut entries)) = state else { return anyhow::Ok(None) };
-        let list = |_| async {
-            let page = match bucket.is_versioned {
-                true => import.source.versions_page(name, "", from.as_ref()).await,
-                false => import.source.list_page(name, "", from.as_ref()).await,
-            };
-            page.map_err(Failure::Source)
+        let (source, from) = (&import.source, from.as_ref());
+        let list = |target: Client| async move {
+            match store {
+                Store::Keyfall => target.versions_page(name, prefix, from).await.map_err(Target),
+                Store::Source if bucket.is_versioned => {
+                    source.versions_page(name, prefix, from).await.map_err(Source)
+                }
+                Store::Source => source.list_page(name, prefix, from).await.map_err(Source),
+            }
         };
         let page = import.patiently(list).await.context("cannot list the versions")?;
         entries.extend(interleaved(page.entries));

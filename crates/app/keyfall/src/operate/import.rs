@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::PossibleValuesParser;
 use keyfall_admin::bodies::{Done, NewAccessKey, TenantCredentials};
-use keyfall_import::{Counts, Import, Problem};
+use keyfall_import::{Counts, Import, Problem, setting_names};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::KeyTerms;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
@@ -34,6 +35,9 @@ pub struct Args {
     /// Also read every version from both stores, and compare its bytes and locks
     #[arg(long)]
     verify: bool,
+    /// A setting of the source's buckets that you can do without. It is neither copied nor reported
+    #[arg(long, value_name = "SETTING", value_delimiter = ',', value_parser = PossibleValuesParser::new(setting_names()))]
+    without: Vec<String>,
     /// How many keys are copied at once
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
     parallel: u16,
@@ -43,7 +47,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, session: &Session) -> Result<()> {
-    let Args { tenant, from, buckets, verify, parallel, to } = args;
+    let Args { tenant, from, buckets, verify, without, parallel, to } = args;
     let source =
         keyfall_import::source_client(&from).map_err(|why| exit::usage(format!("{why:#}")))?;
     let (api, out) = (session.api()?, session.out);
@@ -52,7 +56,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (access_key, credentials) = add_access_key(&api, &tenant).await?;
     let targets = endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
-    let import = Import::new(source, targets, verify, parallel.into(), move |it| name(&it, out));
+    let import =
+        Import::new(source, targets, verify, without, parallel.into(), move |it| name(&it, out));
     let outcome = tokio::select! {
         outcome = import.run(buckets) => outcome,
         never = show_progress(&import) => match never {},
