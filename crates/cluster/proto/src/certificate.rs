@@ -19,7 +19,7 @@ pub struct Certificate {
     pub versions: Vec<DestroyedVersion>,
     /// When every node had stored the fence or lost its lease, if an operator's call saw it.
     pub fenced_at: Option<Timestamp>,
-    /// When the last disk was reported clean.
+    /// By when every disk had been reported clean, or had been evicted.
     pub swept_at: Timestamp,
     /// When the catalog had confirmed every chunk.
     pub verified_at: Timestamp,
@@ -55,14 +55,25 @@ pub struct Certificate {
     pub exposure_list: Option<Vec<crate::exposure::ListPart>>,
 }
 
-pub const CLONED_KEY_VOLUMES: &str = "A key node's volume whose place an exact copy has taken, such as a clone \
-    of its device, or at an upgrade the volume of a node with the same root key. That may leave no trace, \
-    and the original still holds the keys of that time.";
+const CLONED_KEY_VOLUME: &str = "A key node's volume whose place an exact copy has taken";
+
+pub fn cloned_key_volumes(is_upgraded: bool) -> String {
+    let twin = if is_upgraded {
+        ", or at an upgrade the volume of a node with the same root key"
+    } else {
+        ""
+    };
+    format!(
+        "{CLONED_KEY_VOLUME}, such as a clone of its device{twin}. That may leave no trace, and the \
+         original still holds the keys of that time."
+    )
+}
 
 impl Certificate {
     /// What a certificate from before format 5 fails to say. Its signed words cannot change.
-    pub fn unsigned_caveat(&self) -> Option<&'static str> {
-        self.not_scanned.iter().all(|what| what != CLONED_KEY_VOLUMES).then_some(CLONED_KEY_VOLUMES)
+    pub fn unsigned_caveat(&self) -> Option<String> {
+        let says_it = self.not_scanned.iter().any(|what| what.starts_with(CLONED_KEY_VOLUME));
+        (!says_it).then(|| cloned_key_volumes(true))
     }
 }
 

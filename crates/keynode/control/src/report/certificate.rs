@@ -1,7 +1,7 @@
 //! A certificate's contents, from the facts that the state machine kept.
 
 use keyfall_proto::certificate::{
-    CLONED_KEY_VOLUMES, Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord,
+    Certificate, DestroyedVersion, NodeReport, OutstandingDisk, WriteOffRecord, cloned_key_volumes,
 };
 use keyfall_proto::control::SweepTotals;
 use keyfall_proto::operator::{Addendum, CertificateSummary};
@@ -16,8 +16,8 @@ const NEVER_SCANNED: [&str; 3] = [
     "Backups of key nodes: one made before the destruction still holds the destroyed key.",
     "Free blocks of file systems and spare cells of flash: segment files were unlinked, not overwritten.",
 ];
-const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
-    evicted during the job.";
+const UNCOUNTED: &str = "If a disk was lost or evicted during the job, the counts of what was rewritten may \
+    leave out its work.";
 const OLDER_KEY_FOLDERS: &str = "A key node's folder of keys that was replaced before format 4, which left \
     no trace. It still holds the keys of that time.";
 const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
@@ -87,7 +87,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .map(|v| destroyed_version(state, facts.tenant, *v))
             .collect(),
         fenced_at: facts.fenced_at,
-        swept_at: reports().map(|report| report.time).max()?,
+        swept_at: reports().map(|report| report.time).chain(facts.swept_at).max()?,
         verified_at: facts.proof.verified_at,
         destroyed_at: facts.destroyed_at,
         issued_at: issued.time,
@@ -106,7 +106,9 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(NEVER_SCANNED.map(String::from))
-            .chain(issued.excepts_clones.then(|| CLONED_KEY_VOLUMES.into()))
+            .chain(
+                issued.excepts_clones.then(|| cloned_key_volumes(issued.excepts_older_key_folders)),
+            )
             .chain(issued.excepts_older_key_folders.then(|| OLDER_KEY_FOLDERS.into()))
             .chain(issued.excepts_older_files.then(|| uncounted.into()))
             .chain([names.into()])

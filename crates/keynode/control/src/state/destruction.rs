@@ -47,6 +47,8 @@ pub struct Destroyed {
     pub written_off: Vec<keyfall_proto::write_off::WrittenOff>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub list: Option<Arc<keyfall_proto::exposure::ExposureList>>,
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub swept_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +266,7 @@ impl State {
             active: self.view.tenants[&id].shown_active(),
             started_at: job.started_at,
             fenced_at: job.fenced_at,
+            swept_at: job.swept_at,
             proof,
             destroyed_at: self.now,
             revision: self.next_revision(),

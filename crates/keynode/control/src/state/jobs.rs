@@ -59,6 +59,9 @@ pub struct JobRecord {
     /// What the latest proof counted as exposed.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub list: Option<Arc<ExposureList>>,
+    /// When the latest proof's survey began. The fence held, and each disk was clean or evicted.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub swept_at: Option<Timestamp>,
 }
 
 impl JobRecord {
@@ -100,6 +103,7 @@ impl State {
             held_back: false,
             early_survey: None,
             list: None,
+            swept_at: None,
         };
         let others = self.jobs.insert(tenant, job).is_some() || self.jobs.len() > 1;
         if others || self.view.tenants[&tenant].steering != Steering::default() {
@@ -363,6 +367,7 @@ impl State {
         let survey =
             self.start_survey(SurveyPurpose::Destruction(tenant), rewritten_copies(tenant));
         self.jobs[&tenant].stage = Stage::Verifying(survey);
+        self.jobs[&tenant].swept_at = (self.format() >= FormatVersion::V5).then_some(self.now);
         if self.format() >= FormatVersion::V4 && self.is_exposure_of_job(tenant) {
             // A certificate may have the first count already, so a further one leaves out the same.
             let revision = self.next_revision();

@@ -244,6 +244,23 @@ fn the_certificate_names_every_disk_that_has_not_confirmed() {
 }
 
 #[test]
+fn the_disks_are_not_called_clean_before_the_eviction_of_one_that_never_reported() {
+    let mut world = World::new(5);
+    world.kill(15);
+    world.reprotect();
+    world.prove();
+    world.pass(Duration::from_secs(10));
+    world.change_node(15, NodeChange::Evict).unwrap();
+    let still_a_member_at = world.now;
+    world.finish_departures();
+    world.pass_surveys();
+    world.report_keys(&KEY_NODES);
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let certificate = report::certificate(&world.state, 1).unwrap();
+    assert!((still_a_member_at..=certificate.verified_at).contains(&certificate.swept_at));
+}
+
+#[test]
 fn the_certificate_names_a_key_node_that_is_evicted_after_the_destruction() {
     let mut world = World::new(5);
     world.reprotect();

@@ -306,6 +306,13 @@ fn a_new_clusters_certificate_mentions_no_old_format() {
 }
 
 #[test]
+fn a_new_clusters_certificate_implies_no_upgrade_and_no_lost_disk() {
+    let not_scanned = not_scanned_after_a_job(World::new(3)).concat();
+    assert!(not_scanned.contains("a clone") && !not_scanned.contains("upgrade"), "{not_scanned}");
+    assert!(not_scanned.contains("If a disk was lost"), "{not_scanned}");
+}
+
+#[test]
 fn the_certificate_of_a_job_that_began_in_format_1_says_what_its_counts_leave_out() {
     let mut world = World::in_format(3, 3, FormatVersion::V1);
     world.reprotect();
