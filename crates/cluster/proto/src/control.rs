@@ -209,6 +209,12 @@ pub struct SweepProgress {
     pub lacks_keys: bool,
 }
 
+impl SweepProgress {
+    pub fn is_held_up(&self) -> bool {
+        self.trouble.is_some() || self.lacks_keys || !self.stuck.is_empty()
+    }
+}
+
 /// What one node rewrote for a job, as far as it remembers. For the certificate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SweepTotals {

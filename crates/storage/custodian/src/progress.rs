@@ -98,9 +98,7 @@ impl ProgressReports {
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);
                 need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }
-            let is_held_up =
-                progress.trouble.is_some() || progress.lacks_keys || !progress.stuck.is_empty();
-            if *sweep.steered.steering.borrow() == Steering::default() && !is_held_up {
+            if *sweep.steered.steering.borrow() == Steering::default() && !progress.is_held_up() {
                 meter.bytes_left += progress.bytes_left;
             }
             sweeps.push((sweep.tenant, progress));

@@ -1,9 +1,10 @@
 //! A job's progress on standard error: a bar in a terminal, and occasional lines anywhere else.
 
+use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use keyfall_proto::operator::TenantStatus;
 use tokio::time::{Instant, sleep};
 
@@ -23,11 +24,11 @@ pub struct ProgressDisplay {
 
 impl ProgressDisplay {
     pub fn new() -> Self {
-        Self::with_template("{prefix} {wide_bar} {percent:>3}% {elapsed}\n{msg}")
+        Self::with_template("{title} {wide_bar} {percent:>3}% {elapsed}\n{lines}")
     }
 
     pub fn without_bar() -> Self {
-        Self::with_template("{prefix} {elapsed}\n{msg}")
+        Self::with_template("{title} {elapsed}\n{lines}")
     }
 
     fn with_template(template: &str) -> Self {
@@ -39,8 +40,12 @@ impl ProgressDisplay {
     /// `state` is what, if it changes, deserves a new line at once.
     pub fn show(&mut self, title: &str, (done, left): (u64, u64), lines: &[String], state: String) {
         if !self.bar.is_hidden() {
-            self.bar.set_prefix(title.to_owned());
-            self.bar.set_message(lines.join("\n"));
+            // Setting a prefix or a message would draw it at once, beside the last frame's other parts.
+            let text = |text: String| {
+                move |_: &ProgressState, out: &mut dyn Write| _ = out.write_str(&text)
+            };
+            let style = self.bar.style().with_key("title", text(title.into()));
+            self.bar.set_style(style.with_key("lines", text(lines.join("\n"))));
             self.bar.update(|bar| {
                 bar.set_len((done + left).max(1));
                 bar.set_pos(done);

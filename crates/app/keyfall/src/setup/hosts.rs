@@ -90,6 +90,10 @@ pub fn init(args: Init, out: Output) -> Result<()> {
         output::quoted_path(&cluster.client_config_path()),
         cluster.path().display()
     );
+    let zones = Vec::from_iter(cluster.inventory.of_kind(NodeKind::KeyVoter).map(|it| &*it.zone));
+    if let Some(warning) = keyfall_control::report::voters_sharing_a_zone(&zones) {
+        eprintln!("\nWARNING: {}", output::plain(&warning.advice));
+    }
     Ok(())
 }
 
@@ -133,7 +137,14 @@ pub fn add(args: Add, out: Output) -> Result<()> {
     let mut trial = cluster.inventory.clone();
     new.iter().try_for_each(|node| trial.add(node.clone()).map(drop))?;
     let added = new.into_iter().map(|node| cluster.add(node)).collect::<Result<Vec<_>>>()?;
-    report(&cluster, &added, out)
+    report(&cluster, &added, out)?;
+    if matches!(args.role, Role::Key) {
+        eprintln!(
+            "A new voter's config has no [backup] table. If the other voters keep backups, copy that \
+             table from one of their configs, and restart the new voter."
+        );
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]

@@ -1,5 +1,7 @@
 //! Turning what a proof lacks into advice.
 
+use std::time::Duration;
+
 use keyfall_proto::control::{LackingChunk, NodeLoad};
 use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::NodeKind;
@@ -10,6 +12,8 @@ use super::lacking::on_object_of;
 use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
+/// A sound voter has a new key, and has said so, well within this time.
+const KEY_SPREADS_IN: Duration = Duration::from_secs(10);
 
 /// Whether it only says that work is under way.
 pub(super) fn passes_unaided(blocker: &Blocker) -> bool {
@@ -36,7 +40,10 @@ fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
 
 impl Reporter {
     pub fn destruction_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
-        let gaps = self.state.destruction_gaps(tenant).into_iter();
+        let (young, rest): (Vec<_>, Vec<_>) = (self.state.destruction_gaps(tenant).into_iter())
+            .partition(|gap| self.is_new_key_on_its_way(*gap, tenant));
+        // Every job begins with a key on its way, which is worth naming only if nothing else is left.
+        let gaps = if rest.is_empty() { young } else { rest }.into_iter();
         let mut blockers: Vec<_> = gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect();
         if !blockers.is_empty() {
             blockers.extend(self.maybe_unread(tenant, &blockers));
@@ -44,6 +51,12 @@ impl Reporter {
         }
         blockers.extend(self.certificate_waits(tenant));
         sorted(blockers)
+    }
+
+    fn is_new_key_on_its_way(&self, gap: Gap, tenant: TenantId) -> bool {
+        let Gap::KeyNotHeld(voter) = gap else { return false };
+        let age = self.now.since(self.state.tenants[&tenant].active().created_at);
+        age < KEY_SPREADS_IN && !self.seems_down(voter) && self.trouble(voter).is_none()
     }
 
     /// The objects for which a node keeps its unread segments, but for those that are `named` already.

@@ -13,6 +13,7 @@ mod problems;
 mod repairs;
 mod tenants;
 mod timeline;
+mod voter_zones;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ pub use lost_keys::find_key;
 pub use notices::JobWatch;
 pub use tenants::{access_keys, key_change, keys};
 pub use timeline::timeline;
+pub use voter_zones::voters_sharing_a_zone;
 
 use crate::client_waits::RecentWaits;
 use crate::state::State;

@@ -139,7 +139,7 @@ impl Reporter {
                 self.key_problems(),
             ]
             .concat(),
-            warnings: Vec::from_iter(self.missing_backup()),
+            warnings: self.missing_backup().into_iter().chain(self.crowded_voters()).collect(),
         }
     }
 

@@ -87,6 +87,10 @@ pub(super) fn rate(bytes: u64, elapsed: Duration) -> u64 {
     (bytes as f64 / elapsed.max(Duration::from_millis(1)).as_secs_f64()) as u64
 }
 
+fn seconds_for(bytes: u64, bytes_per_s: u64) -> Option<u64> {
+    (bytes_per_s > 0).then(|| bytes.div_ceil(bytes_per_s))
+}
+
 fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
     rate(report.totals.bytes, report.time.since(started_at))
 }
@@ -138,7 +142,8 @@ impl Reporter {
         };
         let slowest = nodes.first().and_then(|node| node.seconds_left);
         let seconds_left = slowest.filter(|_| !tenant.steering.paused);
-        let end = self.now.plus(Duration::from_secs(seconds_left.unwrap_or(0)));
+        let times = nodes.iter().filter_map(|node| seconds_for(node.bytes_left, node.bytes_per_s));
+        let end = self.now.plus(Duration::from_secs(times.max().unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
         let phase = phase(state, id);
         let never_ends = phase == Phase::Sweeping && tenant.steering.paused;
@@ -209,9 +214,12 @@ impl Reporter {
             let (unknown, progress) = (progress.is_none(), progress.clone().unwrap_or_default());
             let works = !(unknown || steering.paused || self.seems_down(*node));
             let load = self.loads.get(node).filter(|_| works);
+            let mean = rate(progress.bytes_done, self.now.since(started_at));
             let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
                 // The node's latest measurement may lie between two bursts.
-                Some(0) => rate(progress.bytes_done, self.now.since(started_at)),
+                Some(0) => mean,
+                // It also counts tries that came to nothing.
+                Some(present) if progress.is_held_up() => present.min(mean),
                 present => present.unwrap_or(0),
             };
             // The node's rate is that of all its sweeps together.
@@ -222,7 +230,8 @@ impl Reporter {
                 bytes_left: progress.bytes_left,
                 bytes_done: progress.bytes_done,
                 bytes_per_s,
-                seconds_left: (bytes_per_s > 0).then(|| progress.bytes_left.div_ceil(bytes_per_s)),
+                seconds_left: seconds_for(progress.bytes_left, bytes_per_s)
+                    .filter(|_| !progress.is_held_up()),
                 unknown,
             }
         });

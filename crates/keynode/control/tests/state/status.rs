@@ -167,3 +167,42 @@ fn the_list_of_tenants_calls_unknown_each_node_that_has_not_told_of_a_job() {
         assert_eq!((listed.bytes_left, listed.nodes_unknown), expected);
     }
 }
+
+#[test]
+fn a_new_key_on_its_way_blocks_a_job_only_if_that_lasts_or_nothing_else_is_left() {
+    let mut world = World::new(3);
+    world.revoke();
+    let is_named = |reporter: Reporter| {
+        reporter.destruction_blockers(TENANT).iter().any(|it| it.kind == "key-not-spread")
+    };
+    assert!(!is_named(world.reporter()));
+    assert!(is_named(reporter(&world, Vec::new())));
+    world.report_clean(&[11, 12, 13]);
+    world.pass_surveys();
+    assert!(is_named(world.reporter()));
+}
+
+#[test]
+fn a_sweep_that_is_held_up_has_no_time_left_and_no_rate_beyond_what_it_has_done() {
+    let world = sweeping();
+    let object = ObjectName { tenant: TENANT, bucket: "photos".into(), key: "cat".into() };
+    let stuck = vec![LackingChunk { chunk: ChunkId::default(), object, good_copies: 0 }];
+    let trouble = Some("the disk is full".into());
+    for held_up in [SweepProgress { stuck, ..left(900) }, SweepProgress { trouble, ..left(900) }] {
+        let status = status(&world, vec![(12, 300, held_up), (13, 1, left(1 << 20))]);
+        assert_eq!((status.seconds_left, status.bytes_per_s), (None, 51));
+        assert!(status.deadline_at_risk);
+    }
+}
+
+#[test]
+fn status_warns_while_most_key_voters_share_a_zone() {
+    for (zones, is_shared) in [(2, true), (3, false)] {
+        let mut world = World::new(3);
+        for id in KEY_NODES {
+            world.state.view.nodes[&NodeId(id)].zone = format!("zone-{}", id % zones);
+        }
+        let warnings = world.reporter().cluster_status().warnings;
+        assert_eq!(warnings.iter().any(|it| it.kind == "voters-share-zone"), is_shared);
+    }
+}
