@@ -42,9 +42,12 @@ impl Router {
         let (voters, majority) = self.sharers()?;
         let unwrap =
             Unwrap { envelopes: envelopes.to_vec(), revision: self.member.view().revision };
-        let asked = ShareKeys { unwrap, nonce: rand::random() };
-        let attempt =
-            |voter, _| self.call(voter, asked.clone()).map(|it| it.map_err(Miss::Refused));
+        let mut asked = ShareKeys { unwrap, nonce: rand::random(), is_first: true };
+        let attempt = |voter, _| {
+            let call = self.call(voter, asked.clone());
+            asked.is_first = false;
+            call.map(|it| it.map_err(Miss::Refused))
+        };
         let at_once = voters.len().min(majority + EXTRA_VOTERS);
         let missing =
             |replies: &[_]| if replies.is_empty() { at_once } else { majority - replies.len() };

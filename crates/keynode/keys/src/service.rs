@@ -217,7 +217,8 @@ impl KeyService {
     }
 
     /// A majority's shares make a key, so the key leaves only once a majority has audited its read.
-    async fn share(&self, caller: Peer, ShareKeys { unwrap, nonce }: ShareKeys) -> SharesReply {
+    async fn share(&self, caller: Peer, asked: ShareKeys) -> SharesReply {
+        let ShareKeys { unwrap, nonce, is_first } = asked;
         let (path, custodian) = (UnwrapPath::Custodian(Purpose::Read), caller.node);
         let (view, envelopes) = (self.view_for(&unwrap, path).await?, unwrap.envelopes);
         let sharers = self.sharers(&view);
@@ -239,7 +240,11 @@ impl KeyService {
         if self.sharers(&self.0.member.view()) != sharers {
             return Err(KeyError::unavailable("the voters have just changed"));
         }
-        self.hand_out(caller, path, &envelopes, shares, &self.0.metrics.shared)
+        let given = self.hand_out(caller, path, &envelopes, shares, &self.0.metrics.shared)?;
+        if is_first {
+            self.0.metrics.released.inc_by(given.keys.iter().flatten().count() as u64);
+        }
+        Ok(given)
     }
 
     /// Finding them takes a walk over all nodes.

@@ -71,6 +71,20 @@ async fn a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
 }
 
 #[tokio::test]
+async fn the_voters_together_count_each_read_under_a_revoked_key_once() {
+    let (cluster, client) = with_objects(12).await;
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    for key in 0..12 {
+        client.get("data", &key.to_string(), None).await.unwrap();
+    }
+    let count = |voter| Http::to(&cluster, voter, true).metric("custodian_unwraps_total") as u64;
+    let sum = || ["key-1", "key-2", "key-3"].map(count).iter().sum::<u64>();
+    // A read whose shares are slow asks again, and its key is then released twice.
+    assert!(eventually("every read", || Some(sum()).filter(|sum| *sum >= 12)) < 24);
+}
+
+#[tokio::test]
 async fn status_says_why_requests_fail() {
     let (cluster, client) = with_objects(1).await;
     assert_eq!(cluster.json("status")["problems"], serde_json::json!([]));

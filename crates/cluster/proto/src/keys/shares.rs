@@ -38,6 +38,8 @@ pub struct ShareKeys {
     pub unwrap: Unwrap,
     /// Drawn for each question, and the same for every voter that is asked.
     pub nonce: [u8; 16],
+    /// Only the first voter to be asked counts the keys as released, so the voters' metrics add up.
+    pub is_first: bool,
 }
 
 /// Every voter derives the same for one read. Only shares with one id combine.

@@ -22,8 +22,11 @@ async fn revoked() -> (Rig, MintedKey) {
 
 impl Rig {
     async fn share(&self, node: usize, key: &MintedKey, nonce: u8) -> Result<KeyShare, KeyError> {
-        let asked =
-            ShareKeys { unwrap: self.unwrap_of(std::slice::from_ref(key)), nonce: [nonce; 16] };
+        let asked = ShareKeys {
+            unwrap: self.unwrap_of(std::slice::from_ref(key)),
+            nonce: [nonce; 16],
+            is_first: false,
+        };
         self.call(Role::Custodian, node, asked).await.unwrap()?.keys.remove(0)
     }
 
@@ -163,7 +166,11 @@ async fn only_a_voter_at_format_5_shares_and_only_a_revoked_key_with_a_custodian
     assert_eq!(rig.share(0, &active, 1).await.unwrap_err(), KeyError::NotRevoked);
     let refusal = rig.custodian().unwrap_for_read(active.envelope(TENANT)).await;
     assert_eq!(refusal, Err(KeyError::NotRevoked));
-    let asked = ShareKeys { unwrap: rig.unwrap_of(std::slice::from_ref(&key)), nonce: [0; 16] };
+    let asked = ShareKeys {
+        unwrap: rig.unwrap_of(std::slice::from_ref(&key)),
+        nonce: [0; 16],
+        is_first: false,
+    };
     assert_eq!(rig.call(Role::Storage, 0, asked).await.unwrap_err(), RpcError::Forbidden);
     rig.view.nodes[&IDS[2]].kind = NodeKind::KeyLearner;
     rig.publish(|_| {}).await;

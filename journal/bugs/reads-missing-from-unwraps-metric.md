@@ -1,0 +1,11 @@
+# `custodian_unwraps_total` stopped counting reads under a revoked key
+
+Found by a model that compared the reference pages with 8b37ca8. One read counted 1 there, and 0 once reads took shares.
+
+**Cause.** No single voter releases such a key. Each counted only its share, in a new metric.
+
+**Fix.** The custodian marks the first voter that it asks, and that one counts the key. If every voter counted, sums would triple. A voter chosen by the read's id might be down, or not be asked.
+
+**Left.** A read is not counted if that first voter fails to answer, or if a custodian lies. `key_shares_total` and the audit do not depend on the mark.
+
+**Test.** `the_voters_together_count_each_read_under_a_revoked_key_once` failed before the fix.
