@@ -56,6 +56,11 @@ fn has_key(dir: &Path, key: &Value) -> bool {
 }
 
 fn restore_every_voter(cluster: &Cluster, dir: &Path, voters: &[Node]) {
+    put_backup_on_voters(cluster, dir, voters);
+    cluster.dev("up");
+}
+
+fn put_backup_on_voters(cluster: &Cluster, dir: &Path, voters: &[Node]) {
     for voter in voters {
         fs::remove_dir_all(&voter.data_dir).unwrap();
         fs::remove_file(root_key(voter)).unwrap();
@@ -65,7 +70,22 @@ fn restore_every_voter(cluster: &Cluster, dir: &Path, voters: &[Node]) {
             voter.config_path().display()
         ));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_asks_for_no_backup_while_a_restore_waits_for_the_storage_nodes() {
+    let (cluster, _, voters) = backed_up().await;
+    cluster.dev("down");
+    put_backup_on_voters(&cluster, &folder(&cluster, &voters[0]), &voters);
+    voters.iter().for_each(|voter| _ = cluster.dev(&format!("start {} --no-wait", voter.name)));
+    eventually("a leader", || (cluster.try_run("status").0 == 0).then_some(()));
+    // Long enough for two updates to fail.
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    let said = cluster.run("status");
+    assert!(!said.contains("[backup-") && !said.contains("backup create"), "{said}");
     cluster.dev("up");
+    cluster.run("reprotect acme --yes");
+    wait_until_current(&cluster);
 }
 
 #[tokio::test(flavor = "multi_thread")]

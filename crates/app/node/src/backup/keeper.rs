@@ -69,6 +69,8 @@ impl Keeper {
         self.report(BackupHealth::Working);
         let mut schedule = Schedule::new(Instant::now());
         loop {
+            // Control would refuse the update, which is no fault of this backup.
+            _ = self.member.watch().wait_for(|view| !view.restoration.awaits_disks).await;
             let (changes, began) = (changes(), Instant::now());
             if let Some(pass) = schedule.due(changes, began) {
                 let mut update = pin!(self.update(pass, schedule.take_checked_keys(began)));

@@ -85,7 +85,10 @@ impl Service {
         );
         self.handle(|service, _, GetClusterStatus| async move {
             let mut status = service.fresh_reporter().await?.cluster_status();
-            status.warnings.extend(service.unstored_orders().await);
+            // A restored control waits for the storage nodes anyway, and says so.
+            if !service.replica.with(|state| state.awaits_disks()) {
+                status.warnings.extend(service.unstored_orders().await);
+            }
             status.warnings.extend(service.replica.with(|state| state.failing_webhook()));
             Ok(status)
         });

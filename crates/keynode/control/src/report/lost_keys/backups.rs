@@ -29,6 +29,10 @@ impl Reporter {
     }
 
     pub(super) fn backup_problems(&self) -> Vec<Blocker> {
+        // No backup can be made until a restored control has heard the disks.
+        if self.state.awaits_disks() {
+            return Vec::new();
+        }
         let failing = self.kept_backups().filter_map(|(id, kept)| {
             let why = match &kept.health {
                 BackupHealth::Working => return None,
@@ -58,6 +62,9 @@ impl Reporter {
 
     /// The warnings.
     pub(in crate::report) fn missing_backup(&self) -> Vec<Blocker> {
+        if self.state.awaits_disks() {
+            return Vec::new();
+        }
         let backups = self.state.backup_infos();
         let behind = backups.iter().filter_map(|backup| {
             let (place, fault) = (quoted(&backup.place), fault(backup)?);
@@ -69,18 +76,19 @@ impl Reporter {
 
     fn keys_in_no_backup(&self, backups: &[BackupInfo]) -> Option<Blocker> {
         let (fault, folder) = match backups.iter().max_by_key(|it| it.finished_at) {
-            Some(BackupInfo { place, finished_at: Some(_), .. }) => {
-                ("No backup has the newest keys", format!("To update {}, run", quoted(place)))
-            }
-            _ => ("The keys have no backup", "Run".into()),
+            Some(BackupInfo { place, finished_at: Some(_), .. }) => (
+                "No backup has the newest keys",
+                format!("To update {} by hand, run", quoted(place)),
+            ),
+            _ => ("The keys have no backup", "To make one by hand, run".into()),
         };
         let mut advice = format!(
             "{fault}, so the data under them is lost if the key nodes' disks or root keys are."
         );
         if self.kept_backups().next().is_none() {
             advice += &format!(
-                " {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voting \
-                 key node's host. A voter with a [backup] table in its config does that by itself."
+                " Give each voter's config a [backup] table, and it keeps a backup current by itself. \
+                 {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voter's host."
             );
         }
         self.state.has_keys_without_backup().then(|| Blocker::new("no-backup", advice))
