@@ -174,7 +174,7 @@ fn voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_
         let line = format!("node evict {name} --wait --yes");
         eventually("the eviction", || (cluster.try_run(&line).0 == 0).then_some(()));
     }
-    says(verify("true.json", "ca.pem"), 0, "Valid and attested");
+    says(verify("true.json", "ca.pem"), 0, ". Attested.");
     says(verify("made-up.json", "ca.pem"), 1, "voters that have left");
 
     fs::write(file("later.json"), cluster.run("reprotect acme --yes --json")).unwrap();

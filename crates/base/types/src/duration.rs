@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use humantime::DurationError;
-pub use humantime_serde::serialize;
-use serde::{Deserialize, Deserializer, de};
+use serde::{Deserialize, Deserializer, Serializer, de};
+
+const SECONDS_PER_DAY: u64 = 86_400;
 
 /// The terms are added up here, as humantime panics on a sum that is just too long.
 pub fn parse(text: &str) -> Result<Duration, DurationError> {
@@ -26,12 +27,23 @@ fn parse_field<E: de::Error>(text: &str) -> Result<Duration, E> {
     parse(text).map_err(|_| E::invalid_value(de::Unexpected::Str(text), &"a duration"))
 }
 
+/// People get days as the largest unit, since humantime's months are no whole number of them.
+pub fn serialize<S: Serializer>(time: &Duration, to: S) -> Result<S::Ok, S::Error> {
+    let days = time.as_secs() / SECONDS_PER_DAY;
+    match Duration::new(time.as_secs() % SECONDS_PER_DAY, time.subsec_nanos()) {
+        _ if days < 2 || !to.is_human_readable() => humantime_serde::serialize(time, to),
+        Duration::ZERO => to.serialize_str(&format!("{days}days")),
+        rest => to.serialize_str(&format!("{days}days {}", humantime::format_duration(rest))),
+    }
+}
+
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     parse_field(&String::deserialize(deserializer)?)
 }
 
 pub mod optional {
-    pub use super::serialize;
+    pub use humantime_serde::serialize;
+
     use super::{Deserialize, Deserializer, Duration, parse_field};
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {

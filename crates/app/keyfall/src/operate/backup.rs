@@ -38,6 +38,7 @@ use crate::{exit, output};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a backup, or bring one up to date and erase its destroyed keys. Run on a voter's host
+    #[command(mut_arg("backup_key", |it| it.help("Seals the backup's keys, and is made if it is missing. Keep it apart from the backup")))]
     Create {
         #[command(flatten)]
         places: Places,
@@ -75,7 +76,7 @@ pub struct Places {
     /// The keyfall.toml of a voting key node on this host
     #[arg(long, value_name = "FILE")]
     node: PathBuf,
-    /// Seals the backup's keys, and is made if it is missing. Keep it apart from the backup
+    /// The key that opens this backup
     #[arg(long, value_name = "FILE")]
     backup_key: PathBuf,
 }

@@ -137,12 +137,12 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
     ensure!(attestation.is_some() || named.is_none(), "there is no file {}", path.display());
     let attested_at = attestation.as_ref().map(|it| it.attested_at);
     let verdict = attestation.map(|it| (it.judge(&verified), it.attested_at));
-    let (title, further) = match &verdict {
+    let (attested, further) = match &verdict {
         Some((Verdict::Listed, at)) => {
-            ("Valid and attested", format!("The CA's attestation of {at} lists it."))
+            ("Attested", format!("The CA's attestation of {at} lists it."))
         }
         Some((Verdict::Unlisted, at)) => (
-            "Valid signatures, NOT ATTESTED",
+            "NOT ATTESTED",
             format!(
                 "The CA's attestation of {at} does not list it. Enough of its signers were voters then, but \
                  this cannot tell who has their identities now. For proof, ask for a newer attestation."
@@ -156,7 +156,7 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
             output::list(former)
         ),
         None => (
-            "Valid signatures, NOT ATTESTED",
+            "NOT ATTESTED",
             format!(
                 "There is no {}, so this cannot tell whether they were still voters when they signed: former \
                  voters' identities can sign anything. For proof, ask for the file from `keyfall pki attest`.",
@@ -183,6 +183,9 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
         "signer": signer, "signers": signers, "certificate": verified.contents, "unsigned_caveat": caveat,
     });
     out.report(&report, || {
-        format!("{title}: signed by {by}, under a CA in {}.\n{further}\n\n{text}", ca.display())
+        format!(
+            "Valid: signed by {by}, under a CA in {}. {attested}.\n{further}\n\n{text}",
+            ca.display()
+        )
     })
 }

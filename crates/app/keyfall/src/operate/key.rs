@@ -221,9 +221,17 @@ fn report_keys(keys: &[KeyInfo], out: Output) -> Result<()> {
             (.., Some(time)) => format!("revoked {time}"),
             _ => String::new(),
         };
-        [key.version.to_string(), output::word(&key.state), key.created_at.to_string(), note]
+        [
+            key.version.to_string(),
+            output::word(&key.state),
+            key.created_at.to_string(),
+            key.fingerprint.clone(),
+            note,
+        ]
     };
-    out.report(&keys, || output::table(["VERSION", "STATE", "CREATED", ""], keys.iter().map(row)))
+    out.report(&keys, || {
+        output::table(["VERSION", "STATE", "CREATED", "FINGERPRINT", "NOTE"], keys.iter().map(row))
+    })
 }
 
 pub(super) fn report_changes(

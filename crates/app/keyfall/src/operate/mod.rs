@@ -54,6 +54,12 @@ impl Session {
     pub fn api(&self) -> Result<Api> {
         Api::open(self.config.as_deref())
     }
+
+    /// `None` unless the admin config is in it.
+    pub fn cluster_folder(&self) -> Option<PathBuf> {
+        let config = std::path::absolute(self.config.as_ref()?).ok()?;
+        config.parent().filter(|it| crate::setup::ClusterDir::exists(it)).map(PathBuf::from)
+    }
 }
 
 pub async fn keys(api: &Api, tenant: &str) -> Result<Vec<KeyInfo>> {

@@ -231,7 +231,9 @@ fn table(nodes: &[NodeInfo]) -> String {
         ]
     };
     let head = ["NAME", "KIND", "ADDRESS", "ZONE", "STATE", "UP", "GROUPS", "STORED", "FREE"];
-    let entries = || nodes.iter().flat_map(NodeInfo::with_disks);
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_by_key(|node| node.kind as u8);
+    let entries = || nodes.iter().flat_map(|node| node.with_disks());
     let blockers = entries().filter(|n| n.disks.is_empty()).flat_map(|n| {
         describe(&n.blockers).into_iter().map(|line| format!("\n{} waits: {line}", n.name))
     });

@@ -4,6 +4,7 @@ use anyhow::Result;
 use keyfall_proto::settings::{Settings, SettingsChange};
 
 use super::Session;
+use crate::exit::usage;
 use crate::setup::parse_settings;
 
 #[derive(clap::Subcommand)]
@@ -22,6 +23,11 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let settings: Settings = match command {
         Command::List => session.api()?.get("/settings").await?,
         Command::Set { pairs } => {
+            if parse_settings::<toml::Table>(&pairs)?.contains_key("lease") {
+                return Err(usage(
+                    "`lease` is fixed when the cluster is founded, and cannot change",
+                ));
+            }
             let change: SettingsChange = parse_settings(&pairs)?;
             let changed = session.api()?.post("/settings", &change).await;
             session.naming_blockers("the change", changed)?

@@ -16,6 +16,7 @@ use super::latency::{self, milliseconds};
 use super::{Session, tenant, versions};
 use crate::client::{Api, Refused, tenant_path};
 use crate::output::{self, Output, bytes, duration};
+use crate::setup::ClusterDir;
 
 /// Longer than an election takes.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
@@ -36,7 +37,7 @@ pub async fn run(tenant: Option<&str>, session: &Session) -> Result<()> {
     };
     match result {
         Err(error) if !error.is::<Refused>() => {
-            report_key_nodes(&api, out).await?;
+            report_key_nodes(&api, session).await?;
             Err(error)
         }
         result => result,
@@ -53,12 +54,20 @@ async fn no_key_node_is_ready(api: &Api) {
 }
 
 /// All that can be known without a leader.
-async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
+async fn report_key_nodes(api: &Api, session: &Session) -> Result<()> {
+    // The admin config has only addresses.
+    let cluster = session.cluster_folder().and_then(|folder| ClusterDir::open(&folder).ok());
+    let key_nodes = || cluster.iter().flat_map(|cluster| cluster.inventory.key_nodes());
     let problem = |(address, health): (String, Option<Health>)| match health {
         Some(Health { name, trouble, ready, .. }) => {
             Some(Blocker::new("no-leader", trouble.filter(|_| !ready)?).on(&name))
         }
-        None => Some(Blocker::new("node-down", NO_ANSWER).on(&address)),
+        None => {
+            // A later node may have taken an earlier one's address.
+            let node =
+                key_nodes().filter(|it| it.admin_address() == address).max_by_key(|it| it.id);
+            Some(Blocker::new("node-down", NO_ANSWER).on(node.map_or(&address, |it| &it.name)))
+        }
     };
     let mut problems: Vec<_> = api.survey().await.into_iter().filter_map(problem).collect();
     if problems.iter().any(|problem| problem.kind == "no-leader") {
@@ -66,7 +75,7 @@ async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
                       `keyfall backup create --offline` there, and restore every voter from that.";
         problems.push(Blocker::new("no-leader", advice));
     }
-    out.report(&json!({ "leader": null, "problems": problems, "warnings": [] }), || {
+    session.out.report(&json!({ "leader": null, "problems": problems, "warnings": [] }), || {
         let effect =
             "Without a majority of the voting key nodes, no node gets a lease or serves clients.";
         format!("{effect}\n  {}", describe(&problems).join("\n  "))

@@ -76,10 +76,9 @@ pub async fn run(args: &Attest, session: &Session) -> Result<()> {
 /// Call this once an order has made a voter leave. The order stands whatever happens here.
 pub async fn attest_departure(session: &Session) {
     let attested = async {
-        let folder = session.config.as_deref().map(std::path::absolute).transpose()?;
-        let folder = folder.as_deref().and_then(Path::parent).filter(|it| ClusterDir::exists(it));
+        let folder = session.cluster_folder();
         let folder = folder.context("the admin config is not in the cluster's folder")?;
-        let cluster = ClusterDir::open_to_change(folder)?;
+        let cluster = ClusterDir::open_to_change(&folder)?;
         attest(&cluster, &[], session).await.map(|_| path_beside(&cluster.trust_path()))
     };
     match attested.await {

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use keyfall_admin::Admins;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::{COPIES, MOST_DISKS, NodeKind, disk_name};
@@ -279,8 +280,16 @@ pub fn parse_settings<T: DeserializeOwned>(pairs: &[String]) -> Result<T> {
         let (name, value) = (pair.split_once('=')).ok_or_else(|| {
             usage(format!("the setting {pair:?} should look like evict_after=30m"))
         })?;
-        let value = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
-        table.insert(name.trim().replace('-', "_"), value);
+        let (name, text) = (name.trim().replace('-', "_"), value.trim());
+        let value = match text.parse() {
+            Ok(value) => value,
+            Err(_) if name.ends_with("_bytes") => {
+                let bytes = text.parse::<ByteSize>().ok().and_then(|it| i64::try_from(it.0).ok());
+                bytes.ok_or_else(|| usage(format!("`{name}` takes a size, such as 100GiB")))?.into()
+            }
+            Err(_) => toml::Value::from(text),
+        };
+        table.insert(name, value);
     }
     table
         .try_into()

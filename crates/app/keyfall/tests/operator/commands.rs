@@ -217,3 +217,29 @@ fn a_closed_pipe_does_not_change_the_exit_code() {
         assert_eq!(status.unwrap().code(), Some(code), "{line}");
     }
 }
+
+#[test]
+fn a_verdict_begins_with_the_word_that_scripts_look_for() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    fs::write(cluster.dir().join("c.json"), cluster.run("reprotect acme --yes --json")).unwrap();
+    let verify = || cluster.run("certificate verify c.json --ca ca.pem");
+    let unattested = verify();
+    cluster.run("pki attest --dir .");
+    for (said, verdict) in [(unattested, "NOT ATTESTED."), (verify(), "Attested.")] {
+        let first = said.lines().next().unwrap();
+        assert!(first.starts_with("Valid: signed by") && first.ends_with(verdict), "{said}");
+        assert!(!said.contains("Not in the signed text"), "{said}");
+    }
+}
+
+#[test]
+fn lists_show_fingerprints_and_keep_nodes_of_one_kind_together() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let keys = cluster.json("key list acme");
+    assert_says(cluster.try_run("key list acme"), 0, &[keys[0]["fingerprint"].as_str().unwrap()]);
+    cluster.dev("add");
+    let nodes = cluster.run("node list");
+    assert!(nodes.find("storage-4").unwrap() < nodes.find("key-1").unwrap(), "{nodes}");
+}

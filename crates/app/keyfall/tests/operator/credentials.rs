@@ -55,7 +55,7 @@ async fn the_ca_is_replaced_under_traffic_and_no_step_can_be_skipped() {
         [both]
     );
     let early = format!("certificate verify e.json --ca {}", retired[0]);
-    assert_says(cluster.try_run(&early), 0, &["Valid and attested"]);
+    assert_says(cluster.try_run(&early), 0, &[". Attested."]);
     reload_until(&cluster, "trust_is_current");
 
     fs::write(cluster.dir().join("c.json"), cluster.run("reprotect acme --yes --json")).unwrap();

@@ -221,3 +221,23 @@ fn a_data_directory_is_no_place_for_an_archive_or_a_backup_under_any_name() {
         assert_says(cluster.try_run(line), 2, &["apart"]);
     }
 }
+
+#[test]
+fn setting_up_voters_warns_of_a_shared_zone_and_of_a_missing_backup() {
+    let dir = TempDir::new().unwrap();
+    let init = |name: &str, zones: [&str; 3]| {
+        let voters = zones.map(|zone| format!("127.0.0.1@{zone}")).join(",");
+        let storage = "127.0.0.1@a 127.0.0.1@b 127.0.0.1@c";
+        keyfall(dir.path(), &format!("init --dir {name} --key {voters} --storage {storage}"))
+    };
+    assert_says(init("bad", ["a", "a", "b"]), 0, &["2 of the 3 key voters are in the zone a"]);
+    assert!(!init("good", ["a", "b", "c"]).1.contains("WARNING"));
+    let added = keyfall(dir.path(), "node add 127.0.0.1@c --role key --dir good");
+    assert_says(added, 0, &["no [backup] table"]);
+}
+
+#[test]
+fn only_the_help_of_backup_create_says_that_the_key_is_made() {
+    let help = |verb| keyfall(Path::new("."), &format!("backup {verb} --help")).1;
+    assert_eq!(["create", "restore"].map(|verb| help(verb).contains("is made")), [true, false]);
+}

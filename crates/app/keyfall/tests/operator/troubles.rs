@@ -24,7 +24,11 @@ async fn status_needs_no_leader_and_names_the_way_out() {
     cluster.cut_power("key-2");
     cluster.dev("start key-2");
     let step = "keyfall node abandon key-1";
-    assert_says(cluster.try_run("status"), 1, &["does not answer. Start it", step]);
+    assert_says(
+        cluster.try_run("status"),
+        1,
+        &["does not answer. Start it", "[node-down key-1]", step],
+    );
     assert_says(cluster.try_run("status acme --json"), 1, &["\"leader\":null", step]);
     let (code, said) = Http::to(&cluster, "key-2", false).send("GET", "/readyz", "");
     assert!(code == 503 && said.contains(step), "{code}: {said}");
@@ -54,6 +58,17 @@ fn settings_change_on_a_running_cluster() {
     cluster.dev("start key-2 --no-wait");
     cluster.dev("start key-3");
     assert_eq!(cluster.json("settings list")["job_deadline"], "1ms");
+}
+
+#[test]
+fn settings_are_shown_and_taken_as_an_operator_writes_them() {
+    let cluster = Cluster::up(3);
+    assert_says(cluster.try_run("settings list"), 0, &["access_log_keep = \"90days\""]);
+    let set = cluster.json("settings set access_log_bytes=100GiB range_split_bytes=2GB");
+    assert_eq!(set["access_log_bytes"], 100_u64 << 30);
+    assert_eq!(set["range_split_bytes"], 2_000_000_000);
+    assert_says(cluster.try_run("settings set access_log_bytes=much"), 2, &["such as 100GiB"]);
+    assert_says(cluster.try_run("settings set lease=3s"), 2, &["fixed when the cluster"]);
 }
 
 #[test]

@@ -34,11 +34,12 @@ pub struct LostRange {
 
 impl std::fmt::Display for LostRange {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "objects of the tenants {:?}",
-            &self.tenants[..self.tenants.len().min(TENANTS_SHOWN)]
-        )?;
+        let shown = self.tenants.iter().take(TENANTS_SHOWN).map(|name| format!("{name:?}"));
+        match &Vec::from_iter(shown)[..] {
+            [] => write!(f, "a range of no known tenant")?,
+            [name] => write!(f, "objects of the tenant {name}")?,
+            names => write!(f, "objects of the tenants {}", names.join(", "))?,
+        }
         if self.tenants.len() > TENANTS_SHOWN {
             write!(f, " and {} more", self.tenants.len() - TENANTS_SHOWN)?;
         }
@@ -81,4 +82,21 @@ requests! {
     RebuildRanges => ControlResult<Vec<LostRange>>, "operator.rebuild-ranges", Background, [Key];
     ListReplicas => Option<Vec<ReplicaReport>>, "catalog.replicas", Foreground, [Key];
     RebuildReplica => Option<Result<(), String>>, "catalog.rebuild", Foreground, [Key];
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_range_names_its_tenants_in_words() {
+        let shown = |names: &[&str]| {
+            let (from, to, rebuilt_from, lost_disks) = Default::default();
+            let tenants = names.iter().map(ToString::to_string).collect();
+            LostRange { from, to, rebuilt_from, lost_disks, tenants }.to_string()
+        };
+        assert!(shown(&[]).starts_with("a range of no known tenant, without"));
+        assert!(shown(&["acme"]).starts_with("objects of the tenant \"acme\", without"));
+        assert!(shown(&["a", "b"]).starts_with("objects of the tenants \"a\", \"b\", without"));
+    }
 }
