@@ -29,10 +29,13 @@ const STRETCHES: [f64; 12] = [1.25, 1.5, 2.0, 2.5, 3.0, 4.0, 6.0, 8.0, 12.0, 16.
 const MOVES_PER_HELPER: f64 = 0.35;
 /// Copying takes about its own time from a sweep, and the busiest helper has this many times the mean.
 const COST_TO_HELPERS: f64 = 4.0;
-/// Relief must cut the time left to this part of it.
-const WORTHWHILE_SHARE: f64 = 0.9;
+/// Relief must cut a node's time left to this part of it. Slow nodes mostly speed up again, and a byte
+/// that is copied delays all clients far more than one that is swept (journal/writes-beside-a-job.md).
+const WORTHWHILE_SHARE: f64 = 0.5;
 /// A node must have been behind for this part of a move's time, so that a short spell moves nothing.
 const PATIENCE: f64 = 0.25;
+/// Sound machines have slow spells this long, however small their groups are.
+const LEAST_PATIENCE_S: f64 = 15.0;
 
 /// Of a node that is behind.
 pub(super) struct Outlook {
@@ -60,7 +63,7 @@ impl Straggler<'_> {
     /// How many must go for it to end in `goal_s`, if they can by then.
     fn groups_to_shed(&self, goal_s: f64, stretch: f64) -> Option<usize> {
         let move_s = MOVE_OVERHEAD_S + self.copy_s * stretch;
-        if self.seconds_left <= goal_s {
+        if self.seconds_left * WORTHWHILE_SHARE <= goal_s {
             return Some(0);
         }
         (goal_s >= move_s).then_some(self.groups.len())
@@ -118,11 +121,12 @@ fn stragglers<'a>(
     let stored = state.storage_members().filter_map(|(id, _)| Some(loads.get(&id)?.stored_bytes));
     let group_bytes = stored.sum::<u64>() as f64 / (state.view.groups.len() * COPIES).max(1) as f64;
     let copy_s = group_bytes / MOST_REBUILD_BYTES_PER_S;
+    let patience_s = (copy_s * PATIENCE).max(LEAST_PATIENCE_S);
     let stragglers = behind.iter().map(|(id, outlook)| {
         let mut groups = groups_on.remove(id).unwrap_or_default();
         groups.retain(|(_, group)| group.moving.is_none_or(|step| step.from != *id));
         let seconds_left = if groups.is_empty() { 0.0 } else { outlook.seconds_left };
-        let has_waited = outlook.behind_for.as_secs_f64() >= copy_s * PATIENCE;
+        let has_waited = outlook.behind_for.as_secs_f64() >= patience_s;
         Straggler { id: *id, groups, seconds_left, copy_s, has_waited }
     });
     stragglers.collect()

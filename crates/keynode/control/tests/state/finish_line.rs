@@ -30,6 +30,12 @@ fn slow_spells_in_a_long_job_move_few_groups() {
 }
 
 #[test]
+fn slow_spells_in_a_short_job_move_few_groups() {
+    let moves = [0, 1, 2].map(|seed| run(Case { spell_s: 10.0, ..SHORT }, seed).moves);
+    assert!(moves.iter().all(|moves| *moves <= 60), "{moves:?}");
+}
+
+#[test]
 fn rule_12_all_sweeps_slow_down_while_they_make_the_clusters_clients_wait() {
     let case = Case { nodes: 30, tenant_bytes: 100e9, slow_shares: SENSITIVE, ..SHORT };
     let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
@@ -45,6 +51,9 @@ fn clients_that_are_slow_anyway_hardly_hold_a_job_back() {
         assert!(paced.seconds < 1.1 * free.seconds, "{paced:?}, {free:?}");
     }
 }
+
+/// The megabytes that each node has left.
+const ONE_STRAGGLER: [u64; 8] = [6000, 0, 0, 0, 0, 0, 0, 0];
 
 /// Eight nodes that have swept 100 MB/s so far.
 struct Job {
@@ -80,6 +89,12 @@ impl Job {
         (11..19).filter(|id| self.world.state.view.condition(NodeId(*id)).behind).collect()
     }
 
+    /// The same, for longer than a slow spell lasts.
+    fn keep_reporting(&mut self, megabytes_left: [u64; 8]) -> Vec<u32> {
+        (0..4).for_each(|_| _ = self.report(megabytes_left));
+        self.report(megabytes_left)
+    }
+
     fn moves(&self) -> Vec<(GroupId, Move)> {
         self.world.state.view.groups.iter().filter_map(|(id, it)| Some((*id, it.moving?))).collect()
     }
@@ -109,10 +124,34 @@ fn sweeps_begin_gently_then_follow_what_is_left_and_the_last_run_free() {
 }
 
 #[test]
+fn a_slow_spell_of_some_seconds_moves_nothing_however_small_the_groups_are() {
+    let mut job = Job::begin();
+    for _ in 0..3 {
+        assert_eq!(job.report([30_000, 0, 0, 0, 0, 0, 0, 0]), [11]);
+        assert_eq!(job.moves(), []);
+    }
+}
+
+#[test]
+fn a_node_that_is_somewhat_late_keeps_its_groups_beside_one_that_crawls() {
+    let mut job = Job::begin();
+    let left = [300_000, 50_000, 30_000, 30_000, 30_000, 30_000, 30_000, 30_000];
+    assert_eq!(job.keep_reporting(left), [11, 12]);
+    while !job.moves().is_empty() {
+        for (id, step) in job.moves() {
+            assert_eq!(step.from, NodeId(11));
+            job.world.fill(id, step.to).unwrap();
+        }
+        job.report(left);
+    }
+    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
+}
+
+#[test]
 fn moves_end_if_their_node_finishes_or_catches_up_first() {
     for megabytes_left in [0, 3000] {
         let mut job = Job::begin();
-        job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+        job.keep_reporting(ONE_STRAGGLER);
         assert!(job.moves().len() > 5 && job.moves().iter().all(|(_, it)| it.from == NodeId(11)));
         job.report([megabytes_left; 8]);
         assert_eq!(job.moves(), []);
@@ -123,8 +162,8 @@ fn moves_end_if_their_node_finishes_or_catches_up_first() {
 fn a_straggler_sheds_every_group_and_rests_meanwhile() {
     let mut job = Job::begin();
     let mut has_rested = false;
-    for _ in 0..4 {
-        job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+    for _ in 0..8 {
+        job.report(ONE_STRAGGLER);
         has_rested |= job.allowance(11) == Some(24_000_000);
         job.moves().iter().for_each(|(id, step)| _ = job.world.fill(*id, step.to).unwrap());
     }
@@ -136,14 +175,14 @@ fn a_straggler_sheds_every_group_and_rests_meanwhile() {
 fn no_group_moves_while_the_cluster_is_congested() {
     let mut job = Job::begin();
     job.line.is_cluster_congested = true;
-    assert_eq!(job.report([3000, 0, 0, 0, 0, 0, 0, 0]), [11]);
+    assert_eq!(job.keep_reporting(ONE_STRAGGLER), [11]);
     assert_eq!(job.moves(), []);
 }
 
 #[test]
 fn a_relieved_node_gets_its_share_back_only_after_the_job() {
     let mut job = Job::begin();
-    job.report([3000, 0, 0, 0, 0, 0, 0, 0]);
+    job.keep_reporting(ONE_STRAGGLER);
     job.moves().into_iter().for_each(|(id, step)| _ = job.world.fill(id, step.to).unwrap());
     assert_eq!(job.report([0; 8]), [11]);
     assert_eq!(job.world.finish_group_moves(), 0);

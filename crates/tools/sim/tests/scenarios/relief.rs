@@ -21,7 +21,8 @@ async fn relieve(victim: Option<Victim>) {
     let scene = Scene::of(8).await;
     let (cluster, slow) = (&scene.cluster, &scene.nodes[0]);
     scene.put_off_evictions().await;
-    for key in 0..60 {
+    // Enough for the slow sweep to outlast the planner's patience.
+    for key in 0..240 {
         scene
             .clients
             .put(&scene.gateway(), &name(PLAIN_BUCKET, &key.to_string()), 4, false)
