@@ -4,6 +4,9 @@ from __future__ import annotations
 
 import os
 from pathlib import Path
+from typing import Literal
+
+import pytest
 
 from cluster import MIB, run
 
@@ -113,3 +116,24 @@ def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:
         return [f"{name}/{path.name}" for name in names for path in lab.data(name).iterdir()]
 
     expect(not within(10, written), f"the folders beneath have {written()}")
+
+
+@pytest.mark.time_limit(180)
+@pytest.mark.parametrize("call", ["rename", "unlink"])
+def test_a_job_ends_beside_a_disk_that_hangs_in_a_change_of_names(
+    lab: Lab, call: Literal["rename", "unlink"]
+) -> None:
+    lab.found("evict_after=10s", zones="abcd")
+    fault = failing(lab, call, lab.data("storage-1") / "*", "hang")
+    lab.restart_with("storage-1", fault.env)
+    lab.bucket("acme").store(20)
+    lab.settle()
+    lab.order("sweep", "limit", "acme", "500kB")  # So that a sweep may rightly stand still.
+    fault.begin()
+
+    lab.begin_job("acme")
+
+    is_named = within(50, lambda: "may hang" in lab.blockers("acme"))
+    expect(is_named, f"the job waits, and says only: {lab.blockers('acme')}")
+    ended = within(80, lambda: lab.is_done("acme"))
+    expect(ended, f"the job stands: {lab.blockers('acme')}")

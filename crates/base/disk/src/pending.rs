@@ -4,12 +4,30 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::{AsRawFd, RawFd};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 /// In the order in which they began.
-type Calls = BTreeMap<u64, (Instant, &'static str, RawFd)>;
+type Calls = BTreeMap<u64, (Instant, &'static str, Target)>;
+
+pub(crate) enum Target {
+    Open(RawFd),
+    Named(PathBuf),
+}
+
+impl From<&fs::File> for Target {
+    fn from(file: &fs::File) -> Self {
+        Self::Open(file.as_raw_fd())
+    }
+}
+
+impl From<&Path> for Target {
+    fn from(path: &Path) -> Self {
+        Self::Named(path.to_owned())
+    }
+}
 
 fn calls_of_this_disk() -> MutexGuard<'static, Calls> {
     static CALLS: [Mutex<Calls>; 256] = [const { Mutex::new(Calls::new()) }; _];
@@ -30,23 +48,32 @@ impl Drop for Listed {
     }
 }
 
-pub(crate) fn watch<T>(kind: &'static str, file: &fs::File, call: impl FnOnce() -> T) -> T {
+pub(crate) fn watch<T>(
+    kind: &'static str,
+    target: impl Into<Target>,
+    call: impl FnOnce() -> T,
+) -> T {
     let _listed = {
-        let (began, mut calls) = (Instant::now(), calls_of_this_disk());
+        let (began, target, mut calls) = (Instant::now(), target.into(), calls_of_this_disk());
         let number = calls.last_key_value().map_or(0, |(last, _)| last + 1);
-        calls.insert(number, (began, kind, file.as_raw_fd()));
+        calls.insert(number, (began, kind, target));
         Listed(number)
     };
     call()
 }
 
-/// The oldest read, write or sync of this thread's disk that has not returned, if it began at least `least_age` ago.
+/// The oldest call to this thread's disk that has not returned, if it began at least `least_age` ago.
 pub fn oldest_call(least_age: Duration) -> Option<PendingCall> {
     // The lock keeps the call from ending, and so its file open.
     let calls = calls_of_this_disk();
-    let (began, kind, file) = calls.values().next()?;
+    let (began, kind, target) = calls.values().next()?;
     let age = Some(began.elapsed()).filter(|age| *age >= least_age)?;
-    let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_else(|_| "a file".into());
+    let path = match target {
+        Target::Open(file) => {
+            fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_else(|_| "a file".into())
+        }
+        Target::Named(path) => path.clone(),
+    };
     Some(PendingCall { what: format!("a {kind} of {}", path.display()), age })
 }
 

@@ -172,10 +172,23 @@ impl RealDisk {
         above.try_for_each(|pin| pin.check()).map(|()| &*self.dir)
     }
 
+    /// Makes a call that names a file in this folder. Like any other, it may hang.
+    fn call_on<T>(
+        &self,
+        kind: &'static str,
+        name: &str,
+        call: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let path = self.dir.join(name);
+        watch(kind, &*path, || self.dir().and_then(|_| call(&path)))
+    }
+
     /// A link to a folder counts as a folder, since an operator may keep one on another device.
     fn entries(&self, folders: bool) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(self.dir()?)? {
+        let mut entries = self.call_on("listing", "", |dir| fs::read_dir(dir))?;
+        // A whole listing may rightly take long.
+        while let Some(entry) = watch("listing", &*self.dir, || entries.next()) {
             let entry = entry?;
             let kind = entry.file_type()?;
             if folders == (kind.is_dir() || (kind.is_symlink() && entry.path().is_dir())) {
@@ -188,14 +201,16 @@ impl RealDisk {
 
     fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
         let flags = if access == Access::Direct { OFlags::DIRECT } else { OFlags::empty() };
-        let file = OpenOptions::new()
+        let mut options = OpenOptions::new();
+        options
             .read(true)
             .write(self.writable)
             .create_new(create)
             .mode(0o600)
-            .custom_flags(flags.bits() as i32)
-            .open(self.dir()?.join(name))
-            .map_err(|error| self.as_full(error))?;
+            .custom_flags(flags.bits() as i32);
+        let kind = if create { "creation" } else { "lookup" };
+        let file = self.call_on(kind, name, |path| options.open(path));
+        let file = file.map_err(|error| self.as_full(error))?;
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
@@ -231,20 +246,21 @@ impl Disk for RealDisk {
     fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
         // Or a named pipe would never open.
         let flags = OFlags::NONBLOCK.bits() as i32;
-        let file =
-            OpenOptions::new().read(true).custom_flags(flags).open(self.dir()?.join(name))?;
+        let open = |path: &Path| OpenOptions::new().read(true).custom_flags(flags).open(path);
+        let file = self.call_on("lookup", name, open)?;
         Ok(Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.dir()?.join(name)) {
+        match self.call_on("removal", name, |path| fs::remove_file(path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
     }
 
     fn remove_open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        let file = OpenOptions::new().write(true).open(self.dir()?.join(name)).ok();
+        let file =
+            self.call_on("lookup", name, |path| OpenOptions::new().write(true).open(path)).ok();
         self.remove(name)?;
         let file = file.filter(|file| file.metadata().is_ok_and(|stat| stat.nlink() == 0));
         Ok(file.map(|file| {
@@ -253,7 +269,8 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.dir()?.join(from), self.dir.join(to)).map_err(|error| self.as_full(error))
+        let renamed = self.call_on("rename", from, |from| fs::rename(from, self.dir.join(to)));
+        renamed.map_err(|error| self.as_full(error))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -267,7 +284,7 @@ impl Disk for RealDisk {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         let dir = self.dir()?.join(name);
         if self.writable {
-            match fs::create_dir(&dir) {
+            match watch("creation", &*dir, || fs::create_dir(&dir)) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 other => other.map_err(|error| self.as_full(error))?,
             }
@@ -284,7 +301,7 @@ impl Disk for RealDisk {
     }
 
     fn remove_tree(&self, name: &str) -> io::Result<()> {
-        match fs::remove_dir_all(self.dir()?.join(name)) {
+        match self.call_on("removal", name, |path| fs::remove_dir_all(path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
@@ -299,7 +316,8 @@ impl Disk for RealDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        Ok(self.ledger().within_quota(space_in(&rustix::fs::statvfs(self.dir()?)?)))
+        let stat = self.call_on("lookup", "", |dir| Ok(rustix::fs::statvfs(dir)?))?;
+        Ok(self.ledger().within_quota(space_in(&stat)))
     }
 
     fn ledger(&self) -> Arc<Ledger> {
@@ -349,6 +367,11 @@ impl RealFile {
     fn changed<T>(&self, outcome: Result<T, impl Into<io::Error>>) -> io::Result<T> {
         let measure = || Ok(space_in(&rustix::fs::fstatvfs(&self.file)?));
         outcome.map_err(|error| self.ledger.as_full(error.into(), measure))
+    }
+
+    fn fallocate(&self, flags: FallocateFlags, span: Range<u64>) -> Result<(), Errno> {
+        let call = || rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start);
+        watch("resizing", &self.file, call)
     }
 
     /// For a file system that cannot allocate. libc's way of doing this fails with direct I/O.
@@ -411,11 +434,11 @@ impl File for RealFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.changed(self.file.set_len(size))
+        self.changed(watch("resizing", &self.file, || self.file.set_len(size)))
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size) {
+        match self.fallocate(FallocateFlags::empty(), 0..size) {
             Err(Errno::OPNOTSUPP) => self.grow_by_writing(size),
             allocated => self.changed(allocated),
         }
@@ -423,7 +446,7 @@ impl File for RealFile {
 
     fn preallocate(&self, span: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start) {
+        match self.fallocate(flags, span) {
             Err(Errno::OPNOTSUPP) => Ok(()),
             allocated => self.changed(allocated),
         }
@@ -434,7 +457,7 @@ impl File for RealFile {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.changed(rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start))
+        self.changed(self.fallocate(flags, span))
     }
 }
 

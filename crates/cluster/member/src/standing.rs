@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::standing::{Standing, Work};
-use keyfall_proto::view::{ClusterView, Steering};
+use keyfall_proto::view::ClusterView;
 use keyfall_types::{GroupId, NodeId, Revision, Timestamp};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -25,6 +25,8 @@ const MAX_CLOCK_ERROR: Duration = Duration::from_mins(15);
 const CLOCK_CHECK_LAPSES: Duration = Duration::from_secs(30);
 /// Work that gets nowhere for this long is named to the operator.
 const STALL: Duration = Duration::from_secs(30);
+/// Under an operator's limit, a sweep waits for less than this at a time.
+const MOST_AWAITED_BYTES: u64 = 256 << 20;
 /// Control gives up the move, and should try other targets before this one again.
 const FAILURE_REMEMBERED: Duration = Duration::from_mins(1);
 const NEARLY_FULL: &str = "more groups: its disk is nearly full, and the rest is for clients";
@@ -42,8 +44,8 @@ pub(crate) struct Reports {
     fill_failures: BTreeMap<GroupId, FillFailure>,
     is_nearly_full: bool,
     catalog_only: bool,
-    /// The sweeps' bytes done and left, and since when.
-    sweeps_stand: Option<((u64, u64), Instant)>,
+    /// The sweeps' bytes done and left, the patience with them, and since when all that holds.
+    sweeps_stand: Option<((u64, u64), Duration, Instant)>,
     replicas_waiting: bool,
     awaited: BTreeSet<NodeId>,
     empty_at: Option<Revision>,
@@ -76,6 +78,20 @@ fn unexplained(
 ) -> Vec<NodeId> {
     let counts = |node: &NodeId| is_silent(*node) && view.condition(*node).limp.is_none();
     partners.iter().copied().filter(counts).collect()
+}
+
+/// How long the sweeps' figures may stand still. `None` if no sweep should be moving.
+fn patience_with_sweeps(view: &ClusterView, load: &NodeLoad) -> Option<Duration> {
+    let able = load.sweeps.iter().filter(|(_, sweep)| sweep.stuck.is_empty() && !sweep.lacks_keys);
+    let steerings = able.filter_map(|(id, _)| Some(view.tenants.get(id)?.steering));
+    let mut running = steerings.filter(|steering| !steering.paused).peekable();
+    running.peek()?;
+    if running.any(|steering| steering.limit_bytes_per_s.is_none()) {
+        return Some(STALL);
+    }
+    // It may be waiting for its turn behind the slowest.
+    let limits = view.tenants.values().filter_map(|tenant| tenant.steering.limit_bytes_per_s);
+    Some(STALL + Duration::from_secs(MOST_AWAITED_BYTES.checked_div(limits.min()?)?))
 }
 
 impl Member {
@@ -272,21 +288,16 @@ impl Shared {
     /// A sweep that hangs reports no error, so its figures are watched too. One that gets no keys
     /// says nothing of this node.
     fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
-        let is_unsteered =
-            |id| view.tenants.get(id).is_some_and(|tenant| tenant.steering == Steering::default());
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
-        let should_move = self.lease.borrow().is_held(lease::now())
-            && !view.is_denied_keys(self.me)
-            && load
-                .sweeps
-                .iter()
-                .any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty() && !sweep.lacks_keys);
+        let may_sweep = self.lease.borrow().is_held(lease::now()) && !view.is_denied_keys(self.me);
+        let patience = patience_with_sweeps(view, load).filter(|_| may_sweep);
         let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
         let stand = &mut self.reports.lock().sweeps_stand;
-        let unchanged = stand.filter(|(earlier, _)| *earlier == figures);
-        *stand = should_move.then(|| unchanged.unwrap_or((figures, Instant::now())));
+        let unchanged =
+            stand.filter(|(earlier, given, _)| *earlier == figures && Some(*given) == patience);
+        *stand = patience.map(|patience| unchanged.unwrap_or((figures, patience, Instant::now())));
         let stalled = stand
-            .filter(|(_, since)| since.elapsed() >= STALL)
+            .filter(|(_, patience, since)| since.elapsed() >= *patience)
             .map(|_| "its sweep has got nowhere for half a minute; its disk may hang".into());
         sweeps().filter(|s| !s.lacks_keys).find_map(|sweep| sweep.trouble.clone()).or(stalled)
     }
@@ -332,7 +343,7 @@ mod tests {
 
     use keyfall_proto::control::SweepProgress;
     use keyfall_proto::limping::{Limp, Symptom};
-    use keyfall_proto::view::{Condition, Group, GroupMember, Tenant};
+    use keyfall_proto::view::{Condition, Group, GroupMember, Steering, Tenant};
     use keyfall_types::{GroupEpoch, KeyVersion, TenantId};
     use tokio::time::sleep;
 
@@ -362,6 +373,22 @@ mod tests {
         assert_eq!(member.shared.standing().groups_uncompared, 0);
         sleep(period * 2).await;
         assert_eq!(member.shared.standing().groups_uncompared, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sweep_hangs_once_its_limit_no_longer_explains_that_it_stands_still() {
+        for (limit, paused, is_sick) in
+            [(50 << 20, false, true), (1000, false, false), (50 << 20, true, false)]
+        {
+            let (mut view, limit_bytes_per_s) = (ClusterView::default(), Some(limit));
+            let steering = Steering { paused, limit_bytes_per_s };
+            view.tenants.insert(TenantId(1), Arc::new(Tenant { steering, ..Tenant::default() }));
+            let (member, _control) = Member::fake(NodeId(1), view);
+            member.update_load(|load| load.sweeps = vec![(TenantId(1), SweepProgress::default())]);
+            member.shared.standing();
+            sleep(STALL * 2).await;
+            assert_eq!(member.shared.standing().troubles.contains_key(&Work::Sweep), is_sick);
+        }
     }
 
     #[tokio::test(start_paused = true)]
