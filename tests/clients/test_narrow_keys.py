@@ -188,10 +188,17 @@ def test_a_key_shows_its_last_use_and_ends_at_its_date(tenant: Tenant, s3: S3Cli
     unused = tenant.with_new_key("--label", "spare")
     with refused("SignatureDoesNotMatch"):
         replace(unused, secret_key="wrong").client().list_buckets()
-    brief = tenant.with_new_key("--label", "nightly backup", "--expires", "10s")
-    url = brief.presign("get_object", Bucket="data", Key="key")
-    assert raw.send(brief, "GET", url).status == 200
-    time.sleep(10)
+    for life_s in (10, 30, 90):
+        earliest_end = time.time() + life_s
+        brief = tenant.with_new_key("--label", "nightly backup", "--expires", f"{life_s}s")
+        url = brief.presign("get_object", Bucket="data", Key="key")
+        first = raw.send(brief, "GET", url)
+        if first.status == 200 or time.time() < earliest_end:
+            break
+        # The machine is so slow that the key may rightly have ended before its first use.
+        tenant.cluster.admin("access-key", "revoke", tenant.name, brief.access_key, "--yes")
+    assert first.status == 200
+    time.sleep(life_s)
     assert raw.send(brief, "GET", url).code == "AccessDenied"
     keys = tenant.cluster.admin("access-key", "list", tenant.name)[1:]
     uses = {key["rights"]["terms"]["label"]: key["last_used_at"] is not None for key in keys}

@@ -26,6 +26,7 @@ from .verdicts import MISHAPS, require, within
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 STORAGE = ("storage-1", "storage-2", "storage-3")
 VOTERS = ("key-1", "key-2", "key-3")
+FIRST_RANGES = 4
 
 Env = dict[str, str]
 T = TypeVar("T")
@@ -227,6 +228,21 @@ class Lab(Cluster):
         bucket = Bucket(self, client)
         bucket.must("PUT", headers={"x-amz-bucket-object-lock-enabled": "true"} if locked else {})
         return bucket
+
+    def bucket_in_each_range(self) -> list[Bucket]:
+        """A new cluster's ranges share the random ids of tenants evenly. Key files show the ids."""
+
+        def ids() -> set[int]:
+            files = self.directory.glob("nodes/key-*/data/keys/*.key")
+            return {int(file.name.split("-")[0], 16) for file in files}
+
+        buckets = dict[int, Bucket]()
+        while len(buckets) < FIRST_RANGES:
+            earlier = ids()
+            bucket = self.bucket(f"tenant-{len(earlier):03}")
+            (new,) = ids() - earlier
+            buckets.setdefault(new * FIRST_RANGES >> 64, bucket)
+        return [buckets[nth] for nth in range(FIRST_RANGES)]
 
     def begin_job(self, tenant: str) -> None:
         self.order("reprotect", tenant, "--yes", "--no-wait")

@@ -12,7 +12,7 @@ import tomllib
 from cluster import run
 
 from .faults import drop_packets
-from .lab import STORAGE, VOTERS, Lab
+from .lab import STORAGE, VOTERS, Bucket, Lab, in_parallel
 from .verdicts import expect, require, within
 
 # The firewall tells processes apart by the group that they run in.
@@ -27,10 +27,10 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
         group = OLD_SIDE if name in (original, follower) else None
         subprocess.run([*command, "--dir", lab.directory], group=group, check=True)
     lab.up()
-    bucket = lab.bucket("acme")
-    old_side, new_side = bucket.through(original), bucket.through(writer)
-    old_side.must("PUT", "x", headers={"x-amz-meta-value": "old"})
-    new_side.must("HEAD", "x")
+    ranges = [(it.through(original), it.through(writer)) for it in lab.bucket_in_each_range()]
+    for old_side, new_side in ranges:
+        old_side.must("PUT", "x", headers={"x-amz-meta-value": "old"})
+        new_side.must("HEAD", "x")
 
     def ports(*names: str) -> str:
         configs = (tomllib.loads(lab.config(name).read_text()) for name in names)
@@ -47,15 +47,18 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
     drop_packets(f"meta skgid {OLD_SIDE} tcp dport {{ {ports(writer, *VOTERS)}, {copys_port} }}")
     drop_packets(f"meta skgid 0 tcp dport {{ {ports(original, follower)} }}")
 
-    def is_written() -> bool:
-        return new_side.send("PUT", "x", headers={"x-amz-meta-value": "new"}).status == 200
-
     answers: list[tuple[int, str | None]] = []
 
-    def is_answered() -> bool:
+    def is_answered(old_side: Bucket) -> bool:
         answer = old_side.send("HEAD", "x")
         answers.append((answer.status, answer.headers.get("x-amz-meta-value")))
         return answer.status == 200
+
+    def overwrite_and_read(sides: tuple[Bucket, Bucket]) -> None:
+        (old_side, new_side), new = sides, {"x-amz-meta-value": "new"}
+        # A range that has elected a leader on the old side rightly gets no majority on the new.
+        if within(25, lambda: new_side.send("PUT", "x", headers=new).status == 200):
+            within(15, lambda: is_answered(old_side))
 
     command = [os.environ["KEYFALL"], "server", "--config", str(config)]
     with subprocess.Popen(command, group=COPY, stderr=subprocess.DEVNULL) as node:
@@ -64,10 +67,10 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
             require(is_in, "the copy was not let in")
             time.sleep(5)  # It votes only once both peers have answered it.
             drop_packets(f"meta skgid {COPY} tcp dport {ports(follower)}")
-            require(within(25, is_written), "the copy made no majority")
 
-            within(15, is_answered)
+            in_parallel(overwrite_and_read, ranges)
         finally:
             node.kill()
 
+    require(answers, "the copy made no majority")
     expect(set(answers) <= {(503, None), (200, "new")}, f"after the overwrite, reads got {answers}")

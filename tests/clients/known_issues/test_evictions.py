@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import time
 
 from .faults import failing
@@ -11,15 +12,16 @@ from .verdicts import expect, require, within
 
 def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> None:
     lab.found(zones="abcd")
-    buckets = {f"tenant-{n}": lab.bucket(f"tenant-{n}") for n in range(8)}
+    buckets = lab.bucket_in_each_range()
     lab.dev("stop", "storage-4")  # So the one successor takes long to catch up.
     lab.order("node", "evict", "storage-3", "--yes")
     time.sleep(5)
-    # A tenant whose range has voters on both nodes can write nothing.
+    # A range that has voters on both nodes takes no writes.
     problems = lab.admin("status")["problems"]
     waits = " ".join(it["advice"] for it in problems if it["kind"] == "names-withheld")
-    served = [bucket for tenant, bucket in buckets.items() if tenant not in waits]
-    require(served, "every tenant's range waits")
+    waiting = "".join(re.findall(r"range\(s\) ([\d, ]+)", waits))
+    served = [bucket for nth, bucket in enumerate(buckets, 1) if str(nth) not in waiting]
+    require(served, "every range waits")
 
     def logged() -> int:
         logs = lab.data("storage-3").glob("catalog/*/raft/*.log")
@@ -27,7 +29,7 @@ def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> Non
 
     before = logged()
     for bucket in served:
-        bucket.store(50, 0, prefix="n" * 900)
+        bucket.store(100, 0, prefix="n" * 900)
     time.sleep(1)
 
     expect(logged() - before < 50 * 900, "its Raft log has grown by the new names")

@@ -106,10 +106,27 @@ def test_deleting_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab, one_i
 
 @pytest.mark.time_limit(180)
 def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> None:
+    delete_beside_a_full_voter(lab, has_ballast=True)
+
+
+@open_bug("backlog-ends-full-voter")
+@pytest.mark.time_limit(180)
+def test_deletes_make_room_on_a_voter_whose_reserve_is_used_up(lab: Lab) -> None:
+    delete_beside_a_full_voter(lab, has_ballast=False)
+
+
+def delete_beside_a_full_voter(lab: Lab, *, has_ballast: bool) -> None:
     found_on_small_disks(lab, 256, "delete_grace=1s")
     bucket, keys = lab.bucket("acme"), [str(n) for n in range(3000)]
     in_parallel(lambda key: put_metadata(bucket, key), keys)
     time.sleep(3)
+    if not has_ballast:
+        data = lab.data("storage-3")
+        take_space(lab, "storage-3")
+        (data / "foreign").rename(data / "foreign-1")
+        require(within(10, lambda: not (data / "segments/ballast").exists()), "it kept its ballast")
+        take_space(lab, "storage-3", leave=3 * MIB)
+        (data / "foreign").rename(data / "foreign-2")
     for _ in range(2):  # The second time, it takes what the node has freed of its log.
         take_space(lab, "storage-3", leave=3 * MIB)  # Under half the headroom.
         time.sleep(3)
