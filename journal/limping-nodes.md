@@ -43,6 +43,26 @@ Twelve nodes of a debug build on a busy machine, 260 requests a second, `evict_a
 Three more ran at a load average of 140, so their latencies say nothing. A hung `control/` was named after 5.5 s, hung reads after 5.7 s, and hung rows after 9.6 s. In two of these runs a sound node was marked as limping near the end, and it was not sick when they ended.
 With hung reads the job had not ended after 55 s. That led to the [fix of fills](bugs/half-working-nodes-hold-jobs.md), and the run was not repeated.
 
+## A twentieth of the packets
+
+A tenth of such a node's probes wait for TCP to send a packet again. That is 41% of the seconds, and the median needs half of them, so the mark was a matter of luck.
+
+Watchers now also count the separate waits of 100 ms or more in the same eight seconds. Three at most watchers bring the mark, and two keep it. It never makes a node sick, since three short pauses look the same.
+
+| Option | Why not |
+|---|---|
+| A lower quantile of the same waits | One stall of two seconds would count |
+| Counting such stalls as a wait of 60 ms | Where all nodes stall now and then, that raises the median, which excuses a node that answers nobody |
+
+Six idle nodes, one of which lost 5% of the packets to and from its port for calls, at a load average of about 300:
+
+| Build | Runs | Marked after | The mark lasted for 40 s |
+|---|---|---|---|
+| Before | 4 | 8, 8 and 12 s, and once not in 20 s | In one run |
+| After | 8 | 5 to 10 s | In all |
+
+The loss is random, so that run is not among the tests. `a_node_that_loses_a_few_packets_is_relieved_and_never_sick` and `each_lost_packet_is_a_long_stall_and_a_pause_is_only_one` have the two halves.
+
 ## Wrong guesses
 
 - I left out every watcher that complained of most peers. Under load that is all of them, so nobody was relieved. The bar is now relative too.

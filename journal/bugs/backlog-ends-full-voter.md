@@ -26,3 +26,15 @@ a full voter behind. Then one full disk would stop every PUT in a cluster of thr
 
 **What `status` says.** It lists `full-voter-needed`, with the node to start and the one to give space. The outage itself is still left.
 The ballast was weighed as space for the backlog, and not used: a backlog has no bound, and the node's sweep needs that space.
+
+**Why it stays open.** In the test, 15 MB of acknowledged rows are on two nodes, one of which is dead, and the third has 7 MiB. A delete needs a second log that has every earlier entry, so no change to the recovery can pass it.
+Only a refusal of those writes can, and two more forms of the remedies above were weighed:
+
+| Option | Why not |
+|---|---|
+| Refuse new objects once the full voter is as far behind as it could still catch up | That is about 40 MB of entries on a large disk. One full node would then soon stop every PUT of a cluster of three, which a dead one does not |
+| Let a voter that is needed take snapshots in the last half of its headroom | It helps only while all its ranges fit in 120 MiB, and uses up the space that its merges and its sweep need |
+
+A real fix is a *witness*: a voter that holds only the end of the log. That changes elections, recovery and the surveys. Ranges have three voters only in clusters of three or four storage nodes.
+
+`test_deletes_make_room_on_a_voter_whose_reserve_is_used_up` shows the other effect of falling behind, and is expected to fail too.

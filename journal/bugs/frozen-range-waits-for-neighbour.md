@@ -23,3 +23,5 @@ or a row of small ranges would all keep moving. Nothing new is stored or sent.
 **Tests.** `a_merging_range_serves_while_its_neighbour_has_no_majority` used to commit the freeze by hand, on other voters than the neighbour's, which no leader does now. It now lets the leaders begin the merge, kills the same two nodes
 while the neighbour's agreement is on its way, and reads for a minute. It failed with the check of the voters switched off. `ranges_merge_though_control_places_them_apart` shows that merges still happen.
 It also passed without the new leader's question, which only saves moves.
+
+What is left has no test on processes. It takes a pause between two steps that are microseconds apart, and nothing outside the node shows that moment. Only the two phases above would close it.
