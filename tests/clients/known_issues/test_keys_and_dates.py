@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 import uuid
@@ -16,12 +17,13 @@ import pytest
 from cluster import run
 
 from .faults import WallClock
-from .lab import STORAGE, VOTERS, Lab
+from .lab import STORAGE, VOTERS, Bucket, Lab
 from .stored import FOURTH_VOTER, unpack_format_3
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 OUTAGE_S = 40
+RETRIES_END_S = 20
 BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
@@ -62,6 +64,50 @@ def test_a_lost_active_key_makes_no_storage_node_sick(lab: Lab) -> None:
 
     is_sick = within(40, lambda: all("sweep" in lab.member(n)["troubles"] for n in STORAGE))
     expect(not is_sick, f"no disk is at fault, yet: {lab.admin('status')['problems']}")
+
+
+def test_requests_under_a_lost_key_fail_at_once_until_a_rotation(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    bucket.store(1, prefix="old-")
+    backup = back_up(lab, "backup")
+    lab.order("key", "rotate", "acme")
+    lab.dev("down")  # So no node still has a pooled key of the old version.
+    lab.up()
+    bucket.store(1, prefix="lost-")
+    restore(lab, backup, backup, backup)
+    lab.dev("up")
+    require(within(30, lambda: "key-lost" in str(lab.admin("status"))), "no key is lost")
+    require(within(30, lambda: bucket.send("GET", "old-0").status == 200), "nothing is served")
+    require(within(30, lambda: lab.order("sweep", "pause", "acme")), "orders are still refused")
+
+    for request in [("GET", "lost-0", b""), ("PUT", "new", bytes(9000))]:
+        began = time.monotonic()
+        answer = bucket.send(*request)
+        took = time.monotonic() - began
+        is_told = answer.status == 503 and b"is lost" in answer.body
+        expect(is_told and took < RETRIES_END_S, f"after {took:.0f} s: {answer.body!r}")
+
+    lab.order("key", "rotate", "acme")
+    expect(within(10, lambda: bucket.store(1)), "the new key takes no writes")
+
+
+def test_a_keys_only_use_is_noted_though_control_was_away(lab: Lab) -> None:
+    lab.found("lease=30s")
+    nightly = Bucket(lab, lab.bucket("acme").tenant.with_new_key())
+    voters = [lab.process(name)["pid"] for name in VOTERS]
+
+    def last_use() -> object:
+        return lab.admin("access-key", "list", "acme")[1]["last_used_at"]
+
+    time.sleep(3)  # The first key's use has been reported, so the next report is 2 s after its use.
+    nightly.must("HEAD")
+    for pid in voters:
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(20)  # Longer than a call to control is repeated.
+    lab.up()
+
+    expect(within(20, last_use), "the key is listed as never used")
 
 
 def expect_a_retention_to_end_on_time(lab: Lab) -> None:
