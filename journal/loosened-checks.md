@@ -62,3 +62,12 @@ A model that had written none of this compared each check at 74d9e33 with the co
 | 607eec2, 5b20432, 2b7cec7 | Tests of three fixes | They exist. Their fixes were not taken out again |
 
 Each of the [six removed fixes](finding-removed-fixes.md) that seeds miss has a test of its own in `tests/rule-removal/rules.toml`. Seeds were not tried on them again.
+
+## When relief became more patient
+
+Relief now [waits 15 s and must halve a node's time](writes-beside-a-job.md), so the tests no longer demand it within 4 s. No assertion or limit changed, and a job beside a node that crawls for good must still end in 33 s.
+
+| Tests | Change |
+|---|---|
+| Four of one straggler, in control's `finish_line.rs` | It is behind for 20 s and has 60 s of work left. Those were 4 and 30 |
+| Two in the simulation's `relief.rs` | They store 240 objects, not 60. With 60 no move began |

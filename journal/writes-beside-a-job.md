@@ -24,7 +24,7 @@ On twenty machines with no job, a commit's median was 10.3 ms. An empty round tr
 
 ## What slows a write
 
-The runs on 150 machines give 54 windows of the new builds, each of 10 to 25 s. I fitted the sum of the median chunk write and the median commit to three rates, with a constant for each set of machines. That explains 97% of the variance.
+The runs on 150 machines give 54 windows of the new builds, each of 10 to 20 s. I fitted the sum of the median chunk write and the median commit to three rates, with a constant for each set of machines. That explains 97% of the variance.
 
 | For the mean node | Adds, with its standard error |
 |---|---|
