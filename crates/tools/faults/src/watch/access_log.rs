@@ -143,9 +143,9 @@ fn compare(
             None => found.faults.push(format!("lacks {exchange:?}, and names no gap")),
         }
     }
-    // Those with a name choose first, since any request may explain one without.
+    // Those with a name and an operation choose first, since more requests may explain one without.
     rest.extend(records.into_values());
-    rest.sort_by_key(|record| record.bucket.is_none());
+    rest.sort_by_key(|record| (record.bucket.is_none(), record.operation.is_none()));
     for record in rest {
         let take = |left: &mut Vec<&Exchange>| {
             left.iter().position(|it| record.is_of(it)).map(|at| left.swap_remove(at)).is_some()
@@ -180,6 +180,22 @@ mod tests {
         let sent = [get("b/answered", Some(reply)), get("b/lost", None)];
         let is_in_gap = |gap: &Gap, sent: &Exchange, _| gap.node == sent.authority;
         compare(&sent, serde_json::from_value(log).unwrap(), is_in_gap).faults.concat()
+    }
+
+    #[test]
+    fn a_record_without_an_operation_leaves_the_others_their_requests() {
+        let sent = [Method::DELETE, Method::PUT].map(|method| Exchange {
+            authority: "a".into(),
+            method,
+            name: "b/k".into(),
+            sent: SystemTime::now(),
+            reply: None,
+        });
+        let log = [None, Some("DeleteObject")].map(|operation| {
+            json!({ "request_id": "", "operation": operation, "bucket": "b", "key": "k", "status": 499 })
+        });
+        let log = serde_json::from_value(json!(log)).unwrap();
+        assert_eq!(compare(&sent, log, |_, _, _| false).faults.concat(), "");
     }
 
     #[test]
