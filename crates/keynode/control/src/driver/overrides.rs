@@ -375,7 +375,7 @@ impl Service {
                     tracing::error!(?error, "control refuses to abandon nodes that voters gave up");
                     break;
                 }
-                Err(_) => sleep(CHECK_EVERY).await,
+                Err(_) => _ = tokio::join!(self.remind_voters(&held), sleep(CHECK_EVERY)),
             }
         }
         // Only then does this voter's own state show the order.
@@ -384,6 +384,16 @@ impl Service {
         }
         self.overrides.held.lock().retain(|it| it.order.id != held.order.id);
         self.tell_own_keys().await;
+    }
+
+    /// A voter that has restarted has forgotten the order. It could then wait for the log of an
+    /// abandoned one, which the others do not answer.
+    async fn remind_voters(&self, order: &Administer) {
+        let (voters, abandoned) = (self.voter_state().voters, abandoned_by(order));
+        if !abandoned.is_empty() {
+            let tell = |id: &NodeId| self.net.call(*id, Hold(order.clone()), CHECK_EVERY);
+            join_all(voters.iter().filter(|id| !abandoned.contains(id)).map(tell)).await;
+        }
     }
 
     /// A voter that lacks a key gives no vote while it may yet get that from a silent one (rule 5).

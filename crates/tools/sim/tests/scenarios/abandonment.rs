@@ -133,6 +133,32 @@ fn one_order_ends_the_wait_of_all_key_voters_and_control_then_evicts_the_dead_on
 }
 
 #[test]
+fn control_gets_a_leader_though_a_voter_forgets_the_order_and_the_abandoned_one_returns() {
+    for first in 0..3 {
+        simulate(async move {
+            let scene = Scene::with_an_object(3, 3).await;
+            let cluster = &scene.cluster;
+            let [dead, steady, forgetful] =
+                [0, 1, 2].map(|nth| cluster.key_nodes()[(first + nth) % 3].clone());
+            // If it leads, its log is now the longest.
+            [&steady, &forgetful].iter().for_each(|it| it.crash(cluster, Crash::PowerLoss));
+            let change = SettingsChange { evict_after: Some(LONG), ..Default::default() };
+            let order =
+                Administer { order: Order::by("sim"), change: Administration::Settings(change) };
+            _ = timeout(Duration::from_millis(200), ask_itself(&dead, order)).await;
+            scene.cut_power(&[dead.id]);
+            sleep(A_WHILE).await;
+
+            scene.abandon(&[dead.id]).await.unwrap();
+            forgetful.crash(cluster, Crash::PowerLoss);
+            [&forgetful, &dead].iter().for_each(|it| it.start(cluster));
+            assert!(scene.serves_within(LONG).await, "node {} was abandoned", dead.id);
+            eventually("its eviction", || cluster.control.view().is_evicted(dead.id)).await;
+        });
+    }
+}
+
+#[test]
 fn a_node_that_is_up_is_not_abandoned_and_nor_is_any_without_most_voters() {
     simulate(async {
         let scene = Scene::with_an_object(5, 3).await;
