@@ -39,7 +39,7 @@ pub enum Defect {
     UnreadableCopies,
 }
 
-/// A defect of the network between one node and some others.
+/// A defect of the network between one node and some others. A node's disks share its links.
 #[derive(Clone, PartialEq)]
 pub(super) struct BadLinks {
     defect: Defect,
@@ -51,6 +51,7 @@ impl BadLinks {
     pub fn lateness(&self, message: &Message) -> Duration {
         let &Message { from, to, is_reply, bytes, .. } = message;
         let (caller, callee) = if is_reply { (to, from) } else { (from, to) };
+        let (caller, callee) = (caller.node(), callee.node());
         let calls = caller == self.node && self.peers.contains(&callee);
         let is_called = callee == self.node && self.peers.contains(&caller);
         let is_lost = match self.defect {
@@ -90,10 +91,16 @@ impl Defect {
         *crate::pick(Self::value_variants()).expect("there are defects")
     }
 
+    /// The others are of the network, and so befall a whole node.
+    pub fn is_of_one_disk(self) -> bool {
+        matches!(self, Self::Stalls | Self::SlowDisk | Self::UnreadableCopies)
+    }
+
     /// Lasts until it is dropped, also through the node's restarts.
     pub async fn afflict(self, cluster: Arc<Cluster>, node: Arc<Node>) -> Infallible {
         cluster.trace.note("defect", (self, node.id));
-        let links = BadLinks { defect: self, node: node.id, peers: self.peers(&cluster, node.id) };
+        let whole = node.id.node();
+        let links = BadLinks { defect: self, node: whole, peers: self.peers(&cluster, whole) };
         cluster.moments.bad_links.lock().push(links.clone());
         let _mends = Affliction(cluster.clone(), node.clone(), links);
         loop {
@@ -118,10 +125,8 @@ impl Defect {
         let others =
             |nodes: Vec<Arc<Node>>| nodes.into_iter().map(|it| it.id).filter(|id| *id != node);
         match self {
-            Self::CutFromSome => {
-                others(cluster.storage_nodes()).choose_multiple(&mut rand::rng(), 2)
-            }
-            Self::TakesNoCalls | Self::MakesNoCalls => others(cluster.storage_nodes()).collect(),
+            Self::CutFromSome => others(cluster.gateways()).choose_multiple(&mut rand::rng(), 2),
+            Self::TakesNoCalls | Self::MakesNoCalls => others(cluster.gateways()).collect(),
             _ => others(cluster.nodes()).collect(),
         }
     }

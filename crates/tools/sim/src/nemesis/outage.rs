@@ -44,7 +44,11 @@ pub async fn outlast_an_outage(cluster: &Arc<Cluster>, tenant: TenantId, limit: 
 
 /// Call it at rest. The job must end unaided, and no sound node may be sent away.
 pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: Duration) -> bool {
-    let (limping, other) = (any_node(cluster, 0.2), any_node(cluster, 0.0));
+    // An earlier fault's mark outlasts it, and may even turn into sickness meanwhile.
+    let none_limps = || cluster.control.view().conditions.values().all(|it| it.limp.is_none());
+    assert!(until(limit, none_limps).await, "P6: a sound node keeps its mark for limping");
+    let (defect, disk, other) = (Defect::random(), any_node(cluster, 0.2), any_node(cluster, 0.0));
+    let limping = if defect.is_of_one_disk() { disk } else { cluster.node(disk.id.node()) };
     let dead = Some(other).filter(|other| other.id != limping.id && rand::random());
     let mut victims = Vec::from_iter(dead.iter().chain([&limping]).cloned());
     victims.retain(|node| !node.is_key_node());
@@ -79,7 +83,7 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
         until(limit, has_ended).await
     };
     let has_ended = tokio::select! {
-        never = Defect::random().afflict(cluster.clone(), limping.clone()) => match never {},
+        never = defect.afflict(cluster.clone(), limping.clone()) => match never {},
         has_ended = timeout(limit, job) => has_ended == Ok(true),
     };
     assert!(has_ended, "P6: the defect holds up {:?}", cluster.state().destruction_gaps(tenant));
