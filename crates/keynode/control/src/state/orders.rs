@@ -14,6 +14,8 @@ use super::{CLUSTER_ACTOR, Command, KeyCommand, Outcome, State, invalid};
 
 /// The table then takes about 4 MB.
 pub const ORDERS_KEPT: usize = 1 << 16;
+/// A refusal may quote whatever a caller sent.
+const REFUSAL_BYTES_KEPT: usize = 512;
 
 pub(super) const KEY_REUSED: &str = "that Idempotency-Key was used for another request; nothing was \
     done, so send this one with a new key";
@@ -113,6 +115,11 @@ impl Orders {
     }
 }
 
+fn shortened(why: &str) -> String {
+    let kept = &why[..why.floor_char_boundary(REFUSAL_BYTES_KEPT)];
+    if kept.len() < why.len() { format!("{kept}...") } else { why.into() }
+}
+
 /// The order that `command` is logged under, if it must apply only once.
 fn numbered(command: &Command) -> Option<&Order> {
     match command {
@@ -166,8 +173,8 @@ impl State {
         let refusal = match &outcome {
             Ok(_) => None,
             Err(ControlError::Blocked(_)) => Some(Refusal::Blocked),
-            Err(ControlError::Invalid(why)) => Some(Refusal::Invalid(why.clone())),
-            Err(ControlError::NotFound(why)) => Some(Refusal::NotFound(why.clone())),
+            Err(ControlError::Invalid(why)) => Some(Refusal::Invalid(shortened(why))),
+            Err(ControlError::NotFound(why)) => Some(Refusal::NotFound(shortened(why))),
             // The order was not judged, and its sender tries again.
             Err(_) => return outcome,
         };

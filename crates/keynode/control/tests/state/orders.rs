@@ -1,6 +1,7 @@
 //! The table of orders: its outcomes, its floor, and the rise from format 4.
 
 use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, ORDERS_KEPT, RaiseFormat};
+use keyfall_disk::Format;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange, Order, Steer};
 use keyfall_proto::view::KeyState::{Active, Revoked};
@@ -162,4 +163,16 @@ fn a_cluster_of_format_4_stores_nothing_of_format_5() {
         world.lose_control(&backup);
         (11..15).for_each(|id| world.answer(id, last.clone()));
     }
+}
+
+#[test]
+fn a_refusal_that_quotes_a_long_input_is_kept_only_in_part() {
+    let mut world = World::new(3);
+    let bytes = |world: &World| keyfall_control::state::Backup(world.state.clone()).encode().len();
+    let (before, access_key) = (bytes(&world), "ä".repeat(25_000));
+    let revoke = Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key };
+    for _repeat in 0..2 {
+        assert!(world.apply(revoke.clone()).unwrap_err().to_string().contains("no access key"));
+    }
+    assert!(bytes(&world) < before + 2000);
 }
