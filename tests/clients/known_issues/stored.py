@@ -12,6 +12,10 @@ FIXTURES = Path(__file__).parents[3] / "crates/app/keyfall/tests/fixtures"
 FOURTH_VOTER = "key-4"
 
 
-def unpack_format_3(lab: Lab) -> None:
+def unpack_format(lab: Lab, number: int) -> None:
     lab.directory.mkdir()
-    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
+    run("tar", "xf", FIXTURES / f"format-{number}.tar.xz", "-C", lab.directory)
+
+
+def unpack_format_3(lab: Lab) -> None:
+    unpack_format(lab, 3)
