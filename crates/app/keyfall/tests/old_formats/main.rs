@@ -10,6 +10,7 @@
 mod aging;
 #[path = "../common/mod.rs"]
 mod common;
+mod format_5;
 mod migration;
 mod new_features;
 mod purged;
@@ -56,6 +57,7 @@ struct Seen {
     busy_admins_entries: usize,
     /// Since format 2.
     records: Option<Value>,
+    format_5: Option<Value>,
 }
 
 fn fixtures_dir() -> PathBuf {
@@ -151,10 +153,12 @@ async fn make_fixture(archive: &Path, ages: bool) {
          --set range_split_bytes={RANGE_SPLIT_BYTES}"
     ));
     cluster.dev("up");
+    format_5::write_early(&cluster).await;
     records::write(&cluster).await;
     let [finished, paused] = TENANTS.map(|tenant| cluster.tenant(tenant).remove(0));
     write_objects(&finished).await;
     write_objects(&paused).await;
+    format_5::write_late(&cluster).await;
     if ages {
         aging::age_catalog(&cluster, &finished).await;
     }
@@ -178,6 +182,8 @@ async fn make_fixture(archive: &Path, ages: bool) {
     let drops = cluster.storage_nodes()[0].data_dir.join("segments/drops");
     eventually("a dropped copy", || fs::metadata(&drops).ok().filter(|file| file.len() > 0));
 
+    cluster.run("pki attest --dir .");
+
     let (audit, busy_admins_entries) = read_audit(&cluster);
     let seen = Seen {
         objects: read_objects(&cluster).await,
@@ -186,6 +192,7 @@ async fn make_fixture(archive: &Path, ages: bool) {
         busy_admins_entries,
         details,
         records: Some(records::read(&cluster)),
+        format_5: Some(format_5::read(&cluster).await),
         signed_certificate: cluster.json("certificate show finished"),
         open_upload_id: upload.id,
         open_upload_etag,
@@ -235,6 +242,10 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     if let Some(records) = &seen.records {
         assert_eq!(records::read(cluster), *records);
     }
+    if let Some(then) = &seen.format_5 {
+        let now = format_5::read(cluster).await;
+        assert!(has_all_of(&now, then), "{now} was {then}");
+    }
     if let Some(details) = &seen.details {
         let now = aging::read_details(&cluster.tenant("finished")[0]).await;
         assert!(has_all_of(&now, details), "{now} was {details}");
@@ -258,7 +269,15 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
 
 /// A later release may add fields.
 fn has_all_of(now: &Value, then: &Value) -> bool {
-    then.as_object().unwrap().iter().all(|(field, value)| now[field] == *value)
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => {
+            then.iter().all(|(field, value)| has_all_of(&now[field], value))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| has_all_of(now, then))
+        }
+        _ => now == then,
+    }
 }
 
 /// Names, metadata, tags and digests of what the clients wrote.
@@ -290,7 +309,7 @@ async fn assert_opens(archive: &Path) {
     // A sweep of format 1 stored no counts, so the certificate must not call its own complete.
     let show = || Some(cluster.try_run("certificate show paused")).filter(|(code, _)| *code == 0);
     let (_, certificate) = eventually("the certificate", show);
-    assert_eq!(certificate.contains("restart in format 1"), archive.starts_with(fixtures_dir()));
+    assert_eq!(certificate.contains("restart in format 1"), seen.format_5.is_none());
     let needles = telling_bytes(&seen);
     eventually("the old files to be sealed", || {
         cluster.files_with(&needles).is_empty().then_some(())
@@ -316,16 +335,18 @@ fn assert_unserved(error: keyfall_s3_client::Error) {
     assert_eq!(error.code(), "Unreachable", "{error}");
 }
 
-async fn assert_its_backup_restores(archive: &Path) {
-    let (cluster, seen) = unpack(archive);
-    let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
+fn restore_every_voter(cluster: &Cluster, backup: &str) {
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();
         let config = format!("nodes/{}/keyfall.toml", node.name);
-        cluster.run(&format!(
-            "backup restore backup --node {config} --backup-key backup.key --control"
-        ));
+        cluster.run(&format!("backup restore {backup} --node {config} --control"));
     }
+}
+
+async fn assert_its_backup_restores(archive: &Path) {
+    let (cluster, seen) = unpack(archive);
+    let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
+    restore_every_voter(&cluster, "backup --backup-key backup.key");
     if !has_views {
         start_unconfirmed(&cluster);
         // Nothing shows which access keys were revoked after the backup, so none may get an answer.

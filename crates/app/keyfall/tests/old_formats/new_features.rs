@@ -6,7 +6,7 @@ use crate::common::{Cluster, eventually};
 use crate::{BUCKET, fixtures_dir, unpack};
 
 /// Each with the error that says that a bucket has none.
-const SETTINGS: [(&str, &str, &str); 2] = [
+pub const SETTINGS: [(&str, &str, &str); 2] = [
     (
         "lifecycle",
         "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>\
@@ -21,7 +21,7 @@ const SETTINGS: [(&str, &str, &str); 2] = [
     ),
 ];
 
-async fn ask(
+pub async fn ask(
     s3: &Client,
     method: Method,
     setting: &'static str,
@@ -31,7 +31,7 @@ async fn ask(
 }
 
 /// From one of the cluster's tenants to another. Returns whether it succeeded, and its complaints.
-fn import(cluster: &Cluster) -> (bool, String) {
+pub fn import(cluster: &Cluster) -> (bool, String) {
     let (keys, from) = (cluster.json("tenant create finished"), cluster.storage_nodes().remove(0));
     let output = (cluster.command(&format!("import arrived --from {}", from.s3_url.unwrap())))
         .env("AWS_ACCESS_KEY_ID", keys["access_key"].as_str().unwrap())
