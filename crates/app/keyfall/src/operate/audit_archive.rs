@@ -9,6 +9,7 @@ use keyfall_audit::{Archive, update_chains};
 use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
 use keyfall_proto::operator::Names;
+use keyfall_proto::view::disk_name;
 use serde_json::json;
 
 use super::Session;
@@ -126,8 +127,10 @@ fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
         let is_right = |name: &String| name == real || Names::once_taken(name, id) == *real;
         Some(real).filter(|_| !names.tenants.get(&id).is_some_and(is_right))
     });
-    let nodes =
-        names.nodes.iter().filter_map(|(id, name)| real.nodes.get(id).filter(|real| *real != name));
+    // A node may have been given further disks since.
+    let nodes = names.nodes.iter().filter_map(|(id, name)| {
+        real.nodes.get(id).filter(|real| *real != name && **real != disk_name(name, 0))
+    });
     let wrong: Vec<_> = tenants.chain(nodes).collect();
     ensure!(
         wrong.is_empty(),

@@ -258,9 +258,13 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     let mut certificate = seen.signed_certificate.clone();
     fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
     let verified = cluster.json("certificate verify certificate.json --ca ca.pem");
-    assert_eq!(verified.to_string().matches("a node with the same root key").count(), 1);
+    let reservation = match seen.format_5 {
+        Some(_) => "whose place an exact copy has taken",
+        None => "a node with the same root key",
+    };
+    assert_eq!(verified.to_string().matches(reservation).count(), 1);
     let (_, shown) = cluster.try_run("certificate show finished");
-    assert_eq!(shown.matches("a node with the same root key").count(), 1, "{shown}");
+    assert_eq!(shown.matches(reservation).count(), 1, "{shown}");
     // Release 0.1.0 had one signer.
     assert_eq!(verified["signers"].as_array().unwrap().len() == 1, seen.records.is_none());
     certificate.as_object_mut().unwrap().remove("signature");

@@ -50,7 +50,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     };
     let uncounted =
         if state.may_have_run_old_formats() { UNCOUNTED_IF_UPGRADED } else { UNCOUNTED };
-    let name = |node: &NodeId| state.view.nodes[node].name.clone();
+    let name = |node: &NodeId| state.name_in_certificate(*node, serial);
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().map(|(node, report)| NodeReport {
         node: name(node),
@@ -97,8 +97,15 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         ranges_scanned: facts.proof.ranges,
         nodes: nodes.collect(),
         key_nodes_erased: issued.erased_on.iter().map(name).collect(),
-        disks_outstanding: facts.outstanding().map(|disk| outstanding(state, disk)).collect(),
-        written_off: facts.written_off.iter().map(|it| write_off_record(state, it)).collect(),
+        disks_outstanding: facts
+            .outstanding()
+            .map(|disk| outstanding(state, serial, disk))
+            .collect(),
+        written_off: facts
+            .written_off
+            .iter()
+            .map(|it| write_off_record(state, serial, it))
+            .collect(),
         exposure_list: facts.list.as_ref().and_then(|list| list.parts.clone()),
         audit_heads: state.heads_of(issued).to_vec(),
         not_scanned: former_disks
@@ -116,12 +123,16 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     })
 }
 
-fn write_off_record(state: &State, order: &WrittenOff) -> WriteOffRecord {
+fn write_off_record(state: &State, serial: u64, order: &WrittenOff) -> WriteOffRecord {
+    let mut disks_outstanding = state.describe_unsearched(&order.unsearched);
+    for (disk, (id, _)) in disks_outstanding.iter_mut().zip(&order.unsearched) {
+        disk.node = state.name_in_certificate(*id, serial);
+    }
     WriteOffRecord {
         chunks: order.chunks.iter().map(ToString::to_string).collect(),
         ordered_at: order.ordered.time,
         ordered_by: order.ordered.actor.clone(),
-        disks_outstanding: state.describe_unsearched(&order.unsearched),
+        disks_outstanding,
     }
 }
 
@@ -154,14 +165,14 @@ fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<Strin
     ))
 }
 
-fn outstanding(state: &State, (id, why): Outstanding) -> OutstandingDisk {
+fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> OutstandingDisk {
     let reason = match why {
         WhyOutstanding::Evicted => "evicted, and has not confirmed its erasure",
         WhyOutstanding::Unconfirmed => "has not confirmed that the key file is erased",
         WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };
-    let node = &state.view.nodes[&id];
-    OutstandingDisk { node: node.name.clone(), kind: node.kind, reason: reason.into() }
+    let (node, kind) = (state.name_in_certificate(id, serial), state.view.nodes[&id].kind);
+    OutstandingDisk { node, kind, reason: reason.into() }
 }
 
 impl State {
@@ -178,7 +189,7 @@ impl State {
             tenant: original.tenant.clone(),
             certificate_serial: serial,
             certificate_digest: digest.clone(),
-            disk: outstanding(self, facts.disk),
+            disk: outstanding(self, serial, facts.disk),
             recorded_at: facts.time,
             outcome: facts.outcome.clone(),
         });

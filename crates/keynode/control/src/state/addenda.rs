@@ -127,11 +127,19 @@ impl State {
             }
         };
         serials = serials.relative_complement(self.uncertified.clone());
-        let named = self.view.nodes.iter().filter(|(_, it)| it.name == *node);
+        let named = self.view.nodes.iter().filter(|(_, it)| it.goes_by(node));
         let named = Vec::from_iter(named.map(|(id, _)| *id));
         let listing = |is_former| {
-            let disk =
-                |serial| named.iter().find_map(|id| self.listed_disk(serial, *id, is_former));
+            let disk = |serial| {
+                let is_meant = |id: &&NodeId| {
+                    self.view.nodes[*id].name == *node
+                        || self.name_in_certificate(**id, serial) == *node
+                };
+                named
+                    .iter()
+                    .filter(is_meant)
+                    .find_map(|id| self.listed_disk(serial, *id, is_former))
+            };
             let chosen = serials.iter().filter(|it| serial.is_none_or(|only| only == **it));
             Vec::from_iter(chosen.filter_map(|serial| Some((*serial, disk(*serial)?))))
         };

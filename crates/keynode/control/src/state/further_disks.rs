@@ -38,10 +38,17 @@ impl State {
         }
         let (before, disks) = (self.clone(), self.members_meant_by(addressee));
         let (view, runs) = (&before.view, disks.iter().any(|id| self.is_up(*id)));
+        // It left with its node, and is down only because it gets no sealing key once it is erased.
+        let is_shut_out = |id: NodeId| {
+            view.condition(id).has_erased_all
+                && (view.is_evicted(id.node()) || view.condition(id.node()).barred)
+        };
         // A disk that has failed or was taken out keeps its own fate.
         let mut meant = disks.iter().filter(|id| match change {
             NodeChange::Drain => !view.condition(**id).barred || !id.is_further_disk(),
-            NodeChange::Resume => view.is_up(**id) || !runs || !before.nodes[*id].stays_out,
+            NodeChange::Resume => {
+                view.is_up(**id) || !runs || !before.nodes[*id].stays_out || is_shut_out(**id)
+            }
             _ => true,
         });
         let outcome = meant.try_for_each(|id| self.change_member(order, *id, change));
@@ -86,7 +93,15 @@ impl State {
         if self.view.disks_beside(first).count() > 1 && self.view.nodes.contains_key(&first) {
             let name = disk_name(self.view.nodes[&first].node_name(), 0);
             self.view.nodes[&first].name = name;
+            self.nodes[&first].renamed_after.get_or_insert(self.last_serial);
         }
+    }
+
+    /// Addenda and attestations have a certificate's digest, so it keeps the names of its time.
+    pub fn name_in_certificate(&self, id: NodeId, serial: u64) -> String {
+        let Some(node) = self.view.nodes.get(&id) else { return id.to_string() };
+        let is_earlier = self.nodes[&id].renamed_after >= Some(serial);
+        if is_earlier { node.node_name().into() } else { node.name.clone() }
     }
 
     /// A node's disks are in one place, even those that are down.

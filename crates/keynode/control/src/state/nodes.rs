@@ -89,6 +89,9 @@ pub struct NodeRecord {
     /// Its first start, and when that was.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) joined: Option<(Start, Timestamp)>,
+    /// The serial of the last certificate before the node got further disks, and this one a new name.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub(super) renamed_after: Option<u64>,
 }
 
 impl State {

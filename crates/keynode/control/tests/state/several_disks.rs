@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keyfall_control::planner::{LimpJudge, Outages};
-use keyfall_control::state::{Command, Step};
+use keyfall_control::report::certificate;
+use keyfall_control::state::{Command, KeyOrder, Step};
 use keyfall_proto::control::{ControlError, NodeLoad};
 use keyfall_proto::limping::{PeerWaits, Symptom};
 use keyfall_proto::operator::NodeChange;
@@ -11,7 +12,7 @@ use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Move};
 use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId, Timestamp};
 
-use crate::world::{TENANT, World};
+use crate::world::{KEY_NODES, TENANT, World, order};
 
 fn disk(node: u32, number: u8) -> u32 {
     NodeId(node).with_disk(number).0
@@ -106,6 +107,24 @@ fn an_order_for_a_node_holds_for_all_its_disks_or_for_none() {
         let new_disk = Command::Register(NodeId(disk(node, 7)), world.registration(disk(node, 7)));
         assert_eq!(world.apply(new_disk).is_ok(), joins);
     }
+}
+
+#[test]
+fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing_key() {
+    let mut world = world_of(&[3, 3, 3, 3]);
+    let (node, disks) =
+        (world.state.addressee("node-11").unwrap().0, [0, 1, 2].map(|it| disk(11, it)));
+    world.change_node(node, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    for id in &disks[..2] {
+        let incarnation = world.start(*id).disk.incarnation;
+        world.apply(Command::DiskErased(NodeId(*id), incarnation)).unwrap();
+    }
+    let start = world.state.view.nodes[&NodeId(disks[1])].start;
+    world.apply(Command::CatalogsErased((NodeId(disks[1]), start))).unwrap();
+    disks[1..].iter().for_each(|id| world.kill(*id));
+    world.change_node(node, NodeChange::Resume).unwrap();
+    assert_eq!(disks.map(|id| world.state.nodes[&NodeId(id)].stays_out), [false, false, true]);
 }
 
 #[test]
@@ -233,4 +252,25 @@ fn two_disks_that_were_rolled_back_wait_for_no_other() {
         assert_eq!(world.start(*id).disk.incarnation, Incarnation(2));
     }
     disks.iter().for_each(|id| world.refill(*id));
+}
+
+#[test]
+fn a_certificate_stays_as_it_was_issued_when_a_node_gets_further_disks() {
+    let mut world = World::new(3);
+    let run_job = |world: &mut World, serial| {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.prove();
+        world.report_keys(&KEY_NODES);
+        world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+        certificate(&world.state, serial).unwrap()
+    };
+    world.wipe(11);
+    world.refill(11);
+    let first = run_job(&mut world, 1);
+    assert_eq!(first.disks_outstanding[0].node, "node-11");
+    world.start(disk(11, 1));
+    let second = run_job(&mut world, 2);
+    assert_eq!(second.nodes[0].node, "node-11/0");
+    world.start(disk(11, 2));
+    assert_eq!([1, 2].map(|it| certificate(&world.state, it).unwrap()), [first, second]);
 }
