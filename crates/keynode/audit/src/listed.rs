@@ -12,7 +12,8 @@ use crate::entry::Share;
 
 /// 15 s of the reference load, in a table of 9 MB. Voters' clocks may differ by as much.
 const READS_REMEMBERED: usize = 450_000;
-const LISTINGS_KEPT: usize = 4;
+/// An export of evidence has this many at once.
+const LISTINGS_KEPT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct ListedReads {

@@ -2,13 +2,15 @@
 
 mod lists;
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
+use futures::future::try_join_all;
 use keyfall_admin::bodies::{AuditEntries, ErrorCode, NewReceipt};
 use keyfall_admin::printable;
 use keyfall_audit::certificate::Verified;
@@ -26,6 +28,8 @@ use super::{Session, audit, certificate, keys, parse_past_time, status, tenant_n
 use crate::client::{Api, Refused, escaped};
 use crate::output::{self, Output};
 
+/// A small tenant takes a dozen requests, one after another.
+const TENANTS_AT_ONCE: usize = 8;
 /// As `sha256sum` writes it.
 const SUMS: &str = "SHA256SUMS";
 const RECEIPT: &str = "receipt.json";
@@ -76,9 +80,8 @@ async fn export(
 ) -> Result<()> {
     let (api, tenants) = (session.api()?, Vec::from_iter(BTreeSet::from_iter(tenants)));
     // A mistyped name must leave no folder behind.
-    for tenant in &tenants {
-        status::of(&api, tenant).await?;
-    }
+    for_each(&api, &tenants, async |api, _, tenant| status::of(api, tenant).await.map(drop))
+        .await?;
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(
         fs::read_dir(dir)?.next().is_none(),
@@ -87,17 +90,17 @@ async fn export(
     );
     let mut caveats =
         Vec::from_iter(since.map(|time| format!("The access log before {time} is left out.")));
-    for (number, tenant) in tenants.iter().enumerate() {
+    let save = async |api: &Api, number: usize, tenant: &str| {
         let is_plain =
             tenant.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-');
         let folder =
-            dir.join(if is_plain { tenant.clone() } else { format!("tenant_{}", number + 1) });
-        let saved = export_tenant(&api, tenant, &folder, since).await;
-        let lacks = saved.with_context(|| {
-            format!("{} is incomplete; remove it, and try again", dir.display())
-        })?;
-        caveats.extend(lacks.iter().map(|lack| format!("{tenant}: {lack}")));
-    }
+            dir.join(if is_plain { tenant.into() } else { format!("tenant_{}", number + 1) });
+        let lacks = export_tenant(api, tenant, &folder, since).await?;
+        Ok(Vec::from_iter(lacks.iter().map(|lack| format!("{tenant}: {lack}"))))
+    };
+    let lacks = (for_each(&api, &tenants, save).await)
+        .with_context(|| format!("{} is incomplete; remove it, and try again", dir.display()))?;
+    caveats.extend(lacks.concat());
     if !api.get::<Vec<ChainHead>>("/audit/archived").await?.is_empty() {
         caveats.push("Audit entries that were archived are left out.".into());
     }
@@ -117,6 +120,25 @@ async fn export(
         Vec::from_iter([&saved].into_iter().chain(&caveats).map(|line| output::plain(line)))
             .join("\n")
     })
+}
+
+/// `work` gets each tenant with its number, several at once. The results are in the tenants' order.
+async fn for_each<T>(
+    api: &Api,
+    tenants: &[String],
+    work: impl AsyncFn(&Api, usize, &str) -> Result<T>,
+) -> Result<Vec<T>> {
+    let next = Cell::new(0);
+    let take_turns = async |stream| {
+        let (api, mut results) = (api.for_stream(stream), Vec::new());
+        while let Some(tenant) = tenants.get(next.get()) {
+            let number = next.replace(next.get() + 1);
+            results.push((number, work(&api, number, tenant).await?));
+        }
+        anyhow::Ok(results)
+    };
+    let results = try_join_all((0..TENANTS_AT_ONCE).map(take_turns)).await?;
+    Ok(BTreeMap::from_iter(results.into_iter().flatten()).into_values().collect())
 }
 
 /// Returns what the tenant's folder lacks.

@@ -14,6 +14,7 @@ use keyfall_admin::bodies::ExposedVersions;
 use keyfall_proto::exposure::ExposedVersion;
 use keyfall_types::JobId;
 use serde::Serialize;
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use self::check::{Check, Counted};
@@ -92,10 +93,13 @@ pub async fn write(
     out: Output,
     mut take: impl FnMut(&str) -> Result<()>,
 ) -> Result<Totals> {
+    /// One long list already keeps all cores busy, and may fill gigabytes of temporary files.
+    static LONG_LIST: Mutex<()> = Mutex::const_new(());
     let first: ExposedVersions = api.get(&list.path("")).await?;
     // The previous release names no sections.
     let cursors =
         if first.sections.is_empty() { Vec::from_iter(first.next) } else { first.sections };
+    let _turn = if cursors.is_empty() { None } else { Some(LONG_LIST.lock().await) };
     let rest = sections::pages(api, list, cursors, first.since.is_some());
     let reads = Reads::find(api, &list.tenant, first.since).await?;
     let late =

@@ -123,3 +123,27 @@ fn a_certificate_without_an_incident_has_no_field_for_one() {
     let certificate = cluster.json("reprotect acme --yes");
     assert_eq!((certificate.get("reason"), certificate.get("leaked_at")), (None, None));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_of_many_tenants_gives_each_its_own_files_and_has_their_caveats_in_order() {
+    let cluster = Cluster::up(3);
+    let names = Vec::from_iter((10..30).map(|number| format!("tenant-{number}")));
+    for name in &names {
+        let client = &cluster.tenant(name)[0];
+        client.create_bucket("files").await.unwrap();
+        client.put("files", name, vec![7; 100].into()).await.unwrap();
+    }
+    cluster.run("reprotect --all --yes --leaked-at 1h");
+    let saved = cluster.json(&format!("evidence export {} --out saved", names.join(" ")));
+    let caveats = saved["caveats"].as_array().unwrap().iter();
+    let mut named =
+        Vec::from_iter(caveats.map(|it| it.as_str().unwrap().split(':').next().unwrap()));
+    named.dedup();
+    assert_eq!(named, names);
+    for name in &names {
+        let serial = &cluster.json(&format!("certificate show {name}"))["serial"];
+        let list = fs::read(cluster.dir().join(format!("saved/{name}/exposure-{serial}.jsonl")));
+        assert_eq!(serde_json::from_slice::<Value>(&list.unwrap()).unwrap()["key"], **name);
+    }
+    assert_eq!(cluster.json("evidence verify saved --ca ca.pem")["exposure_lists"], names.len());
+}
