@@ -24,9 +24,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::List => session.api()?.get("/settings").await?,
         Command::Set { pairs } => {
             if parse_settings::<toml::Table>(&pairs)?.contains_key("lease") {
-                return Err(usage(
-                    "`lease` is fixed when the cluster is founded, and cannot change",
-                ));
+                let why = "`lease` is fixed when the cluster is founded; only the other settings, \
+                           such as `evict_after`, can change";
+                return Err(usage(why));
             }
             let change: SettingsChange = parse_settings(&pairs)?;
             let changed = session.api()?.post("/settings", &change).await;
