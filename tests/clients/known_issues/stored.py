@@ -15,7 +15,3 @@ FOURTH_VOTER = "key-4"
 def unpack_format(lab: Lab, number: int) -> None:
     lab.directory.mkdir()
     run("tar", "xf", FIXTURES / f"format-{number}.tar.xz", "-C", lab.directory)
-
-
-def unpack_format_3(lab: Lab) -> None:
-    unpack_format(lab, 3)

@@ -18,7 +18,7 @@ from cluster import run
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .stored import FOURTH_VOTER, unpack_format_3
+from .stored import FOURTH_VOTER, unpack_format
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
@@ -184,7 +184,7 @@ def test_a_restore_from_before_format_4_does_not_delay_a_destruction(
 ) -> None:
     """The stored cluster ran on for 37 s after this backup."""
     clock, backup = WallClock(lab), lab.directory / "stale-backup"
-    unpack_format_3(lab)
+    unpack_format(lab, 3)
     stopped_at = (lab.data("key-1") / "member").stat().st_mtime
     for name, value in clock.env.items():
         monkeypatch.setenv(name, value)

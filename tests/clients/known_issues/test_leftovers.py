@@ -9,14 +9,14 @@ import shutil
 from cluster import MIB, run
 
 from .lab import VOTERS, Lab
-from .stored import unpack_format_3
+from .stored import unpack_format
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("swapped-keys-folder-is-certified-erased")
 def test_a_keys_folder_that_was_swapped_before_format_4_is_listed(lab: Lab) -> None:
-    unpack_format_3(lab)
+    unpack_format(lab, 3)
     lab.order("pki", "renew", "--dir", lab.directory)
     keys = lab.data("key-3") / "keys"
     keys.rename(lab.scratch / "volume")
