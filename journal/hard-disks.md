@@ -39,3 +39,18 @@ The plain copy is `dd` on the same disk beside the idle node, direct in 4 MiB an
 Without seeks, old and new ran side by side. Idle, they gave 58 and 60, then 66 and 68. Beside clients they gave 51 and 47, then 59 and 62. An earlier pair, run in turn, gave 51 and 50 idle but 53 and 27 beside clients, whose requests were twice as slow in the new build's run even before its job.
 
 Fills and repairs still read one record at a time.
+
+## Where the arm's time goes
+
+One more run traced the arm, with the catalog on flash and 776 MB a node. The build was optimised, and the load was 260 to 350. The whole job gave 38 MB/s when idle, and 26 beside 10 reads and 3 writes a second.
+
+| Share of the time, in the middle of the job | Idle, 44 MB/s | Beside clients, 29 MB/s |
+|---|---|---|
+| The sweep's bytes | 59% | 39% |
+| The sweep's seeks | 13% | 22% |
+| Clients, syncs and other small transfers | 8% | 24% |
+| Nothing | 20% | 15% |
+
+Each of about 27 small transfers a second costs two seeks, since the sweep must then return. So an arm that was never unused would give about 40 MB/s, and a short job loses an eighth of that to its start and end.
+The unused time is probably the starved cores', but that was not shown. Longer transfers would not help, because clients cut in between their pieces.
+Fewer seeks would take holding clients back to serve them in batches, or fewer syncs. Neither was tried, and **37 MB/s beside that load is still missed.**

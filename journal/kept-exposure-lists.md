@@ -58,3 +58,34 @@ One stream gave 79,000 to 95,000 a second, as the old export shows. So 32 stream
 The command's 1,300 to 1,600 CPU-seconds need twelve cores for that, and it receives about 70 GB of JSON. That was not run.
 
 `read` is worked out first, from the access log since the leak, in one stream and in memory. For a tenant with hundreds of millions of reads in that time, that would take far longer than the list.
+
+## Finding what was read
+
+On [150 machines](hundred-and-fifty-machines.md) the command took 35 s for 4.7 million versions. On one machine, with 600,000 versions of which 409,000 were read under the revoked key, four fifths of its time passed before the first line:
+
+- Every audit entry and every record of the log came as JSON, in one stream, and each name stayed in memory as three strings.
+- A page of the log fetched 16 segments, was full after the first, and threw the rest away.
+
+| Option | Verdict |
+|---|---|
+| Run the command on all cores, which was the first guess | Not built. The list had its own threads already, and each of the other pages needs the cursor of the one before |
+| Read many spans of time at once | Not built. It needs as much CPU and memory, and a segment may cover an hour, so it would be read many times |
+| **Key nodes send only 16 bytes for each read** | The chunk's id from the audit, and a hash of the version from the log. The two are fetched side by side |
+
+A page of the log now fetches only as many segments as should fit. And the list's pages travel as compressed postcard, which the command used to parse twice and compress itself.
+
+These are three runs each, without LTO, with five voters. The last two rows ran by turns on one cluster, at a load of 240 to 340, and printed the same bytes. The first had a like cluster, at a load of 800.
+
+| `exposure`, as CSV | Seconds | The command's CPU, s | The nodes' |
+|---|---|---|---|
+| Before | 10.6, 10.3, 10.9 | 5.8, 5.7, 5.9 | 11.9, 11.7, 12.4 |
+| No segment is fetched in vain | 10.8, 9.2, 9.6 | 6.1, 5.5, 5.9 | 11.4, 9.7, 9.8 |
+| And ids, and packed pages | 3.7, 3.5, 3.6 | 1.8, 1.6, 1.8 | 7.7, 7.3, 7.3 |
+
+The ids cut the time to the first line from 8.0 s to 2.7, and the command's CPU until then from 2.8 s to 0.4. The rest of its CPU fell from about 3 s to 1.3.
+`access-log` took the nodes 5.6 CPU-seconds for a million records, in place of 15.9.
+
+**Projection, not run.** The audit is still read in one stream, at 1.5 us a read, so ten minutes of the reference load take about 30 s. The command needs about 660 CPU-seconds for 300 million versions.
+Three minutes in all would need eight cores, and ranges of even size.
+
+A dry run waited 20 s for its count, which is about what one full range takes. It now waits 100 s, unless some range has no majority.
