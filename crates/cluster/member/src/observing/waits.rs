@@ -115,7 +115,8 @@ mod tests {
 
     #[test]
     fn each_lost_packet_is_a_long_stall_and_a_pause_is_only_one() {
-        let trips = |n| [Some(if n % 14 == 0 { 201 } else { 1 }), (n < 85).then_some(1)];
+        let pausing = |n| (!(85..97).contains(&n)).then_some(1);
+        let trips = |n| [Some(if n % 14 == 0 { 201 } else { 1 }), pausing(n)];
         let report = report_after(trips).map(|peer| (peer.wait_ms, peer.long_stalls));
         assert_eq!(Vec::from_iter(report), [(0, 3), (0, 1)]);
     }
