@@ -92,3 +92,18 @@ These failed in the model:
 - A margin of 55% of what Little's law gives for the first queue. A slow tenant kept 358 of its 1,337 requests a second.
 - Letting a curb's backlog count as an overload after its first second. A curb from the start hides the gateway's best rate, so steady loads were refused.
 - Timing 8 or 16 requests before any margin comes back, and remembering the first queue for a minute. A new steady load's p99 was 503 ms, where its test allows 500.
+
+## Since the drain lets nothing in
+
+[That change](bugs/curb-keeps-a-steady-load-queueing.md#the-second-fix) was run with `large-noisy_tenant`, alternately with the build before it. Other programs shared the nodes' cores, so the runs vary widely. Nothing was refused.
+
+| Builds | Load average | Before: quiet p99, and noisy PUTs a second | After |
+|---|---|---|---|
+| Debug | 594, 886 | 950 ms, 739 | 246 ms, 860 |
+| Release | 67, 89 | 1,278 ms, 790 | 303 ms, 1,049 |
+| Release | 123, 128 | 1,311 ms, 970 | 1,475 ms, 848 |
+| Release | 128 | 426 ms, 1,149 | Cut short |
+| Release | 70, 66 | 59 ms, 1,547 | 94 ms, 996 |
+| Release | 54, 58 | 129 ms, 2,196 | **45 ms,** 1,690 |
+
+Only the last run holds. These runs show neither a gain nor a loss for sure, and the script has yet to run on idle cores. In the runs near or over a second, the curb evidently did not take hold.
