@@ -64,3 +64,13 @@ An empty tenant took 86 ms. The command made a dozen requests for each, and took
 **I expected that to gain nearly eight times, and it gained two.** On a real disk, with five storage nodes and at a load of 140 to 200, 1,000 tenants took 229 s twice before, and 121 s after.
 A page of the access log then took 120 to 150 ms, and every other request about 30. Each reading has every gateway add a batch to its open segment, even an empty one, and sync it on three nodes.
 Every later reading decodes those batches, so the work grows with the square of the tenants.
+
+These ran side by side on fresh clusters of four storage nodes, at a load of 30 to 60. Only the first row's build was optimised.
+
+| 1,000 empty tenants | Seconds | The nodes' CPU, s |
+|---|---|---|
+| In turn | 51.6, 51.3 | 65, 66 |
+| Eight at once | 17.5, 13.8, 11.9 | 56, 63, 58 |
+| And no empty batch for a reader | 17.2, 9.0, 8.8 | 31, 34, 32 |
+
+At a load of 140, eight at once took 59 and 58 s.
