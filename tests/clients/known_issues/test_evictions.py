@@ -35,14 +35,41 @@ def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> Non
     expect(logged() - before < 50 * 900, "its Raft log has grown by the new names")
 
 
-def test_a_job_ends_beside_a_drained_node_that_cannot_erase(lab: Lab) -> None:
-    lab.found("evict_after=10s", zones="abcd")
+def drain_a_node_that_cannot_erase(lab: Lab, *, has_second_disk: bool = False) -> None:
+    lab.plan("evict_after=10s", zones="abcd")
+    if has_second_disk:
+        (lab.home("storage-3") / "disk-1").mkdir()
+        with lab.config("storage-3").open("a") as config:
+            config.write("\n[disks]\n1 = 'disk-1'\n")
+    lab.up()
     fault = failing(lab, "unlink", f"{lab.data('storage-3')}/segments*", "error")
     lab.restart_with("storage-3", fault.env)
     lab.settle()
     lab.bucket("acme").store(40)
     fault.begin()
     lab.order("node", "drain", "storage-3", "--yes")
+
+
+def test_a_drained_node_that_cannot_erase_is_evicted_with_no_job(lab: Lab) -> None:
+    drain_a_node_that_cannot_erase(lab)
+
+    is_evicted = within(50, lambda: lab.member("storage-3")["state"] == "evicted", every=1)
+    expect(is_evicted, f"it waits for {lab.member('storage-3')['blockers']}")
+
+
+def test_a_node_is_not_called_drained_if_one_disk_cannot_erase(lab: Lab) -> None:
+    drain_a_node_that_cannot_erase(lab, has_second_disk=True)
+    lab.begin_job("acme")
+
+    def states() -> list[str]:
+        return [disk["state"] for disk in lab.member("storage-3")["disks"]]
+
+    require(within(70, lambda: states() == ["evicted", "drained"], every=1), f"{states()}")
+    expect(lab.member("storage-3")["state"] == "evicted", "it is called drained")
+
+
+def test_a_job_ends_beside_a_drained_node_that_cannot_erase(lab: Lab) -> None:
+    drain_a_node_that_cannot_erase(lab)
 
     lab.begin_job("acme")
 

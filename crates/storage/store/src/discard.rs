@@ -81,8 +81,13 @@ impl Store {
         let is_empty_and_open = |s: &SegmentInfo| s.phase == Phase::Open && s.live_copies == 0;
         let open = self.segment_infos().into_iter().filter(is_empty_and_open);
         open.for_each(|segment| self.seal(segment.name.key));
-        self.unlink_empty_segments().await?;
-        Ok(self.walk().await?.is_empty())
+        let erase = async {
+            self.unlink_empty_segments().await?;
+            Ok(self.walk().await?.is_empty())
+        };
+        let outcome = erase.await;
+        self.0.health.note_erasure(outcome.as_ref().err());
+        outcome
     }
 
     /// Removes every segment for good. For an evicted node, which takes no more records.

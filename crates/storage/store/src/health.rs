@@ -4,6 +4,7 @@ use std::io;
 
 use keyfall_disk::{Access, BLOCK_BYTES, Disk};
 use keyfall_proto::standing::Work;
+use keyfall_proto::view::Membership;
 use parking_lot::Mutex;
 
 use crate::format::window::aligned_bytes;
@@ -20,6 +21,8 @@ struct Failures {
     append: Option<String>,
     /// It may have been one block's, so it only calls for a probe.
     other: bool,
+    /// Of a leaving node's latest try, however many reports have passed.
+    erasure: Option<String>,
 }
 
 impl Health {
@@ -27,6 +30,10 @@ impl Health {
         if error.kind() != io::ErrorKind::StorageFull {
             self.0.lock().append = Some(format!("{file_name}: {error}"));
         }
+    }
+
+    pub fn note_erasure(&self, error: Option<&io::Error>) {
+        self.0.lock().erasure = error.map(ToString::to_string);
     }
 
     pub fn note_failure(&self) {
@@ -48,14 +55,21 @@ fn probe(disk: &dyn Disk) -> io::Result<()> {
 impl Shared {
     /// `free_bytes` are those for new records. Blocks.
     pub fn report_health(&self, free_bytes: u64) {
-        let Failures { append, other } = std::mem::take(&mut *self.health.0.lock());
+        let me = self.member.view().nodes.get(&self.member.me()).map(|me| me.membership);
+        let (append, other, erasure) = {
+            let mut failures = self.health.0.lock();
+            failures.erasure.take_if(|_| me != Some(Membership::Leaving));
+            (failures.append.take(), std::mem::take(&mut failures.other), failures.erasure.clone())
+        };
         let folder = self.disk.path().display();
         let failure = append.or_else(|| {
             let error = other.then(|| probe(&*self.disk).err())??;
             (error.kind() != io::ErrorKind::StorageFull).then(|| format!("{PROBE}: {error}"))
         });
         self.health.0.lock().other |= failure.is_some();
-        self.member.report_trouble(Work::Store, failure.map(|cause| format!("{folder}/{cause}")));
+        let failure = failure.map(|cause| format!("{folder}/{cause}"));
+        let erasure = erasure.map(|cause| format!("cannot erase the files in {folder}: {cause}"));
+        self.member.report_trouble(Work::Store, failure.or(erasure));
         let is_full = free_bytes < self.space.segment_bytes() / 64;
         let lack = match self.space.lacks_inodes() {
             true => Some(format!("{folder} has run out of inodes")),

@@ -51,9 +51,12 @@ impl Reporter {
         for blocker in counted().flat_map(|it| &it.blockers) {
             blockers.extend((!blockers.contains(blocker)).then(|| blocker.clone()));
         }
+        // Only a node whose disks are all erased may be called drained.
+        let has_unerased = disks.iter().any(|it| self.state.nodes[&it.id].unerased_since.is_some());
+        let shown = state.filter(|state| *state != NodeState::Drained || !has_unerased);
         NodeInfo {
             name: self.state.view.nodes[&disks[0].id].node_name().into(),
-            state: state.unwrap_or(NodeState::Evicted),
+            state: shown.unwrap_or(NodeState::Evicted),
             up: counted().any(|it| it.up),
             settled: counted().all(|it| it.settled),
             silent_s: counted().map(|it| it.silent_s).min().unwrap_or(0),
