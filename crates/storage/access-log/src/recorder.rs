@@ -149,17 +149,13 @@ impl Recorder {
 
     pub(crate) async fn keep_flushing(self: Arc<Self>) {
         loop {
-            self.cut_and_send(false, false).await;
+            self.flush(false).await;
             _ = timeout(FLUSH_EVERY, self.is_much_pending.notified()).await;
         }
     }
 
     /// Returns how far the stream goes, whether or not any node has stored that.
     pub(crate) async fn flush(&self, ends_stream: bool) -> Option<Extent> {
-        self.cut_and_send(true, ends_stream).await
-    }
-
-    async fn cut_and_send(&self, is_wanted: bool, ends_stream: bool) -> Option<Extent> {
         let mut stream = self.stream.lock().await;
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
@@ -177,7 +173,8 @@ impl Recorder {
         }
         let is_due = segment.extent.batches == 0 || segment.extended.elapsed() >= HEARTBEAT;
         let first_batch = segment.extent.batches;
-        if pending.records > 0 || is_wanted || is_due {
+        // A batch for each reader would cost three syncs, and slow every later reader.
+        if pending.records > 0 || ends_stream || is_due {
             segment.extend(&pending, now);
             // A request that still runs may yet be answered.
             segment.extent.is_last = ends_stream && is_idle && pending.overflowed_at.is_none();

@@ -247,3 +247,11 @@ async fn nothing_is_stored_before_the_format_allows_it() {
     assert_eq!(rig.record_and_flush(ACME, "late").await.id.number, 1, "that shows the gap");
     assert_eq!(rig.keys(GATEWAY, ACME).await, ["late"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_add_nothing_to_the_log_of_an_idle_gateway() {
+    let rig = Rig::new().await;
+    let extent = rig.record_and_flush(ACME, "only").await;
+    assert_eq!(rig.reader.call(GATEWAY, FlushAccessLog, LONG).await.unwrap(), Some(extent));
+    assert_eq!(rig.extents(GATEWAY).await, [extent]);
+}
