@@ -156,18 +156,21 @@ fn no_node_falls_sick_while_all_stall_or_a_whole_zone_does() {
 }
 
 #[test]
-fn a_job_ends_beside_a_dead_disk_and_a_node_of_several_that_is_cut_from_some() {
-    simulate(async {
-        let scene = Scene::shaped(Shape { disks: 3, ..Shape::of(4) }).await;
-        for key in 0..100 {
-            scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
-        }
-        let nodes = scene.cluster.gateways();
-        scene.cluster.node(nodes[0].id.with_disk(1)).crash(&scene.cluster, Crash::Kill);
-        let _affliction = afflict(&scene, &nodes[3], Defect::CutFromSome);
-        scene.reprotect().await;
-        assert!(until(LONG * 5, || scene.is_destroyed()).await, "{:?}", problems(&scene).await);
-    });
+fn a_job_ends_beside_a_dead_disk_and_a_node_of_several_that_half_works() {
+    for defect in <Defect as clap::ValueEnum>::value_variants() {
+        simulate(async {
+            let scene = Scene::shaped(Shape { disks: 3, ..Shape::of(4) }).await;
+            for key in 0..100 {
+                scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
+            }
+            let nodes = scene.cluster.gateways();
+            scene.cluster.node(nodes[0].id.with_disk(1)).crash(&scene.cluster, Crash::Kill);
+            let _affliction = afflict(&scene, &nodes[3], *defect);
+            scene.reprotect().await;
+            let has_ended = until(LONG * 5, || scene.is_destroyed()).await;
+            assert!(has_ended, "{defect:?}: {:?}", problems(&scene).await);
+        });
+    }
 }
 
 #[test]
