@@ -1,0 +1,82 @@
+# Checks before release 0.2
+
+Model-run, with optimised builds without LTO. Other work kept the 32 cores at a load average of 100 to 800, so a rerun "alone" only had no other script beside it.
+No check showed lost data or a wrong answer. Two bugs stop service: [one is fixed](bugs/restarted-voter-forgets-abandonment.md), and [one is open](bugs/three-evictions-accepted-while-ranges-move.md).
+
+## External scripts
+
+| Folder | Build | Held at the first try |
+|---|---|---|
+| Earlier bugs | One from just before 59aa2105. The rewritten scripts ran on 59aa2105 | 145 of 145 |
+| The bugs of 8b37ca8 | 59aa2105 | 26 of 33 |
+| Earlier bugs | 3c843779 | 139 of 145 |
+| The bugs of 8b37ca8 | 3c843779 | 27 of 33 |
+
+| Script | On 59aa2105; then alone | On 3c843779; then alone |
+|---|---|---|
+| `store-evicting_three_refuses_reads` | Held | **Every read failed**, which is the open bug; held |
+| `large-noisy_tenant`, limit 50 ms | 1,442 ms; **164 ms** | 3,998 ms; **868 ms** |
+| `large-zones_10_ms_apart`, limit 50 ms | 68 ms; **55 ms** | 221 ms; **78 ms** |
+| `large-limping_node_keeps_leading` | "The machine is too busy"; **the same** | The same; **the same** |
+| `large-hard_disks`, limit 25 MB/s | 21.1; 27.2 | 13.3; 26.3 |
+| `large-hung_catalog_volume` | 60 of 14,115 requests failed; none | 6,513 of 14,050; none |
+| `clients-emptied_prefix_lists_slowly` | 30.6 ms against 6.4; 3.5 against 3.1 | Held |
+| `assume-tls12_download_is_cut` | Out of time; held | Out of time, and not run again |
+| `catalog-full_voter_never_gets_deletes`, `keys-audit_of_wrong_namesake`, `known-refused_deletion_deletes`, `operator-resume_admits_old_release`, `stress-mass_start_never_gets_view` | Held | Not set up in time; held |
+
+On 3c843779, the reruns of the four scripts from `large-noisy_tenant` on ran side by side. Three of them never held, and need an idle machine.
+
+Eight scripts were rewritten, and one added. No expectation or limit changed.
+
+| Script | Change |
+|---|---|
+| `known-certificate_says_names_sealed`, `leads-delete_without_lease_ends_old_retention`, `operator-restore_after_old_release_reuses_version`, `power-cut_leaves_clear_catalog_for_good` | They run `keyfall migrate` on the data of 021fbf0 |
+| `operator-eviction_hangs_during_upgrade`, `operator-upgrade_with_a_voter_down_stops_cluster`, `operator-resume_admits_old_release` | They upgrade node by node from 8b37ca8 |
+| `operator-resume_admits_unmigrated_release`, new | The evicted node stays on 021fbf0 while the members migrate |
+| `known-two_short_rollbacks` | It reads `superblock` in place of `member` |
+
+## The fault run
+
+On 59aa2105, at 600 requests a second, each round with a fresh seed. **16 of 18 passed.** The other two failed on checks that were wrong.
+
+| Run | Seed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|
+| `--disks 3` | 124814 | 13 | 7 | 115,646 |
+| `--nodes 9 --zones 3` | 850264 | 8 | 8 | 115,757 |
+| Every family | 630115 | 11 | 12 | 144,590 |
+| `--backups` | 636986 | 13 | 14 | 179,216 |
+| `--upgrade`: **failed** | 776283 | 38 | 29 | 362,411 |
+| `--families failures` | 885665 | 23 | 17 | 153,997 |
+| `--families slips` | 962614 | 18 | 16 | 150,549 |
+| `--families sickness` | 709460 | 6 | 17 | 158,782 |
+| `--families outages --nodes 9 --zones 3` | 720126 | 5 | 11 | 154,785 |
+| `--single` | 352137 | 32 | 14 | 154,284 |
+| `--large-objects --reprotect-all` | 725871 | 4 | 5 | 174,034 |
+| `--disks 2 --nodes 9 --zones 3 --backups` | 407554 | 7 | 8 | 191,420 |
+| `--nodes 7 --faults stale-trio,stale-pair,one-way,partition --hot-range`: **failed** | 535248 | 39 | 15 | 181,326 |
+| `--disks 3 --overlap minority --families failures --key-learners 2 --key-nodes 5` | 770204 | 50 | 10 | 135,508 |
+| `--overlap minority --families failures` | 753490 | 36 | 13 | 147,263 |
+| `--disks 2 --families slips --backups` | 927986 | 8 | 12 | 166,145 |
+| `--disks 3 --families sickness,outages` | 324534 | 6 | 14 | 162,221 |
+| `--disks 2 --faults stop,reboot,drain,evict,grow,silence,power-cut,kill-beside-dead,replace` | 848364 | 34 | 10 | 139,868 |
+
+- **Seed 776283, `BadEvidence`.** The check wanted every job's list of exposed objects, but 8b37ca8 keeps only a tenant's newest. A list may now be missing only if the tenant's next job began before the format rose. The seed then passed, with one minute of faults after the upgrade in place of three.
+- **Seed 535248, `BadAccessLog`.** One DELETE without an answer seemed never to have been sent. The check let a record with no operation take any request for its name, though another record needed that one. Records with an operation now choose first. This cause was found by reading, and the round was not run again.
+
+On 3c843779, `--upgrade` passed with seed 656133, and `--disks 3 --families slips,failures` with seed 636408.
+
+## The simulation
+
+A seed takes about four seconds of a core, so 20,000 need 23 core-hours. Seeds 12,000,000 to 12,008,499 ran on 59aa2105. **Ten of the 8,500 failed.**
+
+| Seeds | What happened | What was done |
+|---|---|---|
+| 12002080, 12005444 | Control never got a leader after an abandonment | [Fixed](bugs/restarted-voter-forgets-abandonment.md) |
+| 12001276, 12003335, 12004948, 12006059; and 12005353, 12005494, 12006589 | A job never ended beside a bad link of one disk alone. That cannot happen, since a node's disks share its connections. The last three were judged only by their cluster and defect | Bad links now affect whole nodes. `a_job_ends_beside_a_dead_disk_and_a_node_of_several_that_half_works` runs each defect |
+| 12001601 | A "sound" node was marked as sick. It had lagged for 33 s, and got the mark before the check began | The check first demands that every mark clears |
+
+Seeds 12,900,000 to 12,900,399 passed with those changes. The failed seeds were not run again, since a change of the code changes what they draw.
+
+Two of the 64 seeds in the tests failed after later changes. Seed 45 was another bad link of one disk.
+Seed 0 said that a repair of the audit had dropped four entries, but all four key nodes had all of them. The only voter that the repair had checked was evicted meanwhile, so the check looked on no disk.
+It now looks for such a voter's entries on those that remain.
