@@ -33,3 +33,27 @@ The two rows with low rates had a phase between jobs, and show nothing. Transfer
 In that slow state a copy's sync took 6 ms, not 3.4. The hosts probably cap the disks. Pacing overlooks waits that short, and staying just under such a cap was not tried.
 
 The gap to 8b37ca8 [lay elsewhere](writes-beside-a-job.md).
+
+On those twenty machines, 8b37ca8's first job took 51 s, against 56 s for the trial build with its switches changing. A plain copy of the segments, with no load, ran at 327 to 819 MB/s.
+
+## Question 2: the goal is missed, with no gain during a job
+
+[The manual](../docs/performance.md#150-aged-machines) has the table. The build was 147944e1 with trial switches that were all off. The set had just run [300 million chunks](three-hundred-million.md).
+Three machines were marked as limping after the first job, and the worst host took 2.4 of a machine's four cores.
+
+| Seconds into the first job | Median node's sweep, MB/s | Mean of moves, MB/s a node | Most left on a node at the end |
+|---|---|---|---|
+| 5 to 15 | 704 | 0 | 12.8 GB |
+| 15 to 25 | 383 | 23 | 8.9 GB |
+| 25 to 35 | 0 | 37 | 1.9 GB |
+| 35 to 45 | 0 | 6 | 0 |
+
+- Half the nodes had finished within 25 s, and the rest of the time went to the stragglers. At least one swept nothing from second 5 to 15, for a reason that was not found. 8b37ca8's slowest node averaged 181 MB/s.
+- **The prediction for [patient relief](writes-beside-a-job.md) was only partly right.** It was moves under 10 MB/s a node, and writes 4 to 5 ms quicker. The gap to 8b37ca8's median write fell from 6 ms to 3, on another set. Relief has still shortened no job on machines.
+- The new read is quicker with no job: 12 ms against 18 at the median, and 56 against 72 at p99. A node then used 0.90 cores against 0.83.
+- The plain copy was `dd` with direct transfers of 4 MiB, four files at once, on all machines together. Three of 149 were under the 444 MB/s that 30 minutes need.
+- In the second and third runs, about five machines began their load 12 s late. The second job outlasted the others' load by 2 s.
+- One machine was lost as 8b37ca8's preload ended. It was evicted and rebuilt before that run.
+
+**One run was wasted.** A machine was lost as the cluster was founded, which [stopped some ranges](bugs/node-lost-at-the-founding.md). Half the preloads failed, and I had already queued the load, whose reads of unwritten objects then counted as wrong.
+That cost about 180 core-hours, and left too few for another try at 995 machines.

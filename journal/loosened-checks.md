@@ -71,3 +71,14 @@ Relief now [waits 15 s and must halve a node's time](writes-beside-a-job.md), so
 |---|---|
 | Four of one straggler, in control's `finish_line.rs` | It is behind for 20 s and has 60 s of work left. Those were 4 and 30 |
 | Two in the simulation's `relief.rs` | They store 240 objects, not 60. With 60 no move began |
+
+## Before release 0.2
+
+An independent reading found these four less strict than what they replaced.
+
+| Commit | Check | Now |
+|---|---|---|
+| 3f7a04c4 | An evicted voter's audit entries could be on any voter | Tightened as the reading proposed: only if no checked voter remains |
+| 1070efa9 | The fixtures' certificates and audit entries may gain fields at any depth, not only at the top | Left. Old values and the lengths of lists are still compared |
+| b90c2524 | The simulation waits for old marks of limping to clear before a job beside a defect, so a healed node may turn sick unjudged meanwhile | Left. It newly demands that the marks clear |
+| c0e87c19 | The test of long stalls no longer has a pause that still lasts | Left |

@@ -262,14 +262,14 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
             let is_checked = |id: &NodeId| report.checked.contains(&cluster.node(*id).name());
             // One that is down, frozen or cut off throughout is no source, and makes up for nothing.
             let took_part = |id| cluster.moments.has_answered_since(id, "audit.check", began);
-            let sources = voters().into_iter().filter(|id| is_checked(id) || took_part(*id));
-            let (on_sources, on_voters) =
-                (cluster.notes.on(cluster, sources), cluster.notes.on(cluster, voters()));
-            for (id, had) in before.iter().filter(|(id, _)| is_checked(id)) {
-                // One that has been evicted since has left its entries to all the others.
-                let dropped = had - if voters().contains(id) { &on_sources } else { &on_voters };
-                assert!(dropped.is_empty(), "a repair of the audit dropped {dropped:?}");
-            }
+            // If all that were checked have been evicted since, they left their entries to the others.
+            let are_all_evicted = !voters().iter().any(is_checked);
+            let is_source = |id: &NodeId| are_all_evicted || is_checked(id) || took_part(*id);
+            let sources = voters().into_iter().filter(is_source);
+            let checked = before.iter().filter(|(id, _)| is_checked(id));
+            let had: BTreeSet<_> = checked.flat_map(|(_, notes)| notes.clone()).collect();
+            let dropped = &had - &cluster.notes.on(cluster, sources);
+            assert!(dropped.is_empty(), "a repair of the audit dropped {dropped:?}");
             if report.unreachable.is_empty() {
                 return Some(());
             }
