@@ -230,6 +230,9 @@ impl Disk for RealDisk {
         };
         let counted = Counted::on_disk(self.pools.disk);
         threads.handle().spawn_blocking(move || {
+            if matches!(queue, Queue::Background) {
+                keyfall_types::switches::set_idle(keyfall_types::switches::on('i'));
+            }
             job();
             drop(counted);
         });

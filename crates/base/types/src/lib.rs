@@ -15,3 +15,4 @@ pub use group_id::GroupId;
 pub use ids::*;
 pub use sizes::{encoded_bytes, until_bytes};
 pub use time::Timestamp;
+pub mod switches;

@@ -34,7 +34,10 @@ impl Replica {
             self.term_as_leader()?;
             return Err(RaftError::Busy);
         }
-        Ok(self.write(self.raft.client_write(Command(command))).await?.data)
+        let began = std::time::Instant::now();
+        let data = self.write(self.raft.client_write(Command(command))).await?.data;
+        keyfall_types::switches::record("commit at leader", began.elapsed());
+        Ok(data)
     }
 
     async fn write<T>(

@@ -99,7 +99,10 @@ impl Shared {
                 Err(RpcError::Timeout | RpcError::Broken | RpcError::Unreachable(_)) => {
                     (peer, None)
                 }
-                _ => (peer, Some(began.elapsed())),
+                _ => {
+                    keyfall_types::switches::record("probe", began.elapsed());
+                    (peer, Some(began.elapsed()))
+                }
             }
         });
         join_all(probes).await.into_iter().collect()
