@@ -7,7 +7,7 @@
 
 ## Question 1: no switch lessened it
 
-Twenty storage machines ran the trial build c291e94d under the reference load, with no allowance and no relief. Each switch was on for two phases of 7 s. The hosts drifted by more than any switch gained, so each row also has the time of an empty round trip. Pairs are p50 and p99, in ms.
+Twenty storage machines ran the trial build of 59aa2105 with the switches of 3764cd7a, under the reference load, with no allowance and no relief. Each switch was on for two phases of 7 s. The hosts drifted by more than any switch gained, so each row also has the time of an empty round trip. Pairs are p50 and p99, in ms.
 
 | No job | Round trip | Commit | Raft calls a second |
 |---|---|---|---|

@@ -230,9 +230,6 @@ impl Disk for RealDisk {
         };
         let counted = Counted::on_disk(self.pools.disk);
         threads.handle().spawn_blocking(move || {
-            if matches!(queue, Queue::Background) {
-                keyfall_types::switches::set_idle(keyfall_types::switches::on('i'));
-            }
             job();
             drop(counted);
         });

@@ -42,8 +42,6 @@ impl Stages {
     }
 
     pub fn register(&self, registry: &mut Registry) {
-        let stages = self.clone();
-        keyfall_types::switches::record_with(Box::new(move |stage, took| stages.record(stage, took)));
         let Self { seconds, hedges } = self.clone();
         registry.register("stage_seconds", "Time that a stage of a request took", seconds);
         registry.register("stage_hedges", "Calls made because an earlier one was slow", hedges);

@@ -172,11 +172,6 @@ impl Pace {
 
     /// Or the nodes of a machine would all begin a job with the large ones of a quiet hour.
     fn largest_transfer_bytes(&self) -> f64 {
-        for (letter, bytes) in [('d', 393_216.0), ('a', 1_048_576.0)] {
-            if self.has_clients() && keyfall_types::switches::on(letter) {
-                return bytes;
-            }
-        }
         let is_crowded = self.shares_machine && self.has_clients();
         *if is_crowded { BYTES_AT_ONCE.start() } else { BYTES_AT_ONCE.end() }
     }

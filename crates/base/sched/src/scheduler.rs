@@ -158,7 +158,7 @@ impl Scheduler {
 
     pub fn set_position(&self, is_behind: bool, shares_machine: bool) {
         let pace = &mut self.0.state.lock().pace;
-        (pace.is_behind, pace.shares_machine) = (is_behind, shares_machine && !keyfall_types::switches::on('z'));
+        (pace.is_behind, pace.shares_machine) = (is_behind, shares_machine);
     }
 
     /// Of all the class's turns so far.

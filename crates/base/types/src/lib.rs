@@ -15,4 +15,3 @@ pub use group_id::GroupId;
 pub use ids::*;
 pub use sizes::{encoded_bytes, until_bytes};
 pub use time::Timestamp;
-pub mod switches;

@@ -299,9 +299,6 @@ impl Transfer {
         for (at, (copy, found)) in self.block.copies.clone().zip(fetched) {
             let place = Place { offset: end as u32, ..first };
             let new = end - base..end - base + copy.entry.bytes();
-            if end >> 17 != (end + new.len()) >> 17 && keyfall_types::switches::on('y') {
-                std::thread::yield_now();
-            }
             end += new.len();
             let found = found.filter(|(head, old)| head.record_len() == old.len());
             let written = found.ok_or(Flaw::OldRecord).and_then(|(head, old)| {

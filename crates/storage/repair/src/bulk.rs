@@ -61,7 +61,7 @@ impl<'a> BulkCopy<'a> {
     fn claim_batch(&self, copies: &mut impl Iterator<Item = LocatedCopy>) -> Option<Vec<Content>> {
         let (mut batch, mut batch_bytes, mut in_flight) = (Vec::new(), 0, self.in_flight.lock());
         while batch.len() < CHUNKS_PER_FETCH
-            && batch_bytes < BYTES_PER_FETCH / if keyfall_types::switches::on('m') { 16 } else { 1 }
+            && batch_bytes < BYTES_PER_FETCH
             && let Some(LocatedCopy { content, bytes, .. }) = copies.next()
         {
             if !self.repair.store.has(self.group, content.chunk) && in_flight.insert(content.chunk)

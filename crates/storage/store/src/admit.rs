@@ -41,7 +41,6 @@ impl Store {
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
             self.0.scheduler.record_request(began.elapsed());
-            keyfall_types::switches::record("copy sync", began.elapsed());
         }
         outcome
     }

@@ -35,7 +35,6 @@ pub(super) struct Socket {
     consumed: usize,
     expects_more: bool,
     write_blocked: bool,
-    is_unpaced: bool,
     pulse: Pulse,
 }
 
@@ -48,7 +47,6 @@ impl Socket {
             consumed: 0,
             expects_more: false,
             write_blocked: false,
-            is_unpaced: false,
             pulse,
         })
     }
@@ -111,13 +109,6 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         data: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if self.is_unpaced != keyfall_types::switches::on('e') {
-            self.is_unpaced ^= true;
-            _ = rustix::net::sockopt::set_tcp_congestion(&self.tcp, if self.is_unpaced { "reno" } else { "bbr" });
-        }
-        if keyfall_types::switches::on('q') {
-            _ = rustix::net::sockopt::set_tcp_quickack(&self.tcp, false);
-        }
         let written = Pin::new(&mut self.tcp).poll_write_vectored(cx, data);
         // A full socket drains only if the peer acknowledges, so a slow link is not taken for dead.
         if self.write_blocked && written.is_ready() {

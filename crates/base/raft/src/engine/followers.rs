@@ -124,7 +124,7 @@ impl Followers {
     /// A spare follower gets one append in each such time.
     pub fn spare_turn(&self) -> Duration {
         let do_spares_rest = self.prompt_commits.load(Relaxed) == PROMPT_COMMITS_TO_REST;
-        if do_spares_rest || keyfall_types::switches::on('o') { RESTING_TURN } else { SPARE_TURN }
+        if do_spares_rest { RESTING_TURN } else { SPARE_TURN }
     }
 
     /// Waits for a commit, and ends the spares' rest as soon as it is slow. The cause may be a
@@ -177,7 +177,7 @@ pub struct Turns {
 
 impl Turns {
     pub async fn next(&mut self, latest: Instant) {
-        if !keyfall_types::switches::on('u') && Instant::now() < latest && self.spares.borrow().contains(&self.follower) {
+        if Instant::now() < latest && self.spares.borrow().contains(&self.follower) {
             tokio::select! {
                 biased;
                 _ = self.spares.changed() => {}

@@ -91,10 +91,7 @@ impl Client {
         // A follower that is behind, or has no space, answers heartbeats promptly too.
         let is_appended = |answer: &Rpc<Reply>| matches!(answer, Ok(Reply::Appended(_)));
         let answer = if has_entries {
-            let began = Instant::now();
-            let answer = followers.watch(self.to, call, is_appended).await;
-            keyfall_types::switches::record("append call", began.elapsed());
-            answer
+            followers.watch(self.to, call, is_appended).await
         } else {
             call.await
         };

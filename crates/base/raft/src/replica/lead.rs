@@ -34,10 +34,7 @@ impl Replica {
             self.term_as_leader()?;
             return Err(RaftError::Busy);
         }
-        let began = std::time::Instant::now();
-        let data = self.write(self.raft.client_write(Command(command))).await?.data;
-        keyfall_types::switches::record("commit at leader", began.elapsed());
-        Ok(data)
+        Ok(self.write(self.raft.client_write(Command(command))).await?.data)
     }
 
     async fn write<T>(

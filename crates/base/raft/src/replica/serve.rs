@@ -89,12 +89,7 @@ impl Replica {
     ) -> Answer {
         match message {
             Message::Append { request, pipelined, is_lazy } => {
-                let (began, has_entries) = (std::time::Instant::now(), !request.entries.is_empty());
-                let answer = self.append(from, request, pipelined, is_lazy).await;
-                if has_entries {
-                    keyfall_types::switches::record("append at follower", began.elapsed());
-                }
-                answer
+                self.append(from, request, pipelined, is_lazy).await
             }
             Message::PreVote(request) => self.answer_pre_vote(from, request).await,
             Message::Vote(request) => self.answer_vote(request).await,

@@ -146,10 +146,8 @@ impl Files {
             let in_runway = tail.runway_end.saturating_sub(end) as usize;
             frame.resize(frame.len() + ZEROED_AHEAD_BYTES.min(in_runway), 0);
         }
-        let began = std::time::Instant::now();
         self.disk.write_essential(|| tail.file.write_at(&frame, tail.bytes))?;
         tail.file.sync()?;
-        keyfall_types::switches::record("log sync", began.elapsed());
         tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
         tail.digest.update(&frame[..(end - tail.bytes) as usize]);
         tail.bytes = end;

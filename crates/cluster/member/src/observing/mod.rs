@@ -99,10 +99,7 @@ impl Shared {
                 Err(RpcError::Timeout | RpcError::Broken | RpcError::Unreachable(_)) => {
                     (peer, None)
                 }
-                _ => {
-                    keyfall_types::switches::record("probe", began.elapsed());
-                    (peer, Some(began.elapsed()))
-                }
+                _ => (peer, Some(began.elapsed())),
             }
         });
         join_all(probes).await.into_iter().collect()
