@@ -67,7 +67,7 @@ On 3c843779, `--upgrade` passed with seed 656133, and `--disks 3 --families slip
 
 ## The simulation
 
-A seed takes about four seconds of a core, so 20,000 need 23 core-hours. Seeds 12,000,000 to 12,008,499 ran on 59aa2105. **Ten of the 8,500 failed.**
+A seed takes about four seconds of a core, so 20,000 need 23 core-hours. Seeds 12,000,000 to 12,010,499 ran on 59aa2105. **Ten of the 10,500 failed.**
 
 | Seeds | What happened | What was done |
 |---|---|---|
@@ -80,3 +80,34 @@ Seeds 12,900,000 to 12,900,399 passed with those changes. The failed seeds were 
 Two of the 64 seeds in the tests failed after later changes. Seed 45 was another bad link of one disk.
 Seed 0 said that a repair of the audit had dropped four entries, but all four key nodes had all of them. The only voter that the repair had checked was evicted meanwhile, so the check looked on no disk.
 It now looks for such a voter's entries on those that remain.
+
+## On the final code
+
+The product is that of fb3db349, and the tools are those of 4387cbbb. The load average was 300 to 500.
+
+Of the scripts for earlier bugs, all 145 held. Of those for the bugs of 8b37ca8, 28 of 33 held. The rest missed limits of time:
+
+| Script | First run | Alone, on the same busy machine |
+|---|---|---|
+| `large-hard_disks` | 16.0 MB/s | 28.0, which holds |
+| `large-noisy_tenant` | 2,294 ms | **1,343 ms** |
+| `large-zones_10_ms_apart` | 209 ms | **70 ms** |
+| `large-limping_node_keeps_leading` | "The machine is too busy" | **The same** |
+| `assume-tls12_download_is_cut` | Out of time | Stopped early, to free the machine |
+
+**Nine of ten rounds of the fault run passed.** In the other, one revocation took 6.28 s, against a limit of 6.
+
+| Run | Seed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|
+| Every family | 991340 | 14 | 17 | 157,492 |
+| `--disks 3` | 823401 | 9 | 13 | 144,958 |
+| `--nodes 9 --zones 3` | 858327 | 14 | 16 | 174,581 |
+| `--backups` | 18491 | 12 | 16 | 173,526 |
+| `--families slips` | 381108 | 17 | 17 | 114,078 |
+| `--families sickness` | 904110 | 7 | 18 | 155,111 |
+| `--families failures` | 268570 | 26 | 20 | 139,558 |
+| `--upgrade` | 114279 | 48 | 43 | 360,718 |
+| `--families outages --nodes 9 --zones 3` | 833800 | 4 | 10 | 140,489 |
+| `--single`: **failed** | 568088 | 42 | 25 | 161,739 |
+
+The simulation's seeds 12,010,500 to 12,011,999 all passed.
