@@ -43,21 +43,15 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     take_space(lab, "storage-1")
     time.sleep(3)
     lab.order("sweep", "limit", "acme", "500kB")
+    lab.begin_job("acme")
 
-    def is_half_written(version: int) -> bool:
+    def is_half_written() -> bool:
         """The outputs are one file or many parts, and a segment has 4 MiB."""
-        outputs = lab.data("storage-1").glob(f"segments/*-v{version}-*.seg")
+        outputs = lab.data("storage-1").glob("segments/*-v2-*.seg")
         written = sum(len(path.read_bytes().rstrip(b"\0")) for path in outputs)
         return 0.42 < written / (4 * MIB) % 1 < 0.56
 
-    def catches_a_job(version: int) -> bool:
-        lab.begin_job("acme")
-        is_caught = bool(within(40, lambda: is_half_written(version), every=0.05))
-        require(is_caught or lab.is_done("acme"), "the job neither wrote half an output nor ended")
-        return is_caught
-
-    # A job may pass that point between two looks, so a later one may have to serve.
-    require(any(map(catches_a_job, (2, 3, 4))), "no output was seen half written")
+    require(within(40, is_half_written, every=0.05), "no output was seen half written")
     if interruption == "crash":
         lab.kill("storage-1")
         lab.start("storage-1")
