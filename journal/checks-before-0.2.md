@@ -95,6 +95,8 @@ Of the scripts for earlier bugs, all 145 held. Of those for the bugs of 8b37ca8,
 | `large-limping_node_keeps_leading` | "The machine is too busy" | **The same** |
 | `assume-tls12_download_is_cut` | Out of time | Stopped early, to free the machine |
 
+Once the load average had fallen to about 15, the other three `large-` scripts ran once more, and held. The quiet tenant's p99 was 37 ms. With zones 10 ms apart, p99 during the job was 27 ms for reads and 45 for writes. Beside the limping node, p99 stayed at 5 ms.
+
 **Nine of ten rounds of the fault run passed.** In the other, one revocation took 6.28 s, against a limit of 6.
 
 | Run | Seed | Faults | Jobs | Checked operations |
@@ -110,4 +112,13 @@ Of the scripts for earlier bugs, all 145 held. Of those for the bugs of 8b37ca8,
 | `--families outages --nodes 9 --zones 3` | 833800 | 4 | 10 | 140,489 |
 | `--single`: **failed** | 568088 | 42 | 25 | 161,739 |
 
-The simulation's seeds 12,010,500 to 12,011,999 all passed.
+The simulation's seeds 12,010,500 to 12,012,999 all passed. So 13,000 of the 20,000 that were wanted have run, and 2,500 of them on the final code.
+
+## The independent record
+
+A checker that shares no code with the product recorded clients' requests under up to six faults at once, and compared certificates with the disks. Its disks were in memory, so it did not cover lost unsynced writes. Nor did it cover clocks, backups, upgrades, access control or p99.
+
+| Build | Clusters of 45 nodes | Requests | Certificates | Found |
+|---|---|---|---|---|
+| 59aa2105 | 14 | About 475,000 | 263 | Two ways for a hung disk to stall a job in silence, and a `node resume` that skipped a disk. All are fixed. Four objects timed out in the read-back at a load of 600, and were never confirmed |
+| fb3db349 | 8 | 104,098 | 70 | Nothing. All 14,796 objects read back. The checker's test of itself crashed, so the run ended as undecided, and its other planted faults were tried by hand |

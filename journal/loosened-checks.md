@@ -82,3 +82,7 @@ An independent reading found these four less strict than what they replaced.
 | 1070efa9 | The fixtures' certificates and audit entries may gain fields at any depth, not only at the top | Left. Old values and the lengths of lists are still compared |
 | b90c2524 | The simulation waits for old marks of limping to clear before a job beside a defect, so a healed node may turn sick unjudged meanwhile | Left. It newly demands that the marks clear |
 | c0e87c19 | The test of long stalls no longer has a pause that still lasts | Left |
+
+A second reading found the first row still a little weaker than the old check: once every checked voter is evicted, an entry may survive only on a voter that was absent.
+
+`test_an_interrupted_sweep_ends_on_a_full_disk` once failed in its set-up on a very busy machine, as it never saw an output half written. Letting it try later jobs (8ffdd4d2) was judged weaker, and was taken back.
