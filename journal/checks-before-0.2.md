@@ -98,6 +98,7 @@ Of the scripts for earlier bugs, all 145 held. Of those for the bugs of 8b37ca8,
 Once the load average had fallen to about 15, the other three `large-` scripts ran once more, and held. The quiet tenant's p99 was 37 ms. With zones 10 ms apart, p99 during the job was 27 ms for reads and 45 for writes. Beside the limping node, p99 stayed at 5 ms.
 
 **Nine of ten rounds of the fault run passed.** In the other, one revocation took 6.28 s, against a limit of 6.
+Control's leader was killed twice during that revocation, and then a key voter was frozen. No client of a healthy node had an error. A second run of that seed passed, with at most 4.3 s, but its faults fell differently.
 
 | Run | Seed | Faults | Jobs | Checked operations |
 |---|---|---|---|---|
