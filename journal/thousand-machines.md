@@ -25,3 +25,7 @@ Half the reference load gives each machine what it would have among 995. The new
 **Wrong guess:** under the overload 2,523 groups showed as degraded and 700 moved, and I took that for sound nodes being called sick. None was. The groups had missed third copies, and the moves were relief of stragglers, which now waits out an overload.
 
 The run cost 177 core-hours.
+
+## The next try
+
+The question is the same, and it needs all 995 machines: only there does each of a thousand gateways meet the whole load on a young bucket. Thirty storage machines come first, to rehearse the script, since relays begin at 25.
