@@ -29,3 +29,6 @@ The run cost 177 core-hours.
 ## The next try
 
 The question is the same, and it needs all 995 machines: only there does each of a thousand gateways meet the whole load on a young bucket. Thirty storage machines come first, to rehearse the script, since relays begin at 25.
+
+A cluster of over 500 machines was refused again. A narrower question can be put to fewer: do 995 real *nodes*, with their chunks, keys, leases and handshakes, carry the whole load through the job and the kills?
+They need about 470 cores, so one machine cannot say. 199 machines of four cores, with five nodes of one thread on each, leave that some slack. 8b37ca8 runs on the same set, to show whether such a set can collapse at all.
