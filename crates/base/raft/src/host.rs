@@ -160,11 +160,18 @@ impl Host {
         let context = &self.0.context;
         let id = ReplicaId::founder(self.0.node, context.config.incarnation);
         let _only = self.lock(group).lock_owned().await;
+        // It still hears a majority, but counts itself. So a founder that never comes stops nobody.
+        let is_new = parent.is_none() && context.config.is_first_start;
+        let vouch_if_new = |replica: &Arc<Replica>| {
+            if is_new && replica.id == id {
+                context.wal.proof.change(|lineage| lineage.note_first_life(group));
+            }
+        };
         match self.replica(group) {
             Some(empty) if empty.is_empty() => {
                 empty.stop().await;
                 let (log, past) = (empty.log.clone(), Past::Unknown { contact: None });
-                let filled = self.restart(&empty, log, machine, past).await;
+                let filled = self.restart(&empty, log, machine, past).await.inspect(vouch_if_new);
                 return filled.map(|replica| Some(Group(replica))).map_err(self.fatal());
             }
             Some(existing) => return Ok(Some(Group(existing))),
@@ -189,6 +196,7 @@ impl Host {
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
         let applied = applied.unwrap_or_else(|| Applied::founded(&members));
         let replica = self.add(group, id, machine, applied, past).await.map_err(self.fatal())?;
+        vouch_if_new(&replica);
         if first_leader == id.node {
             replica.campaign_first();
         }

@@ -43,6 +43,11 @@ impl Lineage {
         }
     }
 
+    /// The replica has had no earlier life, so even an empty log has all that it has acknowledged.
+    pub fn note_first_life(&mut self, group: GroupKey) {
+        self.floors.entry(group).or_insert(None);
+    }
+
     /// A replica that had forgotten nothing keeps its earlier floor, so that another crash before it
     /// has caught up costs it nothing.
     pub fn note_recovery(

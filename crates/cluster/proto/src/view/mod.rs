@@ -30,6 +30,9 @@ use crate::settings::Settings;
 pub const COPIES: usize = 3;
 /// Copies that make a write durable.
 pub const MAJORITY: usize = COPIES / 2 + 1;
+/// Far more than go by, as nodes stop and start, without one that a disk stores. A control that may
+/// have forgotten anything skips at least so many.
+pub const UNSTORED_REVISIONS: u64 = 1 << 20;
 
 /// Cheap to clone, and `OrdMap::diff` finds what changed without walking what did not.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,14 +6,11 @@
 
 use keyfall_disk::Format;
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::view::{Deletion, NodeKind};
+use keyfall_proto::view::{Deletion, NodeKind, UNSTORED_REVISIONS};
 use keyfall_types::{FormatVersion, GroupEpoch, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, NodeRecord, State, invalid};
-
-/// Far more than go by, as nodes stop and start, without one that a disk stores.
-pub(super) const UNSTORED_REVISIONS: u64 = 1 << 20;
 
 /// Control's whole state. It has fingerprints, but no keys and no secrets.
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, UNSTORED_REVISIONS};
 use keyfall_raft::Absence;
 use keyfall_types::{NodeId, RangeId, Start};
 
@@ -17,6 +17,12 @@ pub fn absence(view: &ClusterView, node: NodeId) -> Absence {
     } else {
         Absence::Awaited
     }
+}
+
+/// A control that was restored, or may have lost the end of its log, could number two starts alike.
+/// Its revisions have then jumped.
+pub fn is_first_start(view: &ClusterView, start: Start) -> bool {
+    start == Start(1) && view.revision.0 < UNSTORED_REVISIONS
 }
 
 /// An evicted node has no replica that any range still counts, and one that has never started has none.

@@ -130,6 +130,7 @@ impl Ranges {
         config.memory = memory;
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
         config.clean_stop = member.stopped_cleanly();
+        config.is_first_start = absences::is_first_start(&member.view(), member.start());
         config.log_must_exist = !replicas.is_empty();
         config.log_key = Some(log_key::log_key(member.sealing_key().clone()));
         let spaces = space::Spaces::default();

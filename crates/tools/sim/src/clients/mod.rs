@@ -59,7 +59,8 @@ impl Clients {
     /// Creates each tenant's two buckets.
     pub async fn start(cluster: &Arc<Cluster>) -> Self {
         let clients = Self { cluster: cluster.clone() };
-        let node = &cluster.storage_nodes()[0].serving().expect("every node serves");
+        let node = cluster.gateways().iter().find_map(|node| node.serving());
+        let node = &node.expect("a new cluster serves");
         let creations = cluster.tenants().iter().flat_map(|tenant| {
             let [plain, locked] =
                 [PLAIN_BUCKET, LOCKED_BUCKET].map(|b| Request::new(Method::PUT, b, ""));

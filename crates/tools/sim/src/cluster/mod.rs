@@ -117,6 +117,13 @@ fn disks_of(node: u32, count: u8) -> impl Iterator<Item = NodeId> {
 impl Cluster {
     /// Returns once every node serves, and two tenants exist. Call it inside a story.
     pub async fn start(shape: Shape) -> Arc<Self> {
+        let cluster = Self::launch(shape);
+        cluster.finish_founding().await;
+        cluster
+    }
+
+    /// Starts every node's process, and waits for none.
+    pub fn launch(shape: Shape) -> Arc<Self> {
         let storage = (FIRST_STORAGE_NODE..).take(shape.storage_nodes as usize);
         let storage = storage.flat_map(|node| disks_of(node, shape.disks));
         let ids: Vec<_> = (1..=shape.key_nodes).map(NodeId).chain(storage).collect();
@@ -157,11 +164,17 @@ impl Cluster {
         let moments = cluster.moments.clone();
         cluster.network.watch(move |message| moments.note_message(message));
         ids.into_iter().for_each(|id| cluster.add(id));
-        let all_serve = || cluster.nodes().iter().all(|node| node.has_lease());
-        assert!(until(Duration::from_secs(10), all_serve).await, "the cluster does not start");
-        let tenants = operator::create_tenants(&cluster).await;
-        cluster.tenants.get_or_init(|| tenants);
         cluster
+    }
+
+    /// Returns once every node that runs serves, and two tenants exist.
+    pub async fn finish_founding(&self) {
+        let mut running = self.nodes();
+        running.retain(|node| node.process().is_some());
+        let all_serve = || running.iter().all(|node| node.has_lease());
+        assert!(until(Duration::from_secs(10), all_serve).await, "the cluster does not start");
+        let tenants = operator::create_tenants(self).await;
+        self.tenants.get_or_init(|| tenants);
     }
 
     fn add(self: &Arc<Self>, id: NodeId) {

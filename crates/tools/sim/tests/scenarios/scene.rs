@@ -82,7 +82,10 @@ impl Scene {
 
     pub async fn shaped(shape: Shape) -> Self {
         keyfall_sim::world::kill_all();
-        let cluster = Cluster::start(shape).await;
+        Self::on(Cluster::start(shape).await).await
+    }
+
+    pub async fn on(cluster: Arc<Cluster>) -> Self {
         TENANT.set(Some(cluster.tenants()[0].id));
         Self { clients: Clients::start(&cluster).await, nodes: cluster.storage_nodes(), cluster }
     }

@@ -45,6 +45,8 @@ enum Flaw {
     LeadersRemoveThemselves,
     SplitsAreSkippedEarly,
     EmptyChildrenStayEmpty,
+    FirstStartsAreDoubted,
+    UnusedLogsAreNew,
     NoProof,
     ProofIgnoresTheDisk,
     ProofCoversUnfinishedRecoveries,
@@ -522,6 +524,19 @@ fn rule_11_the_model_loses_nothing_and_always_commits_again() {
     assert_eq!(Vec::from_iter(failed.take(20)), []);
 }
 
+#[test]
+fn a_new_range_commits_beside_founders_that_never_answer() {
+    let verdicts = |flaw| {
+        let worlds = seeds(100).map(move |seed| World::new(seed, flaw));
+        worlds.filter(|it| !it.are_key_voters && it.policy == Policy::Await).map(|mut world| {
+            world.dead.extend(0..world.voters / 2);
+            world.finish(PARENT)
+        })
+    };
+    assert!(verdicts(None).all(|verdict| verdict.is_ok()));
+    assert!(verdicts(Some(Flaw::FirstStartsAreDoubted)).any(|verdict| verdict.is_err()));
+}
+
 /// Random events seldom line up this way, so these runs begin with it.
 fn run_beside_an_original(seed: u64, flaw: Option<Flaw>) -> Verdict {
     let mut world = World::new(seed, flaw);
@@ -579,6 +594,7 @@ the_model_finds! {
     a_split_must_not_be_skipped_before_its_child_commits: SplitsAreSkippedEarly,
     a_split_must_fill_an_empty_child: EmptyChildrenStayEmpty,
     a_leader_must_hand_over_before_it_leaves: LeadersRemoveThemselves,
+    a_log_that_looks_unused_must_recover: UnusedLogsAreNew,
     the_restart_proof_is_needed: NoProof,
     a_proof_must_be_compared_with_the_log: ProofIgnoresTheDisk,
     a_proof_must_keep_unfinished_recoveries: ProofCoversUnfinishedRecoveries,

@@ -11,13 +11,12 @@ use imbl::OrdMap;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::DiskMark;
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::{ClusterView, NodeKind, UNSTORED_REVISIONS};
 use keyfall_raft::is_gap_in_terms;
 use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::lost_views::Baseline;
-use crate::state::restore::UNSTORED_REVISIONS;
 use crate::state::{About, CLUSTER_ACTOR, State};
 
 /// No date gives a revision or an era as high. A node that claims one must not use the numbers up.

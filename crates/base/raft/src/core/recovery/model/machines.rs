@@ -104,6 +104,11 @@ impl World {
                 lineage.lock().start = *start;
             }
             lineage.lock().follow_with(*start);
+            let is_first = *start == Start(1) && !self.has(Flaw::FirstStartsAreDoubted);
+            let is_new = |it: &Stored| is_first || self.has(Flaw::UnusedLogsAreNew) && it.term == 0;
+            if self.stored(node, PARENT).is_some_and(is_new) {
+                lineage.lock().note_first_life(key(PARENT));
+            }
             Starts::numbered_by_control(me, self.control.clone())
         };
         for group in [PARENT, CHILD] {
