@@ -55,6 +55,11 @@ impl Group {
         self.0.status.borrow().clone()
     }
 
+    /// The latest in the log: one set, or two during a change. A commit takes a majority of each.
+    pub fn voter_sets(&self) -> Vec<BTreeSet<ReplicaId>> {
+        self.0.members().configs.clone()
+    }
+
     pub fn watch(&self) -> watch::Receiver<Status> {
         self.0.status.subscribe()
     }

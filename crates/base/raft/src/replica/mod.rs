@@ -229,7 +229,7 @@ impl Replica {
         self.log.read().vote
     }
 
-    fn members(&self) -> Arc<Members> {
+    pub fn members(&self) -> Arc<Members> {
         self.timers.lock().members.clone()
     }
 

@@ -1,6 +1,6 @@
 //! The cluster's members, and their recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_net::requests;
 use keyfall_types::NodeId;
@@ -112,6 +112,14 @@ pub struct SkipOwnRecovery {
     pub node: String,
 }
 
+/// From control to a storage node, before `node` is denied names as `denied` are. Replies with those
+/// of `denied` that would then leave one of its ranges no majority.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckEviction {
+    pub node: NodeId,
+    pub denied: BTreeSet<NodeId>,
+}
+
 /// From control to a node, whose waiting Raft replicas then vote at once. Replies with how many waited.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipRecovery {
@@ -123,5 +131,6 @@ requests! {
     ChangeNode => ControlResult<NodeInfo>, "operator.change-node", Background, [Key];
     OverrideRecovery => ControlResult<u32>, "operator.override-recovery", Background, [Key];
     SkipOwnRecovery => Result<u32, OverrideError>, "operator.skip-own-recovery", Consensus, [Key];
+    CheckEviction => BTreeSet<NodeId>, "catalog.check-eviction", Foreground, [Key];
     SkipRecovery => u32, "operator.skip-recovery", Background, [Key];
 }

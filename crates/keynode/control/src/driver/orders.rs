@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_net::Peer;
 use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
@@ -424,6 +425,20 @@ impl Service {
         Ok(unread.chain(report.problems.iter().map(damaged)).take(MAX_AUDIT_BLOCKERS).collect())
     }
 
+    /// The directory lags behind a change of voters, and does not show that the change needs two
+    /// majorities. So the replicas are asked too.
+    async fn range_blocker(&self, node: NodeId) -> Option<Blocker> {
+        let reporter = self.reporter();
+        if let Some(blocker) = reporter.would_stop_ranges(node) {
+            return Some(blocker);
+        }
+        let (question, asked) = reporter.eviction_check(node)?;
+        let ask = |id| self.net.call(id, question.clone(), reporter.state.longest_silence());
+        let answers = join_all(asked.into_iter().map(ask)).await.into_iter().flatten();
+        let earlier = answers.flatten().filter(|id| question.denied.contains(id)).collect();
+        reporter.ranges_need(node, &earlier)
+    }
+
     async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
@@ -440,7 +455,7 @@ impl Service {
             return Err(ControlError::NotLeader(None));
         }
         if change == NodeChange::Evict {
-            blockers.extend(self.reporter().would_stop_ranges(node));
+            blockers.extend(self.range_blocker(node).await);
         }
         let outcome = if !leaves || blockers.is_empty() && self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node: addressee, change }).await

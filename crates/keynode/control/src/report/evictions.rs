@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
-use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::operator::{Blocker, CheckEviction, quoted};
 use keyfall_types::{FormatVersion, NodeId};
 
 use super::Reporter;
@@ -80,7 +80,7 @@ impl Reporter {
     /// cannot even replace its voters, so it would stay down with every node up.
     pub fn would_stop_ranges(&self, node: NodeId) -> Option<Blocker> {
         let view = &self.state.view;
-        if view.condition(node).barred || self.seems_down(node) {
+        if !self.would_lose_names(node) {
             return None;
         }
         let mut earlier = BTreeSet::new();
@@ -92,6 +92,28 @@ impl Reporter {
                 earlier.extend(denied);
             }
         }
+        self.ranges_need(node, &earlier)
+    }
+
+    fn would_lose_names(&self, node: NodeId) -> bool {
+        !self.state.view.condition(node).barred && !self.seems_down(node)
+    }
+
+    /// The same question for the ranges' replicas, and the nodes to ask. `None` for a lone eviction.
+    /// No node that is evicted has a say, since it may be in the wrong hands.
+    pub fn eviction_check(&self, node: NodeId) -> Option<(CheckEviction, BTreeSet<NodeId>)> {
+        let view = &self.state.view;
+        let others = || view.gateways().map(|(id, _)| *id).filter(|id| *id != node);
+        let denied = others().filter(|id| view.is_denied_names(*id) && !self.seems_down(*id));
+        let question = CheckEviction { node, denied: denied.collect() };
+        let asked = others().filter(|id| self.would_lose_names(*id) && !view.is_evicted(*id));
+        let is_due = self.state.format() >= FormatVersion::V5
+            && self.would_lose_names(node)
+            && !question.denied.is_empty();
+        is_due.then(|| (question, asked.collect()))
+    }
+
+    pub fn ranges_need(&self, node: NodeId, earlier: &BTreeSet<NodeId>) -> Option<Blocker> {
         let names = some_of(earlier.iter().map(|id| self.name(*id).into()).collect());
         let advice = format!(
             "Some catalog ranges would stop, with no majority beside this node and {names}. Let the \

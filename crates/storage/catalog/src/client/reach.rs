@@ -163,10 +163,12 @@ impl Client {
     ) -> Option<R::Answer> {
         let (began, turn) = (Instant::now(), rand::random::<u16>().into());
         let replicas = || {
-            if began.elapsed() >= ASK_CONTROL_AFTER {
-                self.suspect_route(route, false);
+            let replicas = self.replicas(route, &request, turn);
+            // If every known voter is being evicted, no replica will say where the range has gone.
+            if replicas.is_empty() || began.elapsed() >= ASK_CONTROL_AFTER {
+                self.suspect_route(route, replicas.is_empty());
             }
-            self.replicas(route, &request, turn)
+            replicas
         };
         let unanswered_sends = &AtomicUsize::new(0);
         let attempt = |node, left| {

@@ -124,6 +124,36 @@ async fn a_barred_voter_stays_while_its_range_needs_it() {
     cluster.stop().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gateway_finds_a_range_whose_former_voters_are_all_barred() {
+    let mut cluster = Cluster::in_memory(6, 3, Settings::default()).await;
+    put(&cluster.catalog, "a").await;
+    cluster.world.lock().placement = nodes(4..=6);
+    sleep(Duration::from_secs(90)).await;
+    assert_eq!(cluster.world.lock().ranges[&RangeId(1)].voters, nodes(4..=6));
+    nodes(1..=3).into_iter().for_each(|node| bar(&mut cluster, node));
+    cluster.catalog.read(crate::majority::query_of("a")).await.unwrap().unwrap();
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_that_gets_names_stays_until_those_that_get_none_are_gone() {
+    // In the second case the range shrinks to three voters, and no successor comes.
+    for (sharing, placement) in [([1, 4], nodes(1..=5)), ([3, 4], nodes(5..=7))] {
+        let mut cluster = Cluster::in_memory(7, 5, Settings::default()).await;
+        cluster.lead_at(RangeId(1), NodeId(5)).await;
+        cluster.world.lock().placement = placement;
+        nodes(6..=7).iter().for_each(|it| cluster.change_view(|view| view.nodes[it].up = false));
+        for node in nodes(1..=4) {
+            bar(&mut cluster, node);
+            share_names(&mut cluster, node, sharing.contains(&node.0));
+        }
+        sleep(Duration::from_secs(30)).await;
+        put(&cluster.catalog, "later").await;
+        cluster.stop().await;
+    }
+}
+
 /// A range whose barred voter has no successor.
 async fn keeping_a_barred_voter(voters: u32, is_leader: bool) -> (Cluster, NodeId) {
     let mut cluster = Cluster::in_memory(voters, voters, Settings::default()).await;
