@@ -3,17 +3,31 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <glob.h>
 #include <limits.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static bool is_set_to(const char *variable, const char *value) {
     return strcmp(getenv(variable), value) == 0;
+}
+
+static off_t bytes_of_files(void) {
+    glob_t files = {0};
+    off_t bytes = 0;
+    glob(getenv("FAULT_FILES"), 0, NULL, &files);
+    for (size_t nth = 0; nth < files.gl_pathc; nth++) {
+        struct stat file;
+        if (stat(files.gl_pathv[nth], &file) == 0) bytes += file.st_size;
+    }
+    globfree(&files);
+    return bytes;
 }
 
 // Brings the effect about, and says whether the call must fail.
@@ -24,6 +38,11 @@ static bool spoils_path(const char *call, const char *path) {
     while (is_set_to("FAULT_EFFECT", "hang")) pause();
     if (is_set_to("FAULT_EFFECT", "stall")) {
         sleep(1);
+        return false;
+    }
+    if (is_set_to("FAULT_EFFECT", "hold")) {
+        bool is_due = bytes_of_files() >= atoll(getenv("FAULT_OFFSET"));
+        while (is_due && access(getenv("FAULT_SWITCH"), F_OK) == 0) usleep(10000);
         return false;
     }
     errno = EIO;

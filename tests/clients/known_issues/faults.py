@@ -81,10 +81,13 @@ def failing(
     lab: Lab,
     call: Literal["read", "sync", "unlink", "rename", "lookup"],
     files: str | Path,
-    effect: Literal["error", "stall", "hang", "kill"],
+    effect: Literal["error", "stall", "hold", "hang", "kill"],
     offset: int = 0,
 ) -> FileFault:
-    """`files` is a pattern for whole paths. A read fails only if it covers `offset`."""
+    """`files` is a pattern for whole paths. A read fails only if it covers `offset`.
+
+    A call is held only once the files have `offset` bytes in all, and goes on when the fault ends.
+    """
     library = lab.scratch / "failing_call.so"
     run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_call.c"))
     return FileFault(

@@ -12,6 +12,7 @@ import pytest
 from cluster import MIB, run
 
 from .faults import (
+    failing,
     found_on_small_disks,
     free_bytes,
     full_nodes,
@@ -37,7 +38,10 @@ def ran_out_of_space(lab: Lab, name: str) -> bool:
 
 @pytest.mark.parametrize("interruption", ["crash", "pause"])
 def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -> None:
-    found_on_small_disks(lab, 256)
+    # The sweep is held half way, or it could pass that point unseen. A part adds at most an eighth.
+    parts = lab.data("storage-1") / "segments/*-v2-*.seg"
+    hold = failing(lab, "sync", parts, "hold", offset=int(0.43 * 4 * MIB)).begin()
+    found_on_small_disks(lab, 256, env=hold.env)
     lab.bucket("acme").store(240, 50_000)
     time.sleep(3)  # The ballast follows what is stored.
     take_space(lab, "storage-1")
@@ -57,6 +61,7 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
         lab.start("storage-1")
     else:
         lab.order("sweep", "pause", "acme")
+        hold.end()
         time.sleep(3)
         lab.order("sweep", "resume", "acme")
     lab.order("sweep", "limit", "acme", "none")
@@ -141,15 +146,36 @@ def delete_beside_a_full_voter(lab: Lab, *, has_ballast: bool) -> None:
     expect(has_space, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
 
 
-@open_bug("backlog-ends-full-voter")
-@pytest.mark.time_limit(180)
-def test_a_range_serves_with_one_voter_down_and_another_full_and_behind(lab: Lab) -> None:
+def leave_a_full_voter_behind(lab: Lab) -> Bucket:
     found_on_small_disks(lab, 256)
     bucket = lab.bucket("acme")
     take_space(lab, "storage-3", leave=7 * MIB)  # Just under half the headroom.
     time.sleep(3)
     in_parallel(lambda n: put_metadata(bucket, str(n)), range(1900))
     bucket.must("HEAD", "0")
+    return bucket
+
+
+@pytest.mark.time_limit(180)
+@pytest.mark.parametrize(("down", "up"), [STORAGE[:2], STORAGE[1::-1]])  # One of them leads.
+def test_objects_are_read_with_one_voter_down_and_another_full_and_behind(
+    lab: Lab, down: str, up: str
+) -> None:
+    bucket, body = leave_a_full_voter_behind(lab).through(up), os.urandom(100_000)
+    bucket.must("PUT", "last", body)
+    time.sleep(3)  # The follower hears that this is committed.
+
+    lab.kill(down)
+
+    for _ in range(10):
+        time.sleep(1)
+        expect(bucket.send("GET", "last").body == body, "two of three nodes are up, and GET fails")
+
+
+@open_bug("backlog-ends-full-voter")
+@pytest.mark.time_limit(180)
+def test_a_range_serves_with_one_voter_down_and_another_full_and_behind(lab: Lab) -> None:
+    bucket = leave_a_full_voter_behind(lab)
 
     lab.kill("storage-2")
 
