@@ -85,4 +85,4 @@ An independent reading found these four less strict than what they replaced.
 
 A second reading found the first row still a little weaker than the old check: once every checked voter is evicted, an entry may survive only on a voter that was absent.
 
-`test_an_interrupted_sweep_ends_on_a_full_disk` once failed in its set-up on a very busy machine, as it never saw an output half written. Letting it try later jobs (8ffdd4d2) was judged weaker, and was taken back.
+`test_an_interrupted_sweep_ends_on_a_full_disk` once failed in its set-up on a very busy machine, as it never saw an output half written. Letting it try later jobs (8ffdd4d2) was judged weaker, and was taken back. It now [holds the first job half way](bugs/interrupted-sweep-on-full-disk.md).

@@ -38,3 +38,21 @@ Only a refusal of those writes can, and two more forms of the remedies above wer
 A real fix is a *witness*: a voter that holds only the end of the log. That changes elections, recovery and the surveys. Ranges have three voters only in clusters of three or four storage nodes.
 
 `test_deletes_make_room_on_a_voter_whose_reserve_is_used_up` shows the other effect of falling behind, and is expected to fail too.
+
+**What stops, measured.** Since [lookups ask a majority](../majority-read.md), they need no leader, so "no reads" above is out of date. With the test's set-up, each node with space was killed in two runs:
+
+| Killed | GET and HEAD | A listing | DELETE |
+|---|---|---|---|
+| The follower | Answered | Answered | 503 after 10 s |
+| The leader | Answered | 503 after 10 s | 503 after 10 s |
+
+By rule 13, a name still needs a leader if its last write is not known to be committed, and so does a tenant that has had a revocation. Neither was tried.
+`test_objects_are_read_with_one_voter_down_and_another_full_and_behind` guards the GETs. With lookups from a majority switched off, it fails in one of its two cases, as only one kills the leader.
+
+| Further option | Why not |
+|---|---|
+| Never pause a full voter | Tried, one run each. The test of deletes passes, and the test of the outage still fails. New objects' rows would take the space of that node's sweep |
+| Pause it only for entries that add rows | Not built. It would fit the test of deletes, but one missed PUT stands before all later deletes |
+| Prove a listing by a majority, as a lookup of all 512 slots | Not built. It helps only a range that was idle when its leader died, and the simulation checks listings only after its faults have ended |
+
+A witness must also be able to hand its log on. A delete that only it and the leader have would otherwise be lost with the leader's disk.

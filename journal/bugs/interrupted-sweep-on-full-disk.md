@@ -16,3 +16,9 @@ Before the holes, the drops are synced and the segment gets a footer with only i
 **Tests.** In the custodian's `full_disks.rs`: `rule_2_a_sweep_on_a_full_disk_ends_after_crashes_and_power_cuts_at_any_step`, `rule_2_a_sweep_goes_on_in_less_space_than_a_segment_takes`, `jobs_that_are_paused_half_way_on_a_full_disk_hold_up_no_other` and `rule_3_segments_that_lost_chunks_keep_hold_up_no_other_copy`. `test_an_interrupted_sweep_ends_on_a_full_disk` does it on a real file system.
 The second script holds, and so does the first with `puts`. Otherwise the first waits for one half-written output of 7 MiB, which a full disk no longer has. A copy that adds up all the outputs instead shows the fault on 7524ba6, and holds now, with `pause` too. The Python test was changed in the same way.
 Each of the Rust tests failed with the fix switched off, and passes with it.
+
+**The Python test's set-up.** It polled for a state that lasts about a second, and once missed it on a busy machine. Now the node's sync of an output is held once its outputs reach 43% of a segment, until the kill or the order to pause.
+The disk, the limit, the awaited state and the time limits are the same, and it is still the cluster's first job. A crash now always meets an unsealed part, where it could fall between two parts before.
+With the test delayed by 35 s before its first look, both old cases failed in their set-up, and both new ones passed. Holding a write did not work, as writes do not go through the C library.
+
+Today that test passes with parts and holes switched off, with either set-up. The likely cause is the space that [the ledger](../space-ledger.md) has kept since. So it no longer guards this fix by itself.
