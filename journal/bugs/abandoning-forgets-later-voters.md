@@ -20,10 +20,37 @@ At first control did not wait so. Its list was a config and an old checkpoint, w
 |---|---|
 | Wait for every voter of the config | A config seldom names later voters, and may name one that never joined |
 | **Ask every node for the voters of its stored view or log, take away those that any has seen leave, and wait for the rest** | Chosen (`member/voter_roll.rs`). A second control can serve only through storage nodes, and each of those has stored its voters |
-| Also wait for most storage nodes to answer | It would close the case in which all that know are cut off. But the order must work with most key voters alone, and the same holds for no other order. Left as a stated limit, of which the order warns, with the storage nodes that it could not ask |
+| Also wait for most storage nodes to answer | It would close the case in which all that know are cut off. But the order must work with most key voters alone, and the same holds for no other order. At first the order only warned of this; see [below](#silent-storage-nodes) |
 
 **The model** now writes off an entry only if no node but the abandoned holds it as a voter. It also fails if two leaders each have a quorum in no later term, and an aimed event changes the voters, forgets that and gives the order.
 Its random draws changed, so the six seeds could not be run again one by one. With the search 40,000 seeds pass, of which a quarter abandon.
 
 **Tests.** `voters_that_forgot_two_changes_of_members_elect_no_second_leader`, `abandoning_must_search_for_later_voters` and `the_search_must_wait_for_every_node`. The first fails under the rule removal `abandon-search`. The last two take the search, or its wait, out of the model, and both then fail at seed 3839.
 `voters_that_only_storage_nodes_remember_are_not_left_to_lead_a_second_control` covers control, and fails under the rule removal `voter-roll`.
+
+## Silent storage nodes
+
+With every storage node down, two voters on old disks still led after `node abandon key-1`, and lacked a tenant. The roll call took silence for ignorance, which the model had already refuted for ranges.
+The reason given above was a false choice. An order can work with most key voters alone and still not guess, if the operator says which storage nodes are gone.
+
+**Fix.** It has three parts, and stores nothing new.
+
+1. An order without a leader is refused until each storage node of the longest log has answered, or is named in it. An empty disk is an answer, and a failed read is not. The voters hold the gathered roll with the order, so a node that falls silent afterwards takes no evidence away.
+2. A voter that finds an abandonment in its own log needs every storage node's answer, or a new order. Old disks can have that entry, and then went on with no command at all.
+3. A new key node gets its vote only once a storage node has stored it. Otherwise voters could be replaced while all storage nodes are down, and a full roll call would find nothing. A voter on another disk, or in a restore, does not wait.
+
+| Option | Verdict |
+|---|---|
+| Hear most storage nodes | That proves something only if most must store each new voter, so losing half of them would stop the replacement of voters. The rest could also serve under the other control |
+| Accept the order, and wait | It would take effect at some later time, when the operator may have started the voter instead |
+| A flag that skips the check | `skip-recovery` is that already. Names make the operator look at each node |
+| **Hear all but those that the order names** | Chosen. It is the rule for ranges, and key rotations after such an order waited for the same nodes |
+| Have two controls fence each other when they meet | Not built. Both have acknowledged orders by then, so it prevents no wrong answer. A view with unknown voters does not show that they still run, so acting on one could stop the only control |
+
+**Cost.** If a storage node is down too, the command that `status` advises is refused, and names that node. Control stays without a leader until the node is started or named.
+
+**What no rule can close.** Take two histories. In one, the named nodes are dead and no voter was added. In the other, voters were added, each node that answers has missed that or gone back to before it, and the rest run on behind a cut link.
+The nodes that answer have the same disks and get the same messages in both. The order must give a leader in the first, so it gives one in the second. The promises state this limit.
+
+**Tests.** `test_voters_that_forgot_their_successors_lead_no_second_control` is unchanged but for its mark, and fails on the build before. The three parts have the rule removals `voter-roll-of-all`, `voter-roll-without-an-order` and `voter-has-a-witness`.
+The test of the warning became one of the refusal. The set-ups of `forgotten_keys.rs` and of `lose_the_end_of_controls_log` abandoned a voter with every storage node down, which is this very bug. They now name those nodes, and assert what they did before.

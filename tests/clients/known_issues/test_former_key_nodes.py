@@ -20,7 +20,6 @@ def run_to_its_end(lab: Lab, name: str) -> None:
     require(within(30, lambda: lab.process(name)["pid"] is None), f"{name} runs on")
 
 
-@open_bug("abandoning-forgets-later-voters")
 def test_voters_that_forgot_their_successors_lead_no_second_control(lab: Lab) -> None:
     lab.found()
     lab.dev("down")

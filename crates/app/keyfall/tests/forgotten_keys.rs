@@ -52,7 +52,7 @@ async fn abandon_the_only_holder_of_a_key_missed_by(
     fs::remove_dir_all(&data).unwrap();
     copy(&image, &data);
     start(&cluster, &["key-2", "key-3"]);
-    insist(&cluster, "node abandon key-1 --yes");
+    cluster.abandon_voter_while_storage_is_down("key-1", &STORAGE);
     eventually("the voter's eviction", || {
         let nodes = cluster.json("node list");
         let voter = nodes.as_array()?.iter().find(|node| node["name"] == "key-1")?;

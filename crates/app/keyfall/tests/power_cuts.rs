@@ -149,7 +149,15 @@ fn lose_the_end_of_controls_log(cluster: &Cluster, also_cut: &[&str], orders: im
         cluster.dev(&format!("start {name} --no-wait"));
     }
     await_advice(cluster, "node abandon key-1");
-    cluster.run("node abandon key-1 --yes");
+    let nodes = cluster.nodes();
+    let down = nodes.iter().filter(|node| node.pid.is_none() && node.name != "key-1");
+    match &Vec::from_iter(down.map(|node| node.name.as_str()))[..] {
+        // The order is refused until the storage nodes that are starting answer.
+        [] => eventually("the order", || {
+            (cluster.try_run("node abandon key-1 --yes").0 == 0).then_some(())
+        }),
+        storage => cluster.abandon_voter_while_storage_is_down("key-1", storage),
+    }
 }
 
 fn await_key_states(cluster: &Cluster, states: &[&str]) {

@@ -104,8 +104,8 @@ pub(crate) fn serve_voter_roll(net: &Net, disk: Arc<dyn Disk>) {
     net.handle(move |_, GetVoterRoll| {
         let folder = disk.clone();
         disk.run(Queue::Reads, move || {
-            let slot = newest_slot(&*folder).ok().flatten();
-            slot.map(|slot| VoterRoll::of(&slot.view)).unwrap_or_default()
+            let slot = newest_slot(&*folder).ok()?;
+            Some(slot.map(|slot| VoterRoll::of(&slot.view)).unwrap_or_default())
         })
     });
 }

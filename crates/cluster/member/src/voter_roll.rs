@@ -46,10 +46,11 @@ impl VoterRoll {
     }
 }
 
-/// A storage node answers from its stored view, and a key voter from the end of its log.
+/// A storage node answers from its stored view, and a key voter from the end of its log. One that
+/// cannot read that answers `None`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetVoterRoll;
 
 requests! {
-    GetVoterRoll => VoterRoll, "member.voter-roll", Consensus, [Key], OPEN_TO_EVICTED;
+    GetVoterRoll => Option<VoterRoll>, "member.voter-roll", Consensus, [Key], OPEN_TO_EVICTED;
 }

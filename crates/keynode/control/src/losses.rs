@@ -8,7 +8,6 @@ use keyfall_types::NodeId;
 
 use crate::state::State;
 
-const MAX_NAMES: usize = 10;
 const CONTROL_RISK: &str = "Control: if other voting key nodes have restarted, and their disks forgot \
     synced writes or were put back from a snapshot, the latest orders, keys and audit entries. \
     Control takes revocations back from the storage nodes, but data under a lost key cannot be read, \
@@ -17,22 +16,10 @@ const CATALOG_RISK: &str = "The catalog: if other storage nodes have restarted, 
     synced writes or were put back from a snapshot, the last seconds' writes, deletes and locks.";
 const COPIES_RISK: &str = "Objects: any chunk whose only good copies are on these nodes. It is not \
     written off: it holds up their eviction and its key's destruction, and comes back if they do.";
-
-/// For an order that is given without a leader. The `unheard` storage nodes could not be asked.
-pub fn second_control(state: &State, unheard: &BTreeSet<NodeId>) -> String {
-    let risk = "If voters were added and every node that answers has forgotten that, those voters can \
-                lead a second control, and orders and writes on one side are lost. Go on only if each \
-                voter that you have added runs here, is named in this order, or is stopped for good.";
-    let names = unheard.iter().filter_map(|id| Some(state.view.nodes.get(id)?.name.as_str()));
-    match Vec::from_iter(names.take(MAX_NAMES)).join(", ") {
-        names if names.is_empty() => risk.into(),
-        names => format!(
-            "{risk} {} storage node(s) that may remember do not answer, such as {names}. Start them \
-             first if you can.",
-            unheard.len()
-        ),
-    }
-}
+/// For an order that is given without a leader.
+pub const SECOND_CONTROL_RISK: &str = "If voting key nodes were added, and every node that answers has \
+    missed or forgotten that, they can lead a second control with the nodes of this order. So make sure \
+    that these are stopped, and not just cut off.";
 
 /// `after` is the state once the order for the nodes that are `meant` has been applied.
 pub fn abandonment(after: &State, meant: &BTreeSet<NodeId>, ranges: Vec<LostRange>) -> Abandonment {

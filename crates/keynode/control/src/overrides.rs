@@ -11,7 +11,8 @@ use keyfall_proto::operator::{
     Abandon, AbandonedNodes, Abandonment, Administer, Administration, Blocker, Order,
     OverrideError, abandon_command,
 };
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{FormatVersion, NodeId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::losses;
@@ -115,6 +116,30 @@ pub fn check_no_voter_is_forgotten(
     let forgotten = roll.voters.iter().filter(|(id, _)| is_forgotten(*id));
     let blockers: Vec<_> =
         forgotten.map(|(_, it)| Blocker::new("voter-forgotten", advice).on(&it.name)).collect();
+    if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
+}
+
+/// The storage nodes that may have stored a view which the key voters have forgotten.
+pub fn witnesses(view: &ClusterView) -> BTreeSet<NodeId> {
+    let started = view.nodes.iter().filter(|(_, node)| node.start > Start(0)).map(|(id, _)| *id);
+    let is_gone = |id| view.is_evicted(id) || view.is_abandoned(id);
+    started.filter(|id| view.is_storage(*id) && !is_gone(*id)).collect()
+}
+
+/// Any one storage node may be the only one that knows of later voters, and may be serving under them.
+/// So each must have been `heard`, unless the order says that it is gone.
+pub fn check_witnesses(
+    logged: &State,
+    request: &Abandon,
+    heard: &BTreeSet<NodeId>,
+) -> ControlResult<()> {
+    let advice = "This storage node does not answer, and may know of voting key nodes that the running \
+                  ones have forgotten. Start it, or mend its network. If it is gone for good, name it \
+                  in this order too.";
+    let meant = logged.nodes_meant(&request.nodes, &request.zones)?;
+    let blocker = |id| Blocker::new("node-down", advice).on(&logged.view.nodes[id].name);
+    let unheard = &witnesses(&logged.view) - heard;
+    let blockers = Vec::from_iter(unheard.difference(&meant).map(blocker));
     if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
 }
 

@@ -119,6 +119,13 @@ impl Cluster {
         self.run(&format!("erase-proof {}", node.data_dir.display()));
     }
 
+    /// The order must name the storage nodes too. The new leader keeps them, as they have every replica.
+    pub fn abandon_voter_while_storage_is_down(&self, voter: &str, storage: &[&str]) {
+        let order = format!("node abandon {voter} {} --yes", storage.join(" "));
+        eventually(&order, || self.try_run(&order).1.contains("range-lost").then_some(()));
+        self.run(&format!("node abandon {voter} --yes"));
+    }
+
     pub fn nodes(&self) -> Vec<Node> {
         serde_json::from_str(&self.dev("nodes --json")).unwrap()
     }

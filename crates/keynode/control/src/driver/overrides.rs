@@ -52,12 +52,28 @@ struct JudgeAbandonment {
     running: BTreeSet<NodeId>,
     silent_voters: BTreeSet<NodeId>,
     roll: VoterRoll,
-    unheard: BTreeSet<NodeId>,
+    heard: BTreeSet<NodeId>,
 }
 
 /// The voter obeys this order until control has committed it.
 #[derive(Clone, Serialize, Deserialize)]
-struct Hold(Administer);
+struct Hold {
+    order: Administer,
+    /// For an abandonment: gathered from every storage node that the operator did not name.
+    roll: Option<VoterRoll>,
+}
+
+impl Hold {
+    fn id(&self) -> u64 {
+        self.order.order.id
+    }
+}
+
+impl From<Administer> for Hold {
+    fn from(order: Administer) -> Self {
+        Self { order, roll: None }
+    }
+}
 
 /// A voter of the release before has skipped its recovery.
 #[derive(Serialize, Deserialize)]
@@ -68,7 +84,7 @@ type Judgement<T> = Result<T, OverrideError>;
 requests! {
     AskVoterState => VoterState, "control.voter-state", Consensus, [Key];
     JudgeSkip => Judgement<bool>, "control.judge-skip", Consensus, [Key];
-    JudgeAbandonment => Judgement<(Option<Administer>, Abandonment)>, "control.judge-abandonment", Consensus, [Key];
+    JudgeAbandonment => Judgement<(Option<Hold>, Abandonment)>, "control.judge-abandonment", Consensus, [Key];
     Hold => (), "control.hold-order", Consensus, [Key];
     RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
 }
@@ -76,11 +92,11 @@ requests! {
 pub(super) struct Overrides {
     /// The key nodes of the config, for a voter whose own log names none.
     pub configured: Vec<NodeId>,
-    /// Gathered while this voter waits for an abandoned one.
+    /// Gathered while this voter waits for an abandoned one. `None` while a storage node is unheard.
     roll: Mutex<Option<VoterRoll>>,
     views: watch::Receiver<Arc<ClusterView>>,
     /// Obeyed, and not yet known to be committed.
-    held: Mutex<Vec<Administer>>,
+    held: Mutex<Vec<Hold>>,
     /// The storage nodes confirm `trust_syncs`, and this voter has waited for a lease's length.
     excuses_absences: AtomicBool,
     /// The state at the end of the log, with that place.
@@ -100,7 +116,7 @@ impl Overrides {
     }
 
     pub fn absence(&self, node: NodeId) -> Absence {
-        let names_it = |it: &Administer| abandoned_by(it).contains(&node);
+        let names_it = |it: &Hold| abandoned_by(it).contains(&node);
         if self.held.lock().iter().any(names_it) || self.views.borrow().is_abandoned(node) {
             Absence::Abandoned
         } else if self.excuses_absences.load(Ordering::Relaxed) {
@@ -111,8 +127,8 @@ impl Overrides {
     }
 }
 
-fn abandoned_by(order: &Administer) -> &[NodeId] {
-    match &order.change {
+fn abandoned_by(held: &Hold) -> &[NodeId] {
+    match &held.order.change {
         Administration::Abandon(abandoned) => &abandoned.nodes,
         _ => &[],
     }
@@ -134,18 +150,11 @@ impl Service {
         self.handle(|service, _, JudgeSkip(SkipOwnRecovery { order, node })| async move {
             overrides::judge_skip(&service.logged_state().await?, order, node)
         });
-        self.handle(|service, _, it: JudgeAbandonment| async move {
-            let logged = service.logged_state().await?;
-            overrides::check_no_voter_is_forgotten(&logged, &it.roll, &it.running)?;
-            let (order, mut report) =
-                overrides::judge_abandonment(&logged, &it.request, &it.running, &it.silent_voters)?;
-            report.may_be_lost.push(losses::second_control(&logged, &it.unheard));
-            Ok((order, report))
-        });
+        self.handle(Self::judge_abandonment);
         self.handle(|service, _, GetVoterRoll| async move {
-            service.logged_state().await.map(|it| VoterRoll::of(&it.view)).unwrap_or_default()
+            service.logged_state().await.ok().map(|it| VoterRoll::of(&it.view))
         });
-        self.handle(|service, _, Hold(order)| async move { service.hold(order) });
+        self.handle(|service, _, held: Hold| async move { service.hold(held) });
         // The leader has committed this one.
         self.handle(|service, _, _: SkipRecovery| async move { service.skip_recovery().await });
         self.handle(|service, peer, RecordOverride(order)| async move {
@@ -163,7 +172,7 @@ impl Service {
     }
 
     fn voter_state(&self) -> VoterState {
-        let uncommitted = self.overrides.held.lock().iter().map(|it| it.order.id).collect();
+        let uncommitted = self.overrides.held.lock().iter().map(Hold::id).collect();
         let Ok(group) = self.group() else {
             return VoterState { uncommitted, ..VoterState::default() };
         };
@@ -229,7 +238,7 @@ impl Service {
             if waits_since.is_none() && !nodes.is_empty() {
                 // The entry may never have been committed, and must be once this voter has acted on it.
                 let change = Administration::Abandon(AbandonedNodes { nodes, is_in_effect: true });
-                self.hold(Administer { order: Order::by(CLUSTER_ACTOR), change });
+                self.hold(Administer { order: Order::by(CLUSTER_ACTOR), change }.into());
             }
             let settings = &logged.view.settings;
             let has_waited =
@@ -237,13 +246,17 @@ impl Service {
             let may_excuse = settings.trust_syncs && has_waited;
             let is_abandoned = |id| self.overrides.absence(id) == Absence::Abandoned;
             let searches = self.awaited_voters().into_iter().any(is_abandoned);
+            let ordered = self.overrides.held.lock().iter().rev().find_map(|it| it.roll.clone());
             let call = match may_excuse || searches {
-                true => self.gather_voter_roll().await.ok(),
+                true => self.gather_voter_roll(ordered.clone().unwrap_or_default()).await.ok(),
                 false => None,
             };
             let excuses = may_excuse && call.as_ref().is_some_and(|it| it.confirms_trust);
             self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
             if searches {
+                // An abandonment that is only in the log may be as old as the disk.
+                let witnesses = overrides::witnesses(&logged.view);
+                let call = call.filter(|it| ordered.is_some() || witnesses.is_subset(&it.heard));
                 *self.overrides.roll.lock() = call.map(|it| it.roll);
             }
         }
@@ -280,8 +293,8 @@ impl Service {
         answer.map_err(|error| ControlError::Unavailable(error.to_string()))?
     }
 
-    async fn have_all_hold(&self, poll: &Poll, order: Administer) {
-        let tell = |id: &NodeId| self.net.call(*id, Hold(order.clone()), RECORD_TIMEOUT);
+    async fn have_all_hold(&self, poll: &Poll, held: Hold) {
+        let tell = |id: &NodeId| self.net.call(*id, held.clone(), RECORD_TIMEOUT);
         join_all(poll.0.keys().map(tell)).await;
     }
 
@@ -291,19 +304,40 @@ impl Service {
         AbandonWithoutLeader(request): AbandonWithoutLeader,
     ) -> Judgement<Abandonment> {
         let _turn = self.overrides.turn.lock().await;
-        // A voter on an empty disk has no roll, and the others gather theirs before they go on.
-        let RollCall { roll, unheard, .. } = self.gather_voter_roll().await.unwrap_or_default();
+        // A voter on an empty disk has no roll, and leaves the gathering to the judge.
+        let RollCall { roll, heard, .. } =
+            self.gather_voter_roll(VoterRoll::default()).await.unwrap_or_default();
         let (poll, dry_run) = (self.poll_voters(&roll).await, request.dry_run);
         poll.judge()?;
         let (running, mut silent_voters) =
             (poll.0.keys().copied().collect(), poll.silent_voters()?);
         silent_voters.extend(roll.voters.keys().filter(|id| !poll.0.contains_key(id)));
-        let question = JudgeAbandonment { request, running, silent_voters, roll, unheard };
+        let question = JudgeAbandonment { request, running, silent_voters, roll, heard };
         let (order, report) = self.ask_judge(&poll, question).await?;
         if let Some(order) = order.filter(|_| !dry_run) {
             self.have_all_hold(&poll, order).await;
         }
         Ok(report)
+    }
+
+    async fn judge_abandonment(
+        self: Arc<Self>,
+        _: Peer,
+        question: JudgeAbandonment,
+    ) -> Judgement<(Option<Hold>, Abandonment)> {
+        let JudgeAbandonment { request, running, silent_voters, mut roll, mut heard } = question;
+        let logged = self.logged_state().await?;
+        // This log may name more storage nodes than the asker's, and a slow one gets a second chance.
+        if overrides::check_witnesses(&logged, &request, &heard).is_err() {
+            let call = self.gather_voter_roll(roll).await?;
+            (roll, heard) = (call.roll, &heard | &call.heard);
+        }
+        overrides::check_no_voter_is_forgotten(&logged, &roll, &running)?;
+        let (order, mut report) =
+            overrides::judge_abandonment(&logged, &request, &running, &silent_voters)?;
+        overrides::check_witnesses(&logged, &request, &heard)?;
+        report.may_be_lost.push(losses::SECOND_CONTROL_RISK.into());
+        Ok((order.map(|order| Hold { order, roll: Some(roll) }), report))
     }
 
     async fn skip_own_recovery(
@@ -319,7 +353,7 @@ impl Service {
             self.founds_alone.cancel();
             // So that a voter which gets the same order next finds control running.
             _ = self.founding_wait.subscribe().wait_for(Option::is_none).await;
-            self.hold(record);
+            self.hold(record.into());
             return Ok(1 + self.skip_recovery().await);
         }
         let poll = self.poll_voters(&VoterRoll::default()).await;
@@ -330,7 +364,7 @@ impl Service {
             return Ok(0);
         }
         // The others remember the order even if this node's disk goes back.
-        self.have_all_hold(&poll, record).await;
+        self.have_all_hold(&poll, record.into()).await;
         Ok(self.skip_recovery().await)
     }
 
@@ -349,21 +383,21 @@ impl Service {
         1
     }
 
-    fn hold(self: &Arc<Self>, order: Administer) {
+    fn hold(self: &Arc<Self>, new: Hold) {
         let mut held = self.overrides.held.lock();
-        if held.iter().all(|it| it.order.id != order.order.id) {
-            let (actor, change) = (&order.order.actor, &order.change);
+        if held.iter().all(|it| it.id() != new.id()) {
+            let (actor, change) = (&new.order.order.actor, &new.order.change);
             tracing::warn!(actor, ?change, "obeying an order that control has yet to commit");
-            held.push(order.clone());
-            self.spawn(self.clone().have_committed(order));
+            held.push(new.clone());
+            self.spawn(self.clone().have_committed(new));
         }
     }
 
-    async fn have_committed(self: Arc<Self>, held: Administer) {
+    async fn have_committed(self: Arc<Self>, held: Hold) {
         self.tell_own_keys().await;
-        let mut order = held.order.clone();
+        let Administer { mut order, change } = held.order.clone();
         loop {
-            match self.offer_to_leader(order.clone(), &held.change).await {
+            match self.offer_to_leader(order.clone(), &change).await {
                 Ok(()) => break,
                 // The token was removed meanwhile, but what has been done must still be recorded.
                 Err(ControlError::Invalid(_)) if order.actor != CLUSTER_ACTOR => {
@@ -382,16 +416,16 @@ impl Service {
         if let Ok(group) = self.group() {
             _ = group.read_barrier().await;
         }
-        self.overrides.held.lock().retain(|it| it.order.id != held.order.id);
+        self.overrides.held.lock().retain(|it| it.id() != held.id());
         self.tell_own_keys().await;
     }
 
     /// A voter that has restarted has forgotten the order. It could then wait for the log of an
     /// abandoned one, which the others do not answer.
-    async fn remind_voters(&self, order: &Administer) {
-        let (voters, abandoned) = (self.voter_state().voters, abandoned_by(order));
+    async fn remind_voters(&self, held: &Hold) {
+        let (voters, abandoned) = (self.voter_state().voters, abandoned_by(held));
         if !abandoned.is_empty() {
-            let tell = |id: &NodeId| self.net.call(*id, Hold(order.clone()), CHECK_EVERY);
+            let tell = |id: &NodeId| self.net.call(*id, held.clone(), CHECK_EVERY);
             join_all(voters.iter().filter(|id| !abandoned.contains(id)).map(tell)).await;
         }
     }

@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use keyfall_member::{GetVoterRoll, VoterRoll};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{NodeId, Start};
+use keyfall_types::{FormatVersion, Incarnation, NodeId};
 
 use super::service::Service;
+use crate::overrides::witnesses;
+use crate::state::State;
 
 /// A machine that is off gives no answer at all, and the waiting voters serve only after this.
 const ASK_TIMEOUT: Duration = Duration::from_millis(700);
@@ -17,40 +21,60 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(700);
 #[derive(Default)]
 pub(super) struct RollCall {
     pub roll: VoterRoll,
-    /// The storage nodes that gave no roll.
-    pub unheard: BTreeSet<NodeId>,
-    /// Most storage nodes gave one, and no node knows of later voters or of the end of `trust_syncs`.
+    /// The nodes that have said what they remember, which on an empty disk is nothing.
+    pub heard: BTreeSet<NodeId>,
+    /// Most storage nodes gave a roll, and no node knows of later voters or of the end of `trust_syncs`.
     pub confirms_trust: bool,
 }
 
 impl Service {
+    async fn roll_of(&self, node: NodeId) -> Option<VoterRoll> {
+        self.net.call(node, GetVoterRoll, ASK_TIMEOUT).await.ok()?
+    }
+
+    /// Whether a roll call would miss this new key node, which must then get no vote yet.
+    pub(super) async fn lacks_witness(&self, state: &State, node: NodeId) -> bool {
+        let witnesses = witnesses(&state.view);
+        // A voter that returns on another disk or from a backup must not wait for the storage nodes.
+        let is_new =
+            state.view.nodes[&node].incarnation == Incarnation::FIRST && !state.awaits_disks();
+        if !is_new || witnesses.is_empty() || state.format() < FormatVersion::V5 {
+            return false;
+        }
+        let running = witnesses.into_iter().filter(|id| state.is_up(*id));
+        let rolls = FuturesUnordered::from_iter(running.map(|id| self.roll_of(id)));
+        !rolls.any(|roll| ready(roll.is_some_and(|it| it.voters.contains_key(&node)))).await
+    }
+
     /// Every storage node that another control has served knows that one's voters.
-    pub(super) async fn gather_voter_roll(&self) -> ControlResult<RollCall> {
+    /// `roll` is what has been heard before.
+    pub(super) async fn gather_voter_roll(&self, mut roll: VoterRoll) -> ControlResult<RollCall> {
         let view = self.logged_state().await?.view;
         let mut asked = BTreeSet::from_iter(self.overrides.configured.iter().copied());
-        let mut unheard = BTreeSet::new();
         for (id, node) in view.nodes.iter().filter(|(id, _)| !view.is_evicted(**id)) {
             asked.insert(*id);
             if node.kind == NodeKind::Storage {
                 self.net.set_address(*id, &node.address);
-                unheard.extend((node.start > Start(0) && !view.is_abandoned(*id)).then_some(*id));
             }
         }
-        let answers = asked.iter().map(|id| self.net.call(*id, GetVoterRoll, ASK_TIMEOUT));
-        let mut roll = VoterRoll::of(&view);
-        let storage_nodes = unheard.len();
-        for (id, answer) in asked.iter().zip(join_all(answers).await) {
-            if let Some(other) = answer.ok().filter(|it| it.trusts_syncs().is_some()) {
+        let ask = async |id: &NodeId| Some((*id, self.roll_of(*id).await?));
+        let answers = join_all(asked.iter().map(ask)).await;
+        let (mut heard, mut without_roll) = (BTreeSet::new(), witnesses(&view));
+        let storage_nodes = without_roll.len();
+        roll.merge(VoterRoll::of(&view));
+        for (id, other) in answers.into_iter().flatten() {
+            heard.insert(id);
+            if other.trusts_syncs().is_some() {
                 roll.merge(other);
-                unheard.remove(id);
+                without_roll.remove(&id);
             }
         }
         for (id, voter) in roll.voters.iter().filter(|(id, _)| !asked.contains(id)) {
             self.net.set_address(*id, &voter.address);
         }
         let confirms_trust = roll.trusts_syncs() == Some(true)
-            && unheard.len() * 2 < storage_nodes
+            && without_roll.len() * 2 < storage_nodes
             && roll.voters.keys().all(|id| view.nodes.contains_key(id));
-        Ok(RollCall { roll, unheard, confirms_trust })
+        Ok(RollCall { roll, heard, confirms_trust })
     }
 }

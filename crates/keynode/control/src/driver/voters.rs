@@ -229,6 +229,7 @@ impl Service {
             if state.is_up(learner.node)
                 && state.holds_all_but_lost_keys(learner.node, state.newest_key_revision())
                 && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
+                && !self.lacks_witness(&state, learner.node).await
             {
                 tracing::info!(node = %learner.node, "a key node becomes a voter");
                 let voters = status.voters.iter().chain([learner]).copied().collect();
