@@ -6,6 +6,7 @@
 //!
 //! A curb slows only clients that wait for their answers, and would keep any others queueing. The
 //! drain tells them apart: a tenant whose requests keep coming while it gets no answers is excused.
+//! A flood would pile up thousands of requests meanwhile, so the gate first gets time to refuse it.
 
 use std::time::Duration;
 
@@ -36,6 +37,10 @@ const LATE_ARRIVALS: u64 = 3;
 /// Behind a load balancer, a tenant's clients would all end up waiting at the strictest gateway.
 const BACKLOG_PER_FURTHER_REQUEST: u64 = 16;
 const MOST_BACKLOG_GROWTH: u64 = 64;
+/// A backlog that grows by more in each tick of a drain is a flood.
+const FLOOD_FROM_GROWTH_A_TICK: u64 = 64;
+/// By then the gate has refused a flood that is an overload.
+const DRAIN_POSTPONED_TICKS: u64 = 10;
 const REQUESTS_IN_MEAN: u32 = 16;
 const REQUESTS_TO_FORGET: u32 = 1000;
 
@@ -54,6 +59,13 @@ enum Phase {
         since: u64,
         left: u64,
         ticks_to_excuse: u64,
+        /// `None` if this drain may not be postponed.
+        first_demand: Option<u64>,
+    },
+    /// A flood has cut its drain short.
+    Postponed {
+        since: u64,
+        ticks_drained: u64,
     },
     Curbed {
         since: u64,
@@ -104,14 +116,18 @@ impl Curb {
         let next = if may_curb { self.next_phase(load) } else { Phase::Calm };
         // The queue's own time and the time without it are each measured apart.
         match (std::mem::replace(&mut self.phase, next), next) {
-            (Phase::Calm | Phase::Watched, Phase::Draining { .. }) => self.requests_timed = 0,
+            (Phase::Calm | Phase::Watched | Phase::Postponed { .. }, Phase::Draining { .. }) => {
+                self.requests_timed = 0
+            }
             (Phase::Draining { .. }, Phase::Curbed { .. }) => {
                 (self.least_work, self.requests_timed) = Default::default();
             }
             _ => {}
         }
         let margin = match next {
-            Phase::Calm | Phase::Watched | Phase::Excused { .. } => return None,
+            Phase::Calm | Phase::Watched | Phase::Excused { .. } | Phase::Postponed { .. } => {
+                return None;
+            }
             Phase::Draining { .. } => 0,
             Phase::Curbed { first_delay, first_demand, .. } => {
                 let left = delay(self.least_work).div_duration_f32(first_delay);
@@ -131,26 +147,49 @@ impl Curb {
             Phase::Calm | Phase::Watched => false,
             // The gate has yet to see the rate without it.
             Phase::Excused { since } => now < since + TICKS as u64,
+            Phase::Postponed { since, ticks_drained } => {
+                now < since + ticks_drained.min(TICKS as u64)
+            }
             Phase::Draining { .. } | Phase::Curbed { .. } => true,
         }
     }
 
     fn next_phase(&self, load: &Load) -> Phase {
         let (now, surges) = (load.now, load.is_crowded() && load.has_unusual_arrivals());
-        let drain =
-            |ticks_to_excuse| Phase::Draining { since: now, left: load.working(), ticks_to_excuse };
+        let drain = |ticks_to_excuse, first_demand| Phase::Draining {
+            since: now,
+            left: load.working(),
+            ticks_to_excuse,
+            first_demand,
+        };
+        let first_drain = || drain(DRAIN_TICKS_TO_EXCUSE, Some(load.demand()));
+        let is_refused = || load.sum(|tick| tick.refused) > 0;
         match self.phase {
             // One request is enough. The others' p99 allows for a tenth of a second in ten.
-            Phase::Calm if surges && self.last_work >= SLOW => drain(DRAIN_TICKS_TO_EXCUSE),
+            Phase::Calm if surges && self.last_work >= SLOW => first_drain(),
             Phase::Watched if !surges => Phase::Calm,
-            Phase::Watched if self.mean_work >= SLOW => drain(DRAIN_TICKS_TO_EXCUSE),
+            Phase::Watched if self.mean_work >= SLOW => first_drain(),
             Phase::Excused { since } if now < end_of_excuse(since) => self.phase,
             // A drain would only add to the refusals.
-            Phase::Excused { .. } if load.sum(|tick| tick.refused) > 0 => self.phase,
+            Phase::Excused { .. } if is_refused() => self.phase,
             // A steady load would have caught up, so the last drain may have been too short.
-            Phase::Excused { .. } if surges && self.mean_work >= SLOW => drain(MOST_DRAIN_TICKS),
+            Phase::Excused { .. } if surges && self.mean_work >= SLOW => {
+                drain(MOST_DRAIN_TICKS, None)
+            }
             Phase::Excused { .. } => Phase::Watched,
-            Phase::Draining { since, left, ticks_to_excuse }
+            Phase::Postponed { .. } if is_refused() => Phase::Excused { since: now },
+            Phase::Postponed { since, .. } if now < since + DRAIN_POSTPONED_TICKS => self.phase,
+            // Clients that wait look like a flood while they connect.
+            Phase::Postponed { .. } if surges && self.mean_work >= SLOW => {
+                drain(DRAIN_TICKS_TO_EXCUSE, None)
+            }
+            Phase::Postponed { .. } => Phase::Watched,
+            Phase::Draining { since, first_demand: Some(first), .. }
+                if load.demand() > first + (now - since + 1) * FLOOD_FROM_GROWTH_A_TICK =>
+            {
+                Phase::Postponed { since: now, ticks_drained: now - since }
+            }
+            Phase::Draining { since, left, ticks_to_excuse, .. }
                 if left < LEAST_MARGIN || now >= since + TICKS as u64 =>
             {
                 self.judge_drain(load, now - since, ticks_to_excuse)

@@ -343,3 +343,30 @@ async fn nobody_is_curbed_while_control_sees_no_surge() {
     let (curbed, free) = (rate(false).await, rate(true).await);
     assert!(curbed < alone * 9 / 10 && free > alone * 9 / 10, "{curbed}, {free} of {alone}");
 }
+
+/// Each request that waits holds a connection, and opening thousands slows every tenant.
+#[tokio::test(start_paused = true)]
+async fn a_flood_is_refused_nearly_as_soon_beside_another_tenant_as_alone() {
+    for per_s in [2000, 5000] {
+        let longest_wait = async |quiet_per_s| {
+            let model = Model::new();
+            let (flood, _) =
+                tokio::join!(model.send(GREEDY, per_s, 0..2), model.send(QUIET, quiet_per_s, 0..2));
+            flood.into_iter().map(|(_, took)| took).max().unwrap()
+        };
+        let (alone, beside) = (longest_wait(0).await, longest_wait(20).await);
+        assert!(beside <= alone + TICK * 2, "{beside:?} against {alone:?} at {per_s} a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_connect_as_fast_as_a_flood_are_still_curbed() {
+    let site = Site { spells: [2; 5], ..Site::new(3, |_| ms(2)) };
+    let wave = async |nth: u64| {
+        sleep(ms(1000 + nth * 10)).await;
+        site.rate_of_clients(120, 5).await
+    };
+    let (_, quiet) = tokio::join!(join_all((0..8).map(wave)), site.steady(QUIET, 100, 5));
+    let p99 = p99(quiet[200..].to_vec());
+    assert!(p99 < ms(25), "{p99:?}");
+}
