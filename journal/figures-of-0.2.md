@@ -56,6 +56,7 @@ The page has the rates of `bench/side-by-side`.
 **That is far worse than a5dd98a on another machine,** where the quiet tenant had 60 to 88 ms at twice the peak, and 92 to 233 ms or a few refusals at five times. The two did not take turns, and the cause is unknown.
 
 The third run of `bench/skew steady` had 1,834 failed reads and 489 failed writes. The script does not print their kind. The host was not short of cores in that turn.
+Both scripts were later [compared with 8b37ca8](bugs/drain-lets-a-flood-pile-up.md).
 
 | `bench/full-store`, beside a compiler | Time, s | CPU, s | Peak, MiB |
 |---|---|---|---|
