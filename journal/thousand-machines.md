@@ -32,3 +32,25 @@ The question is the same, and it needs all 995 machines: only there does each of
 
 A cluster of over 500 machines was refused again. A narrower question can be put to fewer: do 995 real *nodes*, with their chunks, keys, leases and handshakes, carry the whole load through the job and the kills?
 They need about 470 cores, so one machine cannot say. 199 machines of four cores, with five nodes of one thread on each, leave that some slack. 8b37ca8 runs on the same set, to show whether such a set can collapse at all.
+
+**They do, but so does 8b37ca8.** [The manual](../docs/performance.md#995-nodes) has the figures. The new build was 1ac928bc, and ran first. So the first question is still open, and only the model shows that relays cure the collapse.
+
+| Read / write p99 in each ten seconds, ms | 0 | 10 | 20 | 30 | 40: job and kills | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| New, from 57 ranges in all | 655/672 | 287/279 | 135/135 | 100/115 | 360/303 | 92/102 | 100/113 | 106/125 | 100/115 | 184/221 |
+| 8b37ca8, from 91 | 1,016/426 | 524/123 | 213/94 | 92/80 | 393/152 | 88/90 | 82/82 | | | |
+
+| The floor's phases, in order | Calls a second, a node | Read, write p99 |
+|---|---|---|
+| Plain | 99 | 85, 110 |
+| Plain | 99 | 65, 88 |
+| With majority reads, key calls and audit syncs | 181 | 97, 120 |
+| Plain, beside a copy of 50 MB/s | 99 | 70, 130 |
+| Plain | 99 | 65, 91 |
+
+- Through the job, p99 was 4.2 and 1.6 times that of the floor beside its copy. In the calm ten seconds before, it was 1.5 and 1.3 times the plain floor's. The floor has no revocation and no kills.
+- All nodes were ready within ten seconds, and the preload took half a minute. After the run, 119,138 objects read back right. Revoking took 1.6 s, against 0.6.
+- The new build costs more here: 0.20 cores a node from second 35 on, against 0.16 over 8b37ca8's whole run. A node made about 310 calls a second, against about 200. Of those, 98 were lookups, 37 dropped garbage, 27 went to relays and 23 were probes.
+- **Wrong guess:** that one thread for each node would make a crowded leader as weak as on a one-core machine. It kept a whole core, and the tunnels ran on the other three. [An earlier rehearsal](a-thousand-machines.md#wrong-guesses) had already hinted at that.
+
+The run cost 534 core-hours. The cluster was held for 38 minutes, and stood idle for about 25 of them, between my commands. One command for the whole run would have saved that.
