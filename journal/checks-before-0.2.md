@@ -1,7 +1,7 @@
 # Checks before release 0.2
 
 Model-run, with optimised builds without LTO. Other work kept the 32 cores at a load average of 100 to 800, so a rerun "alone" only had no other script beside it.
-No check showed lost data or a wrong answer. Two bugs stop service: [one is fixed](bugs/restarted-voter-forgets-abandonment.md), and [one is open](bugs/three-evictions-accepted-while-ranges-move.md).
+No check showed lost data or a wrong answer. Two bugs stop service: [one is fixed](bugs/restarted-voter-forgets-abandonment.md), and [one was fixed later](bugs/three-evictions-accepted-while-ranges-move.md).
 
 ## External scripts
 
