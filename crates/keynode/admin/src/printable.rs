@@ -50,6 +50,18 @@ fn facts(title: &'static str, facts: impl IntoIterator<Item = (&'static str, Str
     Section { title, head: &[], rows }
 }
 
+/// Before format 5, `swept_at` was the last report, though the job may have waited on after it.
+pub fn swept_at_caveat(c: &Certificate) -> Option<String> {
+    let is_before_format_5 = c.unsigned_caveat().is_some();
+    is_before_format_5.then(|| {
+        format!(
+            "This time may be too early, as it leaves out any wait for the fence or an eviction. \
+             Go by {}, when the catalog was confirmed.",
+            c.verified_at
+        )
+    })
+}
+
 fn timeline(c: &Certificate) -> Section {
     let began = c.versions.iter().map(|v| v.revoked_at).min().unwrap_or(c.destroyed_at);
     let after = |time: Timestamp| {
@@ -65,6 +77,7 @@ fn timeline(c: &Certificate) -> Section {
     }
     steps.extend(c.fenced_at.map(|time| ("Fence held", after(time))));
     steps.push(("Disks clean", after(c.swept_at)));
+    steps.extend(swept_at_caveat(c).map(|what| ("", format!("Not in the signed text: {what}"))));
     steps.push(("Catalog confirmed", after(c.verified_at)));
     let mut orderers: Vec<_> =
         c.versions.iter().map(|v| v.destruction_ordered_by.as_str()).collect();

@@ -176,11 +176,12 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
         ),
         _ => format!("the identities of the key nodes with ids {}", output::list(signers)),
     };
-    let caveat =
-        Certificate::deserialize(&verified.contents).ok().and_then(|it| it.unsigned_caveat());
+    let certificate = Certificate::deserialize(&verified.contents).ok();
+    let caveat = certificate.as_ref().and_then(Certificate::unsigned_caveat);
     let report = json!({
         "valid": true, "attested": matches!(verdict, Some((Verdict::Listed, _))), "attestation_of": attested_at,
         "signer": signer, "signers": signers, "certificate": verified.contents, "unsigned_caveat": caveat,
+        "swept_at_caveat": certificate.as_ref().and_then(printable::swept_at_caveat),
     });
     out.report(&report, || {
         format!(

@@ -265,6 +265,9 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     assert_eq!(verified.to_string().matches(reservation).count(), 1);
     let (_, shown) = cluster.try_run("certificate show finished");
     assert_eq!(shown.matches(reservation).count(), 1, "{shown}");
+    for said in [verified.to_string(), shown] {
+        assert_eq!(said.contains("may be too early"), seen.format_5.is_none(), "{said}");
+    }
     // Release 0.1.0 had one signer.
     assert_eq!(verified["signers"].as_array().unwrap().len() == 1, seen.records.is_none());
     certificate.as_object_mut().unwrap().remove("signature");

@@ -364,6 +364,8 @@ impl State {
             facts.former_disks.append(&mut facts.disks_replaced);
             facts.former_disks.sort_unstable();
             facts.former_disks.dedup();
+            // A survey that began before the upgrade left no time, and its end is the next one known.
+            facts.swept_at.get_or_insert(facts.proof.verified_at);
         }
         let with_sealing = self.view.format >= FormatVersion::V3;
         facts.issued = Some(Issued {

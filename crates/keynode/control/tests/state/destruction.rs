@@ -261,6 +261,25 @@ fn the_disks_are_not_called_clean_before_the_eviction_of_one_that_never_reported
 }
 
 #[test]
+fn a_proof_from_before_the_upgrade_is_not_certified_with_an_early_time_for_clean_disks() {
+    use keyfall_types::FormatVersion;
+    let mut world = World::in_format(5, u32::MAX, FormatVersion::V4);
+    world.kill(15);
+    world.reprotect();
+    world.prove();
+    world.pass(Duration::from_secs(10));
+    world.change_node(15, NodeChange::Evict).unwrap();
+    let still_a_member_at = world.now;
+    world.finish_departures();
+    world.pass_surveys();
+    world.report_keys(&KEY_NODES);
+    (world.state.view.format, world.copy.format) = (FormatVersion::V5, FormatVersion::V5);
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let certificate = report::certificate(&world.state, 1).unwrap();
+    assert!((still_a_member_at..=certificate.verified_at).contains(&certificate.swept_at));
+}
+
+#[test]
 fn the_certificate_names_a_key_node_that_is_evicted_after_the_destruction() {
     let mut world = World::new(5);
     world.reprotect();
