@@ -54,3 +54,7 @@ They need about 470 cores, so one machine cannot say. 199 machines of four cores
 - **Wrong guess:** that one thread for each node would make a crowded leader as weak as on a one-core machine. It kept a whole core, and the tunnels ran on the other three. [An earlier rehearsal](a-thousand-machines.md#wrong-guesses) had already hinted at that.
 
 The run cost 534 core-hours. The cluster was held for 38 minutes, and stood idle for about 25 of them, between my commands. One command for the whole run would have saved that.
+
+## A third try
+
+The question is still the first one, and only 995 one-core machines answer it. Thirty come first, to rehearse the script. The whole run is one sequence of commands this time, which ends by giving the machines back.
