@@ -58,3 +58,6 @@ The run cost 534 core-hours. The cluster was held for 38 minutes, and stood idle
 ## A third try
 
 The question is still the first one, and only 995 one-core machines answer it. Thirty come first, to rehearse the script. The whole run is one sequence of commands this time, which ends by giving the machines back.
+
+Over 500 machines were refused a third time. Two narrower questions remain, which need hundreds of one-core machines. Does this build serve each machine's share from a *young* bucket? The first run had split the bucket before it measured that.
+And does control's limit, which was tried on 100 machines, prevent the collapse that 495 had under the whole load?
