@@ -23,3 +23,8 @@ A relay costs a step, so it is only for chunks of 256 KiB or more, and for objec
 On 1,000 nodes a small popular chunk would cost its one preferred holder 1,200 calls a second. But relaying every repeated read would put many of the reference cluster's reads behind one more machine.
 So the limit goes by what a call from every gateway would cost the holder: the chunk plus 40 KiB for the call, times N, against 32 MiB. That is 178 KiB at 150 nodes, and every chunk from 820 on.
 In the test, 1,000 gateways make the holders send a chunk of 1,000 bytes 31 times. The relays are now those of the catalog's [square](relays.md). This has not run on machines.
+
+## Hedges undo the relays
+
+On 495 one-core machines p99 was about 80 ms in calm seconds, and up to 5.8 s in those with more bytes read. The guess is that every gateway then gives up on its busy relay, and asks the holders.
+One machine's loopback is too quick to show that. The question for 250 one-core machines: does p99 fall if a hedge waits for the bytes to cross?
