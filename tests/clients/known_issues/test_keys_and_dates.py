@@ -9,9 +9,8 @@ import signal
 import subprocess
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -41,33 +40,8 @@ def begin(lab: Lab, *arguments: str) -> subprocess.Popen[bytes]:
     return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
 
 
-def now(ahead_s: int = 0) -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + ahead_s))
-
-
 def soon(ahead_s: int = 0) -> str:
-    return now(ahead_s + 4)
-
-
-def confirmation(lab: Lab, of: str) -> tuple[str, ...]:
-    return ("node", "confirm-time", of, "--node", str(lab.config("key-2")), "--yes")
-
-
-def lacks_time(lab: Lab) -> bool:
-    return any(it["kind"] == "time-unmeasured" for it in lab.admin("status")["warnings"])
-
-
-def do_as_status_says(lab: Lab, ahead_s: int = 0) -> None:
-    """Only an operator can tell unmeasured time from clocks that are ahead."""
-    if lacks_time(lab):
-        lab.order(*confirmation(lab, now(ahead_s)))
-        expect(not lacks_time(lab), "the warning stays")
-
-
-def sign_ahead(monkeypatch: pytest.MonkeyPatch, seconds: int) -> None:
-    """As an SDK does once it has taken up the server's time."""
-    ahead = timedelta(seconds=seconds)
-    monkeypatch.setattr("botocore.auth.get_current_datetime", lambda: datetime.now(UTC) + ahead)
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + ahead_s + 4))
 
 
 def have_an_outage(lab: Lab) -> None:
@@ -136,15 +110,14 @@ def test_a_keys_only_use_is_noted_though_control_was_away(lab: Lab) -> None:
     expect(within(20, last_use), "the key is listed as never used")
 
 
-def retain(bucket: Bucket, until: str) -> Callable[[], int]:
-    """Stores a locked version. The result tries to delete it, and gives the status."""
-    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": until}
-    version = bucket.must("PUT", "x", b"x", lock).headers["x-amz-version-id"]
-    return lambda: bucket.send("DELETE", f"x?versionId={version}").status
-
-
 def expect_a_retention_to_end_on_time(lab: Lab) -> None:
-    delete = retain(lab.bucket("acme", locked=True), soon())
+    bucket = lab.bucket("acme", locked=True)
+    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": soon()}
+
+    version = bucket.must("PUT", "x", b"x", lock).headers["x-amz-version-id"]
+
+    def delete() -> int:
+        return bucket.send("DELETE", f"x?versionId={version}").status
 
     ended = within(OUTAGE_S / 2, lambda: delete() == 204)
     expect(ended, "it still binds 16 s after its date", sign=delete() == 403)
@@ -183,76 +156,13 @@ def test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine(lab: L
         expect_a_retention_to_end_on_time(lab)
 
 
+@open_bug("earlier-outage-delays-dates")
 def test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention(lab: Lab) -> None:
     lab.found()
     with after_a_reboot(lab):
         time.sleep(OUTAGE_S)
         lab.up()
-        do_as_status_says(lab)
         expect_a_retention_to_end_on_time(lab)
-        expect("confirm-time" in lab.order("audit", "list"), "the audit lacks the confirmation")
-
-
-def test_a_founding_under_clocks_that_were_behind_does_not_lengthen_a_retention(lab: Lab) -> None:
-    clock = WallClock(lab)
-    lab.plan()
-    clock.shift(-OUTAGE_S)
-    lab.up(clock.env)
-    clock.shift(0)
-    time.sleep(5)
-
-    do_as_status_says(lab)
-
-    expect_a_retention_to_end_on_time(lab)
-
-
-def test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage(lab: Lab) -> None:
-    """The nodes see just what they would after an outage as long as the jump."""
-    clock, jump_s = WallClock(lab), 600
-    lab.found()
-    with after_a_reboot(lab):
-        clock.shift(jump_s)
-        time.sleep(5)
-        lab.up(clock.env)
-        require(lacks_time(lab), "the jump went unnoticed")
-        lab.order(*confirmation(lab, now()))
-        require("confirm-time" in lab.order("audit", "list"), "the true time was no news")
-
-        delete = retain(lab.bucket("acme", locked=True), soon(jump_s))
-
-        expect(not within(15, lambda: delete() == 204), "it ended ten minutes early")
-        require(delete() == 403, "the delete fails for another reason")
-
-
-def test_a_false_confirmation_of_the_time_shortens_no_retention_that_was_set(lab: Lab) -> None:
-    clock, jump_s = WallClock(lab), 600
-    lab.plan()
-    lab.up(clock.env)
-    delete = retain(lab.bucket("acme", locked=True), now(jump_s // 2))
-    clock.shift(jump_s)
-    require(within(10, lambda: lacks_time(lab)), "the jump went unnoticed")
-
-    done = lab.attempt(*confirmation(lab, now(jump_s)), env=clock.env)
-
-    require(done.returncode == 0 and not lacks_time(lab), done.stderr)
-    expect(not within(10, lambda: delete() == 204), "it ended five minutes early")
-    require(delete() == 403, "the delete fails for another reason")
-
-
-def test_a_time_that_has_not_come_is_refused_and_forgotten(lab: Lab) -> None:
-    clock, jump_s = WallClock(lab), 600
-    lab.plan()
-    lab.up(clock.env)
-    (lab.scratch / "ahead").write_text(f"+{jump_s}")
-    ahead = clock.env | {"FAKETIME_TIMESTAMP_FILE": str(lab.scratch / "ahead")}
-
-    by_the_command = lab.attempt(*confirmation(lab, now(jump_s)))
-    by_the_node = lab.attempt(*confirmation(lab, now(jump_s)), env=ahead)
-
-    expect((by_the_command.returncode, by_the_node.returncode) == (2, 1), "it was not refused")
-    clock.shift(jump_s)
-    time.sleep(10)
-    expect(lacks_time(lab), "it was taken once the clocks jumped")
 
 
 def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
@@ -268,6 +178,7 @@ def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
     expect(destroyed, "the key is still there 16 s after its time")
 
 
+@open_bug("old-format-restore-delays-dates")
 def test_a_restore_from_before_format_4_does_not_delay_a_destruction(
     lab: Lab, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -291,7 +202,6 @@ def test_a_restore_from_before_format_4_does_not_delay_a_destruction(
     require(within(20, lambda: lab.order("tenant", "create", "late")), "orders are refused")
     lab.order("key", "revoke", "late", "--yes")
     require(within(30, lambda: lab.admin("status", "late")["phase"] == "proven"), "no proof")
-    do_as_status_says(lab, shift_s)
 
     lab.order("key", "destroy", "late", "--at", soon(shift_s), "--yes")
 
@@ -389,38 +299,3 @@ def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(lab: Lab)
     done = lab.attempt("certificate", "verify", made_up, "--ca", lab.directory / "ca.pem")
 
     expect(done.returncode != 0, "a made-up certificate verifies")
-
-
-@open_bug("../unmeasured-time")
-@pytest.mark.parametrize("what", ["retention", "destruction", "key"])
-@pytest.mark.parametrize("confirms", [False, True])
-def test_a_false_confirmation_ends_nothing_early(
-    lab: Lab, monkeypatch: pytest.MonkeyPatch, what: str, confirms: bool
-) -> None:
-    clock, day_s = WallClock(lab), 86400
-    lab.plan()
-    lab.up(clock.env)
-    bucket = lab.bucket("acme", locked=True)
-    lab.order("key", "revoke", "acme", "--yes")
-    await_proof(lab)
-    require(lab.api("/tenants/acme/destroy", {"when": now(7 * day_s)}).status == 200, "refused")
-    brief = Bucket(lab, bucket.tenant.with_new_key("--expires", "7d"))
-    brief.must("HEAD")
-    jump_s = 600 if what == "retention" else 8 * day_s
-    clock.shift(jump_s)
-    require(within(20, lambda: lacks_time(lab)), "the jump went unnoticed")
-    if confirms:
-        done = lab.attempt(*confirmation(lab, now(jump_s)), env=clock.env)
-        require(done.returncode == 0, done.stderr)
-
-    if what == "retention":
-        sign_ahead(monkeypatch, jump_s)
-        delete = retain(bucket, soon(jump_s))
-        expect(not within(15, lambda: delete() == 204), "deleted ten minutes early")
-    elif what == "destruction":
-        expect(not within(15, lambda: first_version(lab) == "destroyed"), "destroyed a week early")
-    else:
-        clock.shift(0)
-        time.sleep(10)
-        bucket.must("HEAD")
-        expect(brief.send("HEAD").status == 200, "expired a week early, under right clocks")

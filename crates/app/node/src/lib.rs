@@ -2,7 +2,6 @@
 
 pub mod backup;
 mod config;
-mod confirmed_time;
 mod data_dir;
 mod disks;
 mod identities;
@@ -14,7 +13,6 @@ mod storage;
 mod unlabelled;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
-pub use confirmed_time::confirm_time;
 pub use data_dir::claim as claim_data_dir;
 use identities::Identities;
 pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};

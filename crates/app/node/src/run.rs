@@ -99,7 +99,6 @@ pub(crate) async fn serve(
     }
     let member = node.member();
     let backup = crate::backup::keep_current(config, &node)?;
-    let _times = crate::confirmed_time::watch(config, member);
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");

@@ -4,16 +4,10 @@ use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::lease::RENEWALS_PER_LEASE;
-use keyfall_proto::operator::{Administer, Administration, Order};
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
 use crate::lease::since_boot;
-
-const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// `None` where readings of the boot clock cannot be compared between processes.
 static THIS_BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
@@ -68,38 +62,6 @@ impl BootTime {
     /// A time that has surely come. `None` after a reboot, or on another machine.
     pub fn least_time(self) -> Option<Timestamp> {
         (Some(self.boot) == *THIS_BOOT).then(|| self.began.plus(since_boot()))
-    }
-}
-
-impl Member {
-    /// Counts on from an operator's word that `time` has come, as from a measurement of this node's.
-    /// Returns once control does so too. Only for key nodes.
-    pub async fn confirm_time(&self, time: Timestamp, order: Order) -> ControlResult<()> {
-        let lack = |what| ControlError::Unavailable(format!("this node has no {what}"));
-        let gain = time.since(self.least_time().ok_or_else(|| lack("lease"))?);
-        if gain.is_zero() {
-            return Ok(());
-        }
-        // The node would keep it, and control would take it as soon as the wall clocks jumped.
-        if time > self.retention_clock() {
-            let why = format!("{time} has not come yet, by this node's clock or the leader's");
-            return Err(ControlError::Invalid(why));
-        }
-        let told = BootTime::at_least(time).ok_or_else(|| lack("usable boot clock"))?;
-        let detail = format!("{time}, which is {} s later than was measured", gain.as_secs());
-        let change = Administration::Note { action: "confirm-time".into(), detail };
-        self.call_control(Administer { order, change }).await?;
-        {
-            let mut kept = self.shared.boot_time.lock();
-            *kept = kept.filter(|kept| kept.began > told.began).or(Some(told));
-        }
-        self.shared.renew_now.notify_one();
-        while self.least_time() < Some(time) {
-            tokio::time::sleep(CHECK_EVERY).await;
-        }
-        // A gateway learns it with its next lease, and would lengthen a retention until then.
-        tokio::time::sleep(self.view().settings.lease * 2 / RENEWALS_PER_LEASE).await;
-        Ok(())
     }
 }
 

@@ -307,11 +307,6 @@ impl Member {
         self.shared.steady_clock.lock().now().filter(|_| self.has_lease())
     }
 
-    /// A time that has come whatever the wall clocks say. `None` without a lease.
-    pub fn least_time(&self) -> Option<Timestamp> {
-        self.steady_clock().map(|steady| steady.plus(self.known_downtime()))
-    }
-
     /// The steady clock is surely this far behind the true time.
     pub fn known_downtime(&self) -> Duration {
         *self.shared.known_downtime.lock()

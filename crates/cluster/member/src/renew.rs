@@ -156,9 +156,8 @@ impl Shared {
                 let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
                 let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));
                 *self.known_downtime.lock() = downtime.unwrap_or_default();
-                let (mut kept, ran) = (self.boot_time.lock(), ran.unwrap_or_default());
-                *kept = least_time.and_then(|it| BootTime::renewed(*kept, it, ran));
-                drop(kept);
+                let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
+                *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
                 self.want(revision);
                 self.finder().net().confirm_pins(time);
                 *self.control_clock.lock() = Some((time, Instant::now()));

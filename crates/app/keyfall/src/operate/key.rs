@@ -84,7 +84,7 @@ pub struct DestroyArgs {
     yes: bool,
 }
 
-pub(super) fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     text.parse().map_err(|_| "give a date, a time and a zone, such as 2030-01-31T09:00Z")
 }
 

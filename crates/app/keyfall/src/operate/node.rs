@@ -1,13 +1,11 @@
 //! `keyfall node`: membership.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, RebuildRanges, Skipped};
 use keyfall_proto::operator::{LostRange, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::Timestamp;
 
 use super::blockers::describe;
 use super::progress::ProgressDisplay;
@@ -41,18 +39,6 @@ pub enum Command {
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins.
     /// A node that waits for a lost folder goes on without it
     Resume { name: String },
-    /// Tell the cluster the true time, so that an outage that no node measured delays no later date
-    ConfirmTime {
-        /// The time now, such as 2030-01-31T09:00Z. Read it from a clock that the nodes do not share
-        #[arg(value_parser = super::key::parse_time)]
-        time: Timestamp,
-        /// The keyfall.toml of a voting key node that runs on this host
-        #[arg(long, value_name = "FILE")]
-        node: PathBuf,
-        /// Do not ask
-        #[arg(long, short)]
-        yes: bool,
-    },
     /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
     RebuildRanges {
         /// Only say what may be lost
@@ -123,7 +109,6 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Abandon(args) => super::abandon::run(args, session).await,
         Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
-        Command::ConfirmTime { time, node, yes } => confirm_time(time, &node, yes, session).await,
         Command::RebuildRanges { dry_run, yes } => rebuild_ranges(dry_run, yes, session).await,
         Command::SkipRecovery { name, yes } => {
             output::confirm(
@@ -144,22 +129,6 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             })
         }
     }
-}
-
-async fn confirm_time(time: Timestamp, node: &Path, yes: bool, session: &Session) -> Result<()> {
-    let voter = super::backup::voter_config(node)?;
-    if time > Timestamp::now() {
-        return Err(crate::exit::usage(format!(
-            "{time} has not come yet by this host's clock; check the time and its zone, or set the clock"
-        )));
-    }
-    let risk = "If it has not, retentions that are set from now on, scheduled destructions, lifecycle \
-                dates and credentials can end early.";
-    output::confirm(yes, &format!("The cluster will take your word that {time} has come. {risk}"))?;
-    keyfall_node::confirm_time(&voter, time).await?;
-    session.out.report(&serde_json::json!({ "time": time }), || {
-        format!("The cluster knows that {time} has come, and counts on from there.")
-    })
 }
 
 async fn rebuild_ranges(dry_run: bool, yes: bool, session: &Session) -> Result<()> {

@@ -139,25 +139,8 @@ impl Reporter {
                 self.key_problems(),
             ]
             .concat(),
-            warnings: (self.missing_backup().into_iter())
-                .chain(self.crowded_voters())
-                .chain(self.unmeasured_time())
-                .collect(),
+            warnings: self.missing_backup().into_iter().chain(self.crowded_voters()).collect(),
         }
-    }
-
-    /// The advice names no time, since one that was copied from it would be the wall clock's word.
-    fn unmeasured_time(&self) -> Option<Blocker> {
-        const NOTEWORTHY_S: u64 = 30;
-        let seconds = self.state.now.since(self.state.least_time()?).as_secs();
-        let advice = format!(
-            "The clock of {} is {seconds} s ahead of the time that the cluster has measured, so \
-             retentions and destructions that are now set for a date will end that much later by it. \
-             If that clock is wrong, set it. If it is right, as after a reboot of every machine, run \
-             `keyfall node confirm-time` on a key voter's host.",
-            self.name(self.leader),
-        );
-        (seconds >= NOTEWORTHY_S).then(|| Blocker::new("time-unmeasured", advice))
     }
 
     fn lost_ranges(&self) -> Option<Blocker> {

@@ -206,19 +206,3 @@ fn status_warns_while_most_key_voters_share_a_zone() {
         assert_eq!(warnings.iter().any(|it| it.kind == "voters-share-zone"), is_shared);
     }
 }
-
-#[test]
-fn status_warns_while_the_wall_clock_is_ahead_of_the_measured_time() {
-    let warning = |world: &World| {
-        let warnings = world.reporter().cluster_status().warnings;
-        warnings.into_iter().find(|it| it.kind == "time-unmeasured").map(|it| it.advice)
-    };
-    let mut world = World::new(3);
-    world.state.run_until(world.now);
-    assert_eq!(warning(&world), None);
-    world.now = world.now.plus(Duration::from_hours(1));
-    world.apply(Command::Nothing).unwrap();
-    assert!(warning(&world).unwrap().contains("3600 s ahead"));
-    world.state.note_least_time(world.now);
-    assert_eq!(warning(&world), None);
-}
