@@ -4,17 +4,20 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from cluster import run
+from raw import Answer
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
@@ -42,6 +45,12 @@ def begin(lab: Lab, *arguments: str) -> subprocess.Popen[bytes]:
 
 def soon(ahead_s: int = 0) -> str:
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + ahead_s + 4))
+
+
+def sign_ahead(monkeypatch: pytest.MonkeyPatch, seconds: int) -> None:
+    """As an SDK does once it has taken up the server's time."""
+    ahead = timedelta(seconds=seconds)
+    monkeypatch.setattr("botocore.auth.get_current_datetime", lambda: datetime.now(UTC) + ahead)
 
 
 def have_an_outage(lab: Lab) -> None:
@@ -120,7 +129,7 @@ def expect_a_retention_to_end_on_time(lab: Lab) -> None:
         return bucket.send("DELETE", f"x?versionId={version}").status
 
     ended = within(OUTAGE_S / 2, lambda: delete() == 204)
-    expect(ended, "it still binds 16 s after its date", sign=delete() == 403)
+    expect(ended, "it still binds 16 s after its date", sign=delete() in (403, 503))
 
 
 def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
@@ -163,6 +172,71 @@ def test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention(lab: L
         time.sleep(OUTAGE_S)
         lab.up()
         expect_a_retention_to_end_on_time(lab)
+
+
+def retain(bucket: Bucket, until: str, hold: str = "OFF") -> Callable[[], Answer]:
+    """Stores a locked version. The result tries to delete it."""
+    lock = {"mode": "COMPLIANCE", "retain-until-date": until, "legal-hold": hold}
+    headers = {f"x-amz-object-lock-{name}": value for name, value in lock.items()}
+    version = bucket.must("PUT", "x", b"x", headers).headers["x-amz-version-id"]
+    return lambda: bucket.send("DELETE", f"x?versionId={version}")
+
+
+def unmeasured_s(lab: Lab) -> int:
+    connection = lab.connect("key-1")
+    connection.request("GET", "/metrics")
+    return int(re.findall(rb"unmeasured_seconds (\d+)", connection.getresponse().read())[0])
+
+
+def wait_in(answer: Answer) -> int:
+    said = re.findall(rb"Try again in (\d+) s", answer.body)
+    expect(answer.status == 503 and said, f"after its date: {answer.status} {answer.body!r}")
+    return int(said[0])
+
+
+@pytest.mark.parametrize("boots_behind", [False, True])
+def test_a_retention_that_an_outage_made_late_costs_a_wait_and_no_denial(
+    lab: Lab, boots_behind: bool
+) -> None:
+    clock = WallClock(lab)
+    lab.found()
+    bucket = lab.bucket("acme", locked=True)
+    earlier = retain(bucket, soon(OUTAGE_S))
+    with after_a_reboot(lab):
+        time.sleep(OUTAGE_S)
+        clock.shift(-OUTAGE_S if boots_behind else 0)
+        lab.up(clock.env)
+        clock.shift(0)
+        time.sleep(3)
+        later, held = retain(bucket, soon()), retain(bucket, soon(), hold="ON")
+        running = retain(bucket, soon(600))
+        time.sleep(5)
+
+        expect((held().status, running().status) == (403, 403), "a sure refusal is put off")
+        waits = [wait_in(later())]
+        if (answer := earlier()).status != 204:
+            waits.append(wait_in(answer))
+        expect(max(waits) < 2 * OUTAGE_S, f"the waits are {waits}")
+        time.sleep(max(waits) + 1)
+        expect((earlier().status, later().status) == (204, 204), "it outlasts the wait")
+
+
+def test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The nodes see just what they would after an outage as long as the jump."""
+    clock, jump_s = WallClock(lab), 600
+    lab.found()
+    with after_a_reboot(lab):
+        clock.shift(jump_s)
+        lab.up(clock.env)
+        sign_ahead(monkeypatch, jump_s)
+
+        delete = retain(lab.bucket("acme", locked=True), soon(jump_s))
+
+        expect(not within(15, lambda: delete().status == 204), "it ended ten minutes early")
+        expect(wait_in(delete()) > jump_s - 60, "the wait is too short")
+        expect(abs(unmeasured_s(lab) - jump_s) < 60, "the metric misses the jump")
 
 
 def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:

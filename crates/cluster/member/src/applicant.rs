@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Disks;
-use crate::boot::BootTime;
+use crate::boot::{BootTime, Clocks, StartClock};
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
@@ -51,6 +51,8 @@ pub struct Applicant {
     disks: Option<Arc<Disks>>,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
+    /// As the last process left them.
+    stored_clocks: Option<Clocks>,
     /// Tells this process from any other with the same identity.
     nonce: u64,
     /// What the next start would know without a view.
@@ -91,13 +93,15 @@ impl Applicant {
             serve_voter_roll(&net, config.disk.clone());
         }
         let stop_on_drop = Arc::new(stopped.clone().drop_guard());
-        let boot_time = config.volumes.clocks().and_then(BootTime::resumed);
+        let stored_clocks = config.volumes.clocks();
+        let boot_time = stored_clocks.and_then(BootTime::resumed);
         Ok(Self {
             config,
             suspects_folder: false,
             forgoes_folder: false,
             disks: None,
             boot_time,
+            stored_clocks,
             nonce,
             known,
             finder,
@@ -186,7 +190,9 @@ impl Applicant {
         if !self.finder.net().me().is_further_disk() {
             self.volumes().run(Volumes::label_volumes).await;
         }
+        let wall = registered.time.max(Timestamp::now());
         let shared = Arc::new(Shared {
+            start_clock: StartClock::new(self.stored_clocks, wall),
             boot_time: Mutex::new(self.boot_time),
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),

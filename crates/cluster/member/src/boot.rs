@@ -65,6 +65,22 @@ impl BootTime {
     }
 }
 
+/// The wall clocks as this node started, counted on by the boot clock. No later jump moves it.
+#[derive(Clone, Copy)]
+pub(crate) struct StartClock(BootTime);
+
+impl StartClock {
+    /// `None` for the first start after a reboot, when the clocks may be far behind until they are set.
+    pub fn new(stored: Option<Clocks>, wall: Timestamp) -> Option<Self> {
+        let is_rebooted = stored.is_some_and(|it| it.boot.and_then(BootTime::least_time).is_none());
+        BootTime::at_least(wall).filter(|_| !is_rebooted).map(Self)
+    }
+
+    pub fn now(self) -> Timestamp {
+        self.0.began.plus(since_boot())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Instant;

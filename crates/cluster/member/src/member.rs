@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::SteadyClock;
-use crate::boot::BootTime;
+use crate::boot::{BootTime, StartClock};
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
 use crate::memory::ViewKeeper;
@@ -68,6 +68,7 @@ pub(crate) struct Shared {
     pub steady_clock: Mutex<SteadyClock>,
     pub known_downtime: Mutex<Duration>,
     pub boot_time: Mutex<Option<BootTime>>,
+    pub start_clock: Option<StartClock>,
     pub foreground: ForegroundLatency,
     pub scheduler: Scheduler,
     pub metrics: Mutex<Registry>,
@@ -108,6 +109,7 @@ impl Shared {
             steady_clock: Mutex::default(),
             known_downtime: Mutex::default(),
             boot_time: Mutex::default(),
+            start_clock: None,
             foreground: ForegroundLatency::default(),
             scheduler: Scheduler::default(),
             metrics: Mutex::new(Registry::with_prefix("keyfall")),
@@ -298,7 +300,20 @@ impl Member {
     /// The higher of this node's wall clock and the least time that it can be, so that no jump revives
     /// a credential.
     pub fn expiry_clock(&self) -> Timestamp {
-        Timestamp::now().max(self.steady_clock().unwrap_or_default().plus(self.known_downtime()))
+        Timestamp::now().max(self.least_time().unwrap_or_default())
+    }
+
+    /// The latest that it may be: the highest of the clocks, less any jump ahead that this node saw.
+    /// It must end nothing. It only tells whether a refusal is sure.
+    pub fn latest_time(&self) -> Timestamp {
+        let wall = Timestamp::now().max(self.control_clock().unwrap_or_default());
+        let unjumped = self.shared.start_clock.map_or(wall, |clock| clock.now().min(wall));
+        unjumped.max(self.least_time().unwrap_or(wall))
+    }
+
+    /// A time that has come whatever the wall clocks say. `None` without a lease.
+    pub fn least_time(&self) -> Option<Timestamp> {
+        self.steady_clock().map(|steady| steady.plus(self.known_downtime()))
     }
 
     /// Control's count of the time that it has run, which no jump of any wall clock moves.

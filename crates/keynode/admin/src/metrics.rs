@@ -72,6 +72,10 @@ pub(crate) fn encode_member(text: &mut String, member: &Member) -> fmt::Result {
     }
     member.update_load(|load| describe_space(&mut now, load));
     describe_troubles(&mut now, &member.troubles());
+    if let Some(measured) = member.least_time() {
+        let help = "How far the wall clock is ahead of the time that the cluster has measured";
+        gauge(&mut now, "unmeasured_seconds", help, Timestamp::now().since(measured).as_secs());
+    }
     encode_registry(text, &member.metrics().lock())?;
     encode_registry(text, &now)
 }

@@ -134,9 +134,8 @@ pub async fn destroy(
     let date = date.and_then(|date| httpdate::parse_http_date(date).ok());
     let member = caller.member()?;
     // That may be ahead too, so a date is taken as a wait only if this makes it no earlier.
-    let least_time = member.steady_clock().map(|steady| steady.plus(member.known_downtime()));
     let from = date.map(Timestamp::from);
-    let from = from.filter(|from| delay || Some(*from) <= least_time);
+    let from = from.filter(|from| delay || Some(*from) <= member.least_time());
     let when = match body.when {
         When::Now => Destruction::Now,
         When::Never => Destruction::Cancel,

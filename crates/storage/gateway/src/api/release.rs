@@ -2,15 +2,15 @@
 
 use std::pin::pin;
 
-use keyfall_objects::{Changed, ObjectChange, Refusal, Wanted};
+use keyfall_objects::{Changed, Clock, Lock, ObjectChange, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockRelease;
 use keyfall_types::VersionId;
-use s3s::S3Result;
+use s3s::{S3Error, S3Result, s3_error};
 
-use super::{Caller, convert, is_no_object};
+use super::{Caller, convert, is_no_object, object_in};
 use crate::data::{Failure, RACE_RETRIES};
-use crate::error::{raced, unavailable};
+use crate::error::{raced, refused, unavailable};
 use crate::panics::uncontained;
 
 impl Caller {
@@ -41,19 +41,47 @@ impl Caller {
         change: impl Fn(Option<VersionId>, bool) -> ObjectChange,
     ) -> S3Result<Changed> {
         for _ in 0..RACE_RETRIES {
-            let plain = change(convert::parse_version(version)?, false);
-            match self.backend.change(self.warrant(), name.clone(), plain).await {
-                Err(Failure::Refused(Refusal::Locked))
-                    if asked == Some(true) && self.rights.release_locks => {}
-                outcome => return Ok(outcome?),
+            let mut id = convert::parse_version(version)?;
+            let plain = change(id, false);
+            let heeds_hold = matches!(plain, ObjectChange::Delete { .. });
+            let mut outcome = self.backend.change(self.warrant(), name.clone(), plain).await;
+            if is_locked(&outcome) && asked == Some(true) && self.rights.release_locks {
+                id = match self.record_release(&name, version, true).await {
+                    // It was deleted meanwhile, which the plain change has its own answer to.
+                    Err(error) if is_no_object(&error) => continue,
+                    recorded => Some(recorded?),
+                };
+                outcome = self.backend.change(self.warrant(), name.clone(), change(id, true)).await;
             }
-            let bypassing = match self.record_release(&name, version, true).await {
-                // It was deleted meanwhile, which the plain change has its own answer to.
-                Err(error) if is_no_object(&error) => continue,
-                recorded => change(Some(recorded?), true),
-            };
-            return Ok(self.backend.change(self.warrant(), name, bypassing).await?);
+            if !is_locked(&outcome) {
+                return Ok(outcome?);
+            }
+            let query = Query::Version { name: name.clone(), version: id, bytes: Wanted::Nothing };
+            match object_in(self.backend.read(query).await, id.is_some()) {
+                Err(error) if is_no_object(&error) => {}
+                found => return Err(self.refusal_by(found?.0.attributes.lock, heeds_hold)),
+            }
         }
         Err(raced())
     }
+
+    /// A retention outlasts its date until the cluster has measured its time (P5). If that date may
+    /// have come, a denial would be a wrong answer, so the client is told to wait (P6).
+    fn refusal_by(&self, lock: Lock, heeds_hold: bool) -> S3Error {
+        let member = &self.backend.member;
+        let Some(retention) = lock.overdue_at(member.latest_time(), heeds_hold) else {
+            return refused(Refusal::Locked);
+        };
+        let (now, steady) = (member.retention_clock(), member.steady_clock());
+        let seconds = retention.time_left(Clock { now, retention_now: now, steady }).as_secs() + 1;
+        s3_error!(
+            ServiceUnavailable,
+            "The cluster cannot yet be sure that the retention's date has passed. \
+             Try again in {seconds} s."
+        )
+    }
+}
+
+fn is_locked(outcome: &Result<Changed, Failure>) -> bool {
+    matches!(outcome, Err(Failure::Refused(Refusal::Locked)))
 }

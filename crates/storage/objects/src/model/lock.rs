@@ -33,6 +33,12 @@ impl Retention {
         self.steady_until.unwrap_or(self.until)
     }
 
+    /// How long it binds yet, if no clock jumps.
+    pub fn time_left(self, clock: Clock) -> Duration {
+        let steady = clock.steady.map(|steady| self.steady_end().since(steady));
+        self.until.since(clock.retention_now).max(steady.unwrap_or_default())
+    }
+
     /// Both clocks must have passed it. Only format 1's retention may end with no steady clock.
     fn has_ended(self, clock: Clock) -> bool {
         let steady = clock.steady.map(|steady| steady >= self.steady_end());
@@ -79,6 +85,12 @@ impl Lock {
 
     pub fn protects(self, clock: Clock, bypass_governance: bool) -> bool {
         self.legal_hold == Some(true) || self.binding_retention(clock, bypass_governance).is_some()
+    }
+
+    /// The retention, if it is past its date at `time`. With `heeds_hold`, a hold must not bind either.
+    pub fn overdue_at(self, time: Timestamp, heeds_hold: bool) -> Option<Retention> {
+        let is_held = heeds_hold && self.legal_hold == Some(true);
+        self.retention.filter(|kept| kept.until <= time && !is_held)
     }
 
     /// Retention that binds may only be extended, in the same mode.

@@ -154,3 +154,23 @@ fn a_leader_whose_clock_is_behind_does_not_shorten_the_grace_of_deleted_chunks()
     let expired = |day| extents::expired(rows, span, Timestamp(day * DAY_MS), 9).extents.len();
     assert_eq!((expired(100), expired(101)), (0, 1));
 }
+
+#[test]
+fn an_overdue_retention_ends_just_when_its_time_left_says() {
+    let (until, steady_until) = (Timestamp(100), Some(Timestamp(60)));
+    let retention = Retention { mode: Compliance, until, steady_until };
+    let lock = Lock { legal_hold: None, retention: Some(retention) };
+    assert_eq!(lock.overdue_at(Timestamp(99), true), None);
+    assert_eq!(lock.overdue_at(until, true), Some(retention));
+    let held = Lock { legal_hold: Some(true), ..lock };
+    assert_eq!([true, false].map(|heeds| held.overdue_at(until, heeds)), [None, Some(retention)]);
+
+    for (wall, steady) in [(100, 20), (30, 60), (90, 40)] {
+        let after = |ms| {
+            let (now, steady) = (Timestamp(wall + ms), Some(Timestamp(steady + ms)));
+            Clock { now, retention_now: now, steady }
+        };
+        let left = retention.time_left(after(0)).as_millis() as u64;
+        assert!(lock.protects(after(left - 1), false) && !lock.protects(after(left), false));
+    }
+}
