@@ -27,3 +27,5 @@ it would trade dates that are late for retentions that end early. Nor does the t
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` shows what is left, and is expected to fail.
 
 **The operator as witness.** Commit c5bfed4a added `keyfall confirm-time`, an audited order that counted the gap as downtime. It was taken out again: given while every clock is ahead, it ends `COMPLIANCE` retention early, which P5 forbids even to an admin.
+
+**The answer meanwhile.** A delete after the date got `AccessDenied`. It now [gets 503 and the time left](../unmeasured-time.md), so the delay costs only time.
