@@ -65,3 +65,4 @@ Answering 503 after every jump would close that, but would give up a denial that
 
 `test_a_retention_that_an_outage_made_late_costs_a_wait_and_no_denial` is history A, and `test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage` is B. Both got 403 before the change.
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` still shows the delay.
+`test_a_founding_under_clocks_that_were_behind_costs_no_denial` shows the denial that is left, and that a restart ends it.

@@ -239,6 +239,25 @@ def test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage
         expect(abs(unmeasured_s(lab) - jump_s) < 60, "the metric misses the jump")
 
 
+@pytest.mark.parametrize(
+    "restarts", [True, pytest.param(False, marks=open_bug("earlier-outage-delays-dates"))]
+)
+def test_a_founding_under_clocks_that_were_behind_costs_no_denial(lab: Lab, restarts: bool) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    clock.shift(-OUTAGE_S)
+    lab.up(clock.env)
+    clock.shift(0)
+    time.sleep(3)
+    for name in STORAGE if restarts else ():
+        lab.dev("stop", name)
+        lab.up()
+    delete = retain(lab.bucket("acme", locked=True), soon())
+    time.sleep(5)
+
+    wait_in(delete())
+
+
 def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
     lab.found()
     have_an_outage(lab)
