@@ -62,6 +62,15 @@ pub fn swept_at_caveat(c: &Certificate) -> Option<String> {
     })
 }
 
+/// What [`lines`] adds to the signed text, for places that do not print it.
+pub fn unsigned_notes(c: &Certificate) -> Vec<String> {
+    let notes = [("Disks clean", swept_at_caveat(c)), ("Not scanned", c.unsigned_caveat())];
+    let note = |(line, what): (&str, Option<String>)| {
+        Some(format!("Certificate {}, \"{line}\", not in the signed text: {}", c.serial, what?))
+    };
+    notes.into_iter().filter_map(note).collect()
+}
+
 fn timeline(c: &Certificate) -> Section {
     let began = c.versions.iter().map(|v| v.revoked_at).min().unwrap_or(c.destroyed_at);
     let after = |time: Timestamp| {

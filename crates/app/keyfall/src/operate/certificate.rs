@@ -56,6 +56,12 @@ pub async fn fetch(api: &Api, tenant: &str, serial: Option<u64>) -> Result<Value
 
 pub fn report(signed: &Value, out: Output) -> Result<()> {
     let text = text(signed)?;
+    if out.json {
+        // Standard output must stay as it was signed.
+        for note in printable::unsigned_notes(&Certificate::deserialize(signed)?) {
+            eprintln!("{note}");
+        }
+    }
     out.report(signed, || text)
 }
 

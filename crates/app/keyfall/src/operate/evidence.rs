@@ -176,6 +176,7 @@ async fn export_tenant(
         )?;
         certificates.push(Certificate::deserialize(signed)?);
     }
+    lacks.extend(certificates.iter().flat_map(printable::unsigned_notes));
     lacks.extend(lists::export(api, tenant, &certificates, has_open_job, folder, since).await?);
 
     let mut lines = Lines::create(&folder.join("audit.jsonl"))?;

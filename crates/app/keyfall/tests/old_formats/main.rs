@@ -268,6 +268,20 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     for said in [verified.to_string(), shown] {
         assert_eq!(said.contains("may be too early"), seen.format_5.is_none(), "{said}");
     }
+    _ = fs::remove_dir_all(cluster.dir().join("proof"));
+    let other_ways = [
+        "certificate show finished --json",
+        "certificate show finished --html",
+        "evidence export finished --out proof",
+        "evidence verify proof --ca ca.pem",
+    ];
+    let misleading = Vec::from_iter(other_ways.into_iter().filter(|line| {
+        let (code, said) = cluster.try_run(line);
+        assert_eq!(code, 0, "{line}: {said}");
+        let warnings = ["may be too early", "a node with the same root key"];
+        warnings.iter().any(|it| said.contains(it) != seen.format_5.is_none())
+    }));
+    assert!(misleading.is_empty(), "{misleading:?}");
     // Release 0.1.0 had one signer.
     assert_eq!(verified["signers"].as_array().unwrap().len() == 1, seen.records.is_none());
     certificate.as_object_mut().unwrap().remove("signature");
