@@ -54,3 +54,15 @@ The nodes that answer have the same disks and get the same messages in both. The
 
 **Tests.** `test_voters_that_forgot_their_successors_lead_no_second_control` is unchanged but for its mark, and fails on the build before. The three parts have the rule removals `voter-roll-of-all`, `voter-roll-without-an-order` and `voter-has-a-witness`.
 The test of the warning became one of the refusal. The set-ups of `forgotten_keys.rs` and of `lose_the_end_of_controls_log` abandoned a voter with every storage node down, which is this very bug. They now name those nodes, and assert what they did before.
+
+## Two ways that are still open
+
+A model-run review got a second leader in two ways, on control's test cluster. In both, the first three storage nodes are down while four voters are added. Two voters then go back to their old disks, those storage nodes start, and the later voters are stopped.
+`node abandon` names only the first voter, which is stopped too. It is accepted, and two of seven voters lead.
+
+| Way | Why the roll call misses it | Why it was left |
+|---|---|---|
+| The witness is a storage node that joined after the old disks' time, and still runs | The old logs do not name it, so it is not asked | The oldest storage node would have to be the witness, and one node that is down would then stop the replacement of voters |
+| Each new voter started again on an empty disk before it got its vote | It passes for a voter that returns, and needs no witness | Control does not store whether a key node has ever voted |
+
+Both need an abandoned voter and disks that have gone back, which the promises exclude. Both also need every older storage node to miss the new voters.

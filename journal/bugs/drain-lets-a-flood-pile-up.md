@@ -58,3 +58,13 @@ The quiet writes are still slower than in 8b37ca8, and the peak is lower. [Reque
 
 Every error was `TooManyUnderWay`: a thread of the load tool had 2,048 requests unanswered, and did not send the next. The servers failed none.
 All fell in or just after a second whose slowest write took 500 ms or more. The cause of those slow spells is unknown, and both builds have them. The first run's 0.3% were probably the same errors, but their kind was not kept.
+
+## A further cost
+
+A model-run review tried ten surges of clients that wait for their answers, and try again 50 ms after a refusal. They connect in eight waves, and run for 11 s in the gate's model. Eight surges were about the same with and without the postponement.
+In two, the gate refused the clients while the drain was postponed. That excuses the tenant, whose retries then seem to keep the refusals going. This was not mended.
+
+| Surge | Refused: before, after | Served | A quiet tenant's p99, ms |
+|---|---|---|---|
+| 4,000 clients in 350 ms at three gateways, 2 ms of work | 0, 822,991 | 29,793, 26,565 | 44, 44 |
+| 960 clients in 140 ms at one gateway, 5 ms of work | 0, 195,327 | 7,069, 9,956 | 7, 37 |
