@@ -86,3 +86,24 @@ An independent reading found these four less strict than what they replaced.
 A second reading found the first row still a little weaker than the old check: once every checked voter is evicted, an entry may survive only on a voter that was absent.
 
 `test_an_interrupted_sweep_ends_on_a_full_disk` once failed in its set-up on a very busy machine, as it never saw an output half written. Letting it try later jobs (8ffdd4d2) was judged weaker, and was taken back. It now [holds the first job half way](bugs/interrupted-sweep-on-full-disk.md).
+
+## From 1ac928bc to a2dedd86
+
+An independent model-run reading compared each changed test with its form before.
+
+| Commit | Check | Verdict | Now |
+|---|---|---|---|
+| a3714415 | `forgotten_voters`: the test of the warning became one of the refusal | Stricter on the refusal. **Weaker** on the warning of a second control, which it no longer read | Back, for the order that names the silent nodes |
+| a3714415 | `voters_that_only_storage_nodes_remember_…` | As strict. Its assertions moved into a function | |
+| a3714415 | `power_cuts`: the order had to succeed at once | **Weaker.** It was repeated after any failure | It is repeated only after exit code 3 for a storage node that the test has just started |
+| a3714415 | `power_cuts` with every storage node down | The old order is now rightly refused. The new one was **weaker**, as it too was repeated after any failure | It is given once, and must exit 3 with `range-lost` |
+| a3714415 | `forgotten_keys` | As strict. Its order was always repeated, and the storage nodes stay members as before | Stricter, as it shares that single try |
+| a3714415 | `test_former_key_nodes` | Stricter. Only its mark of an expected failure went | |
+| a3714415 | `rules.toml`: `voter-roll` | As strict. The removal counts every node as heard, so that the new refusal cannot hide it | Its test and those of the three new removals pass, and fail without their rules |
+| edc4431c | The simulation's clients | **Weaker.** Any gateway would do, where the first had to serve | The first that runs must serve |
+| edc4431c | The simulation's cluster and scene | As strict. `start` lists the running nodes before any can stop | |
+| edc4431c | The model of recovery | As strict. It follows the new rule, and gains a test and a flaw | Both conditions of a first start have a rule removal |
+| a82e944c | `test_an_interrupted_sweep_ends_on_a_full_disk` | The same state, assertion and limits, but narrower: a crash or pause now meets only a held sync. Its [journal](bugs/interrupted-sweep-on-full-disk.md) says that neither form fails without the fix | Left. The rule removal `02-parts` shows that a Rust test does fail without it |
+| a82e944c | `test_a_range_serves_with_one_voter_down_…` | As strict. Its set-up moved into a function | |
+| a2dedd86 | `old_formats` | Stricter | It also reads the exported evidence, and [found a bug](bugs/evidence-lacks-certificates-warnings.md) |
+| c82db5f9 | `bench/skew` | As strict. It only prints more | |

@@ -154,7 +154,11 @@ fn lose_the_end_of_controls_log(cluster: &Cluster, also_cut: &[&str], orders: im
     match &Vec::from_iter(down.map(|node| node.name.as_str()))[..] {
         // The order is refused until the storage nodes that are starting answer.
         [] => eventually("the order", || {
-            (cluster.try_run("node abandon key-1 --yes").0 == 0).then_some(())
+            let (code, said) = cluster.try_run("node abandon key-1 --yes");
+            let is_starting = said.contains("may know of voting key nodes")
+                && also_cut.iter().any(|name| said.contains(name));
+            assert!(code == 0 || code == 3 && is_starting, "{code}: {said}");
+            (code == 0).then_some(())
         }),
         storage => cluster.abandon_voter_while_storage_is_down("key-1", storage),
     }

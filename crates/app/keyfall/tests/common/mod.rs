@@ -121,8 +121,11 @@ impl Cluster {
 
     /// The order must name the storage nodes too. The new leader keeps them, as they have every replica.
     pub fn abandon_voter_while_storage_is_down(&self, voter: &str, storage: &[&str]) {
-        let order = format!("node abandon {voter} {} --yes", storage.join(" "));
-        eventually(&order, || self.try_run(&order).1.contains("range-lost").then_some(()));
+        let advice = format!("`keyfall node abandon {voter}`");
+        eventually(&advice, || self.try_run("status").1.contains(&advice).then_some(()));
+        let (code, said) =
+            self.try_run(&format!("node abandon {voter} {} --yes", storage.join(" ")));
+        assert!(code == 3 && said.contains("range-lost"), "{code}: {said}");
         self.run(&format!("node abandon {voter} --yes"));
     }
 

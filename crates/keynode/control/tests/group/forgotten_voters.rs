@@ -26,15 +26,19 @@ async fn with_two_forgotten_voters() -> Cluster {
     cluster
 }
 
-async fn abandon(cluster: &Cluster, nodes: &[u32]) -> Result<Abandonment, OverrideError> {
+async fn abandon(
+    cluster: &Cluster,
+    nodes: &[u32],
+    dry_run: bool,
+) -> Result<Abandonment, OverrideError> {
     let nodes = nodes.iter().map(|id| format!("node-{id}")).collect();
-    let abandon = Abandon { order: order(), nodes, zones: Vec::new(), dry_run: false };
+    let abandon = Abandon { order: order(), nodes, zones: Vec::new(), dry_run };
     cluster.nodes[&2].net.call(NodeId(2), AbandonWithoutLeader(abandon), LEASE).await.unwrap()
 }
 
 /// Returns the nodes that the refusal names.
 async fn assert_refused(cluster: &Cluster, nodes: &[u32]) -> Vec<String> {
-    let answer = abandon(cluster, nodes).await;
+    let answer = abandon(cluster, nodes, false).await;
     sleep(LEASE * 4).await;
     assert!(!cluster.has_joined(2) && !cluster.has_joined(3), "a minority has a leader");
     let Err(OverrideError::Control(ControlError::Blocked(blockers))) = answer else {
@@ -69,7 +73,9 @@ async fn an_order_that_names_every_silent_storage_node_gives_control_a_leader() 
     }
     [2, 3].into_iter().for_each(|id| cluster.start(id));
     sleep(LEASE * 2).await;
-    abandon(&cluster, &[1, 11, 12, 13]).await.unwrap();
+    let said = abandon(&cluster, &[1, 11, 12, 13], true).await.unwrap().may_be_lost.concat();
+    assert!(said.contains("second control"), "{said}");
+    abandon(&cluster, &[1, 11, 12, 13], false).await.unwrap();
     cluster.call(GetTenantStatus { tenant: "acme".into() }).await.unwrap();
 }
 

@@ -59,8 +59,8 @@ impl Clients {
     /// Creates each tenant's two buckets.
     pub async fn start(cluster: &Arc<Cluster>) -> Self {
         let clients = Self { cluster: cluster.clone() };
-        let node = cluster.gateways().iter().find_map(|node| node.serving());
-        let node = &node.expect("a new cluster serves");
+        let first = cluster.gateways().into_iter().find(|node| node.process().is_some());
+        let node = &first.and_then(|node| node.serving()).expect("every node that runs serves");
         let creations = cluster.tenants().iter().flat_map(|tenant| {
             let [plain, locked] =
                 [PLAIN_BUCKET, LOCKED_BUCKET].map(|b| Request::new(Method::PUT, b, ""));
