@@ -1,12 +1,27 @@
-# An evicted key node that first starts on an empty directory never erases its key files
+# An evicted key node that first started on an empty directory never erased its key files
 
-**Open.** It erases its root key and its identity. On its real disk it then names the key files, and certificates go on listing that disk. So no answer is wrong.
+**How it showed.** It erased its root key and its identity. On its real disk it then only named the key files.
+
+**Cause.** With no identity it could not ask whether the voters have those keys, nor whose the files are.
+
+**Fix.** It asks while it still can. A node that leaves on an unused or swapped `keys/` has each voter list the keys that it has or knows to be destroyed.
+It stores the answers in `has-left`, with the names of its root keys. A later start erases all key files or none. Each must be under one of those root keys, and each that was committed must be on a list.
+So it erases only what it would have erased as it left.
+
+| Option, of which only the last was built | Against it |
+|---|---|
+| Erase nothing on a folder that the node has never used | If the disk is really lost or stolen, the root key that opens it stays, and so does an identity that can sign |
+| Erase any key files once `has-left` is there | They may be another cluster's, under the same node name |
+| Erase those under the root key that was erased | An operator may have a copy of that root key, and a file may be the last of its key |
+| Store the voters' lists | A new call is open to former key nodes. Tenants and keys are hashed in it, but it shows their number and the numbers of their versions |
 
 **A wrong guess.** Erasing the root key seemed to risk a key that only this node has. In a try on processes, with a key that control had forgotten and the storage nodes down, control told the node to wait, and its root key stayed.
 
-| Option, of which none was built | Against it |
-|---|---|
-| Erase nothing on a folder that the node has never used | If the disk is really lost or stolen, the root key that opens it stays, and so does an identity that can sign |
-| Erase any key files once `has-left` is there | With no identity the node cannot ask whose they are. They may be another cluster's, under the same node name |
+**Left.**
 
-**Test.** `test_an_evicted_key_node_erases_its_keys_after_a_start_without_them` is expected to fail.
+- The node cannot report this erasure, so its disk stays outstanding until an admin attests it. Its message says so.
+- It still only names the files if it left under the earlier release, without its own root key, or while no voter gave a list. The same holds if it was killed between erasing its root key and writing `has-left`.
+
+**Tests.** `test_an_evicted_key_node_erases_its_keys_after_a_start_without_them` failed before the fix.
+`an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used` expected the files to stay. It now expects that only beside a stranger's file, and still no addendum.
+The test in `keys/src/leftovers.rs` has each reason to keep a file.

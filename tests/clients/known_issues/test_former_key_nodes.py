@@ -47,7 +47,6 @@ def test_voters_that_forgot_their_successors_lead_no_second_control(lab: Lab) ->
     expect(not leads or "later" in lab.order("tenant", "list"), "they lead, and lack a tenant")
 
 
-@open_bug("leaver-on-an-empty-directory")
 def test_an_evicted_key_node_erases_its_keys_after_a_start_without_them(lab: Lab) -> None:
     lab.found(voters=5)
     lab.order("tenant", "create", "acme")

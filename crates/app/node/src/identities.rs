@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keyfall_disk::Format;
+use keyfall_keys::Leftovers;
 use keyfall_member::VolumeKind;
 use keyfall_net::pki::{HOST_KEY_FILE, HostKey, Identity};
 use keyfall_net::{Net, Role};
@@ -20,7 +22,7 @@ use crate::key::{HasLeft, KeyThreads};
 
 pub const TRUST_FILE: &str = "ca.pem";
 
-/// Stands where a key node that has left had its identity.
+/// Stands where a key node that has left had its identity. It is empty, or has its [`Leftovers`].
 pub const LEFT_FILE: &str = "has-left";
 
 const ADVICE: &str = "install the node's identity with `keyfall join`";
@@ -54,7 +56,8 @@ impl Identities {
         let mut hangups = signal(SignalKind::hangup())?;
         let (dir, stores) = (config.identity_dir.clone(), config.kind == NodeKind::Storage);
         if dir.join(LEFT_FILE).exists() {
-            return erase(&dir).and(Err(left_earlier(&config.data_dir)));
+            erase(&dir, None)?;
+            return Err(left_earlier(config).await);
         }
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
         let identity = identity.with_host_key(load_or_make_host_key(&dir)?);
@@ -102,26 +105,40 @@ impl Identities {
     }
 }
 
-/// It may have left while it ran on another directory. With no identity it cannot ask whether the
-/// voters have these keys, so it erases none.
-fn left_earlier(data_dir: &Path) -> anyhow::Error {
-    let folder = data_dir.join(VolumeKind::Keys.path(Default::default()));
+/// It may have left while it ran on another directory. With no identity it can neither ask the voters
+/// about these keys, nor report their erasure.
+async fn left_earlier(config: &NodeConfig) -> anyhow::Error {
+    let folder = config.data_dir.join(VolumeKind::Keys.path(Default::default()));
     let mut files = folder.read_dir().into_iter().flatten().flatten();
     if !files.any(|file| file.path().extension().is_some_and(|it| it == "key")) {
-        return HasLeft.into();
+        return HasLeft(None).into();
     }
-    anyhow!(
-        "this key node has left the cluster, but {} still has key files; erase them by hand, and \
-         attest that with `keyfall certificate disk-destroyed`",
-        folder.display()
-    )
+    let attest = "attest that with `keyfall certificate disk-destroyed`";
+    match erase_leftovers(config).await {
+        Ok(()) => anyhow!("{}, but cannot tell control; {attest}", HasLeft(None)),
+        Err(cause) => anyhow!(
+            "this key node has left the cluster, but {} still has key files ({cause:#}); unless \
+             they are needed, erase them by hand, and {attest}",
+            folder.display()
+        ),
+    }
+}
+
+async fn erase_leftovers(config: &NodeConfig) -> Result<()> {
+    let noted = Leftovers::decode(&std::fs::read(config.identity_dir.join(LEFT_FILE))?);
+    let leftovers = noted.ok().context("it has no record of which keys the voters had")?;
+    let (_lock, volumes) = crate::data_dir::claim(config)?;
+    Ok(leftovers.erase(volumes).await?)
 }
 
 /// A former voter's identity could still sign certificates of destruction.
-pub(crate) fn erase(dir: &Path) -> Result<()> {
+pub(crate) fn erase(dir: &Path, leftovers: Option<&Leftovers>) -> Result<()> {
     let path = dir.join(identity_file(Role::Key));
     let erase = || {
-        keyfall_disk::replace(&dir.join(LEFT_FILE), b"")?;
+        let left = dir.join(LEFT_FILE);
+        if !left.exists() {
+            keyfall_disk::replace(&left, &leftovers.map(Format::encode).unwrap_or_default())?;
+        }
         if path.exists() {
             let mut file = OpenOptions::new().write(true).open(&path)?;
             file.write_all(&vec![0; file.metadata()?.len() as usize])?;
@@ -130,7 +147,7 @@ pub(crate) fn erase(dir: &Path) -> Result<()> {
         keyfall_disk::remove(&dir.join(HOST_KEY_FILE))?;
         keyfall_disk::remove(&path)
     };
-    erase().with_context(|| format!("{HasLeft}, but cannot erase {}", path.display()))
+    erase().with_context(|| format!("{}, but cannot erase {}", HasLeft(None), path.display()))
 }
 
 /// `keyfall join` makes one too. A folder that was copied, or that an earlier release installed, has none.

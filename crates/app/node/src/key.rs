@@ -7,7 +7,7 @@ use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig, StartError};
 use keyfall_disk::Disk;
 use keyfall_keys::{
-    Erased, KeyRing, KeyService, SUSPECT_AFTER, erase_unopened_if_it_has_left,
+    Erased, KeyRing, KeyService, Leftovers, SUSPECT_AFTER, erase_unopened_if_it_has_left,
     wait_until_unopened_has_left,
 };
 use keyfall_member::{Applicant, JoinError, Member, MemberConfig, Volumes};
@@ -22,10 +22,10 @@ use crate::{Host, unlabelled};
 /// Why a former key node does not start.
 #[derive(Debug, thiserror::Error)]
 #[error("this key node has left the cluster, and has erased its keys")]
-pub(crate) struct HasLeft;
+pub(crate) struct HasLeft(pub Option<Leftovers>);
 
 fn has_left(erased: Erased) -> anyhow::Error {
-    let error = anyhow::Error::new(HasLeft);
+    let error = anyhow::Error::new(HasLeft(erased.leftovers));
     match erased.root_key {
         Ok(()) => error,
         Err(cause) => error.context(format!("{cause}; destroy it by hand if it still exists")),

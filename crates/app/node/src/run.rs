@@ -87,7 +87,8 @@ pub(crate) async fn serve(
             return Ok(Exit::Restart);
         }
         Some(Err(error)) if error.is::<HasLeft>() => {
-            return identities::erase(&config.identity_dir).and(Err(error));
+            let leftovers = error.downcast_ref().and_then(|HasLeft(it)| it.as_ref());
+            return identities::erase(&config.identity_dir, leftovers).and(Err(error));
         }
         Some(node) => node?,
     };

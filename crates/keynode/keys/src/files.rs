@@ -89,7 +89,7 @@ pub fn name_in_key_file(bytes: &[u8]) -> Option<KeyName> {
 }
 
 /// How a file's name shows which root key sealed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RootId([u8; 8]);
 
 impl RootId {

@@ -13,7 +13,7 @@ use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::ring::KeyRing;
-use crate::roster::KeyName;
+use crate::roster::{KeyName, SpareKeys};
 
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,7 +33,12 @@ struct Lacking {
 #[derive(Serialize, Deserialize)]
 struct HandOverKeys(Vec<(KeyName, KeyMaterial)>);
 
+/// From a node that lacks its folder of keys, and so has no names to offer.
+#[derive(Serialize, Deserialize)]
+struct ListSpareKeys;
+
 requests! {
+    ListSpareKeys => Option<SpareKeys>, "keys.spare", Background, [Key], OPEN_TO_EVICTED;
     OfferKeys => Option<Lacking>, "keys.offer", Background, [Key], OPEN_TO_EVICTED;
     HandOverKeys => (), "keys.hand-over", Background, [Key], OPEN_TO_EVICTED;
 }
@@ -42,9 +47,18 @@ impl KeyRing {
     /// A node that has not registered may be leaving too, so its files vouch for nothing.
     pub(crate) fn decline_offers(&self) {
         self.net().handle(|_, _: OfferKeys| ready(None));
+        self.net().handle(|_, ListSpareKeys| ready(None));
     }
 
     pub(crate) fn take_offers(&self) {
+        let ring = self.clone();
+        self.net().handle(move |_, ListSpareKeys| {
+            let ring = ring.clone();
+            async move {
+                let filed = Vec::from_iter(ring.0.state.read().filed.keys().copied());
+                Some(ring.roster().spare_keys(filed))
+            }
+        });
         let ring = self.clone();
         self.net().handle(move |_, OfferKeys(names)| ready(Some(ring.lacking_of(names))));
         let ring = self.clone();
@@ -99,6 +113,12 @@ pub(crate) async fn offer_keys(
         only_here.append(&mut left);
     }
     only_here
+}
+
+pub(crate) async fn list_spare_keys(net: &Net, voters: &BTreeSet<NodeId>) -> Vec<SpareKeys> {
+    let others = voters.iter().filter(|id| **id != net.me());
+    let calls = Vec::from_iter(others.map(|id| net.call(*id, ListSpareKeys, OFFER_TIMEOUT)));
+    join_all(calls).await.into_iter().flatten().flatten().collect()
 }
 
 async fn hand_over(ring: &KeyRing, voter: NodeId, wanted: &[KeyName]) {

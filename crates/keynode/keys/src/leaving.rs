@@ -14,8 +14,9 @@ use keyfall_proto::keys::MustEraseKeys;
 use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
 
-use crate::files::KeyFiles;
-use crate::handover::offer_keys;
+use crate::files::{KeyFiles, RootId};
+use crate::handover::{list_spare_keys, offer_keys};
+use crate::leftovers::Leftovers;
 use crate::ring::KeyRing;
 use crate::root::RootKeyFile;
 use crate::roster::{KeyName, Roster};
@@ -33,6 +34,8 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 pub struct Erased {
     /// It may be gone, or on a volume that hangs or is only for reading.
     pub root_key: io::Result<()>,
+    /// If it has had another folder of keys.
+    pub leftovers: Option<Leftovers>,
 }
 
 /// For a node whose ring does not open, as without its root key. To erase takes no key.
@@ -47,7 +50,7 @@ pub async fn erase_unopened_if_it_has_left(
     let roster = files.load_roster().await?;
     let voters = Voters::new(net, &roster.voters, configured);
     match voters.have_it_erase(&committed_keys(&files, &roster).await?, None).await {
-        true => voters.erase(&files, root_key).await.map(Some),
+        true => voters.erase(&files, root_key, BTreeSet::new()).await.map(Some),
         false => Ok(None),
     }
 }
@@ -88,7 +91,8 @@ impl KeyRing {
         // Held to the end, so that no file is written meanwhile.
         let (_alone, roots) = (self.0.upkeep.lock().await, self.0.roots.write().await);
         self.change(|state| *state = Default::default());
-        voters.erase(&self.0.files, Some(roots.file().clone())).await.map(Some)
+        let ids = roots.all().iter().map(RootId::of).collect();
+        voters.erase(&self.0.files, Some(roots.file().clone()), ids).await.map(Some)
     }
 
     fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
@@ -147,17 +151,29 @@ impl<'a> Voters<'a> {
         }
     }
 
-    async fn erase(&self, files: &KeyFiles, root_key: Option<RootKeyFile>) -> io::Result<Erased> {
+    async fn erase(
+        &self,
+        files: &KeyFiles,
+        root_key: Option<RootKeyFile>,
+        roots: BTreeSet<RootId>,
+    ) -> io::Result<Erased> {
         let found = files.list().await?;
         let is_unused = found.is_empty() && !self.are_remembered;
         files.erase(found).await?.check()?;
-        let root_key = erase_root_key(root_key).await;
+        let mut leftovers = None;
         if is_unused || files.is_swapped().await {
-            tracing::warn!("this node has had another folder of keys; erase that one by hand");
-        } else {
+            tracing::warn!(
+                "this node has had another folder of keys; start it on that one too, or erase that \
+                 one by hand"
+            );
+            leftovers =
+                Some(Leftovers { roots, spare: list_spare_keys(self.net, &self.ids).await });
+        }
+        let root_key = erase_root_key(root_key).await;
+        if leftovers.is_none() {
             self.ask(true).await;
         }
-        Ok(Erased { root_key })
+        Ok(Erased { root_key, leftovers })
     }
 
     /// `None` if no leader answers.

@@ -9,6 +9,7 @@ mod files;
 mod handover;
 mod kms;
 mod leaving;
+mod leftovers;
 mod ring;
 mod root;
 mod roster;
@@ -26,6 +27,7 @@ pub use kms::Kms;
 pub use leaving::{
     Erased, SUSPECT_AFTER, erase_unopened_if_it_has_left, wait_until_unopened_has_left,
 };
+pub use leftovers::Leftovers;
 pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};
 pub use roster::{KeyName, live_keys};

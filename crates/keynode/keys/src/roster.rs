@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_disk::Format;
-use keyfall_proto::keys::CREDENTIAL_KEY;
+use keyfall_proto::keys::{CREDENTIAL_KEY, KeyMaterial};
 use keyfall_proto::view::{ClusterView, Tenant};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,46 @@ pub(crate) struct Roster {
 impl Format for Roster {
     const MAGIC: [u8; 4] = *b"KFRO";
     const VERSION: u16 = 1;
+}
+
+/// The keys that a voter has or knows to be destroyed. It is for a node that is no longer trusted, so
+/// it shows a tenant or a key only to one who knows its name.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SpareKeys {
+    filed: BTreeSet<Fingerprint>,
+    /// For each tenant, whether it is emptied, and its live versions.
+    versions: BTreeMap<Fingerprint, (bool, Vec<KeyVersion>)>,
+}
+
+impl SpareKeys {
+    pub fn has(&self, name: &KeyName) -> bool {
+        let versions = self.versions.get(&hide_tenant(name.tenant));
+        self.filed.contains(&hide(*name))
+            || versions.is_some_and(|(is_emptied, live)| {
+                is_destroyed(name.version, *is_emptied, live, |version| *version)
+            })
+    }
+}
+
+fn hide(KeyName { tenant, version, fingerprint }: KeyName) -> Fingerprint {
+    let name = [&tenant.0.to_le_bytes()[..], &version.0.to_le_bytes(), &fingerprint.0].concat();
+    let mut padded = KeyMaterial::default();
+    padded.0[..name.len()].copy_from_slice(&name);
+    keyfall_crypto::fingerprint(&padded)
+}
+
+fn hide_tenant(tenant: TenantId) -> Fingerprint {
+    hide(KeyName { tenant, version: KeyVersion(0), fingerprint: Fingerprint::UNKNOWN })
+}
+
+fn is_destroyed<T>(
+    version: KeyVersion,
+    is_emptied: bool,
+    live: &[T],
+    number: fn(&T) -> KeyVersion,
+) -> bool {
+    (is_emptied || live.last().is_some_and(|active| version < number(active)))
+        && live.binary_search_by_key(&version, number).is_err()
 }
 
 /// The keys that a key node must hold in this view.
@@ -140,9 +180,15 @@ impl Roster {
     /// key that a restored control has forgotten. A key that is newer than the roster is never dead.
     pub fn is_dead(&self, name: &KeyName) -> bool {
         self.live.get(&name.tenant).is_some_and(|versions| {
-            (self.emptied.contains(&name.tenant)
-                || versions.last().is_some_and(|(active, _)| name.version < *active))
-                && versions.binary_search_by_key(&name.version, |(version, _)| *version).is_err()
+            is_destroyed(name.version, self.emptied.contains(&name.tenant), versions, |it| it.0)
         })
+    }
+
+    pub fn spare_keys(&self, filed: impl IntoIterator<Item = KeyName>) -> SpareKeys {
+        let versions = self.live.iter().map(|(tenant, live)| {
+            let live = live.iter().map(|(version, _)| *version).collect();
+            (hide_tenant(*tenant), (self.emptied.contains(tenant), live))
+        });
+        SpareKeys { filed: filed.into_iter().map(hide).collect(), versions: versions.collect() }
     }
 }

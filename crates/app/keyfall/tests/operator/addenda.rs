@@ -157,5 +157,16 @@ fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() 
     assert_says(start(), 1, &["has erased its keys"]);
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.dir().join("old-disk"), &node.data_dir).unwrap();
-    assert_says(start(), 1, &["still has key files"]);
+    let key_files = || {
+        let paths = fs::read_dir(node.data_dir.join("keys")).unwrap().map(|it| it.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "key")).count()
+    };
+    let (own, zeros) = (key_files(), "0".repeat(16));
+    let strangers = node.data_dir.join(format!("keys/{zeros}-1-{zeros}{zeros}-{zeros}.key"));
+    fs::write(&strangers, "").unwrap();
+    assert_says(start(), 1, &["still has key files", "did not seal"]);
+    assert_eq!(key_files(), own + 1);
+    fs::remove_file(strangers).unwrap();
+    assert_says(start(), 1, &["has erased its keys", "disk-destroyed"]);
+    assert_eq!((key_files(), accounted_for(&cluster)), (0, 1.into()));
 }

@@ -310,7 +310,7 @@ async fn a_node_erases_itself_for_good_and_only_on_the_leaders_word() {
         assert!(has_left || synced == before);
         assert!(!seen.is_empty() || synced != before, "unlinked before it was overwritten");
         assert!(
-            !matches!(erased, Ok(Some(keyfall_keys::Erased { root_key: Ok(()) })))
+            !matches!(erased, Ok(Some(keyfall_keys::Erased { root_key: Ok(()), .. })))
                 || synced.is_empty()
         );
     }
