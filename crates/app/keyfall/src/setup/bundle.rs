@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -28,6 +29,8 @@ pub const IDENTITY_DIR: &str = "identity";
 pub const ADMINS_FILE: &str = "admins.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
 const TOKEN_PREFIX: &str = "kfj1_";
+/// Fewer than the 150 queries that dnsmasq takes at once, with two for each name.
+const PARALLEL_LOOKUPS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Bundle {
@@ -99,6 +102,14 @@ impl Bundle {
     /// Writes the node's files. A config that is already there is kept, so the same
     /// step also brings a running node its renewed certificates, and the addresses of new voters.
     pub fn install(&self, dir: &Path) -> Result<()> {
+        self.install_with(dir, look_up)
+    }
+
+    pub fn install_with(
+        &self,
+        dir: &Path,
+        look_up: impl FnOnce(&str) -> Vec<SocketAddr>,
+    ) -> Result<()> {
         let (config_path, left) = (dir.join(CONFIG_FILE), dir.join(IDENTITY_DIR).join(LEFT_FILE));
         if config_path.exists() {
             let name = read_toml::<NodeConfig>(&config_path)?.name;
@@ -130,7 +141,7 @@ impl Bundle {
         if let Some(genesis) = &self.genesis {
             write_toml(&dir.join(GENESIS_FILE), genesis)?;
         }
-        write_toml(&config_path, &reachable(self.config.clone()))
+        write_toml(&config_path, &reachable(self.config.clone(), look_up))
     }
 
     /// Appends to the file, so that the operator's edits and comments stay. A voter that has moved is
@@ -153,9 +164,32 @@ impl Bundle {
     }
 }
 
+/// Empty if the name does not resolve.
+pub fn look_up(address: &str) -> Vec<SocketAddr> {
+    address.to_socket_addrs().into_iter().flatten().collect()
+}
+
+/// Many at once, since each may wait long for a name server.
+pub fn look_up_all(
+    addresses: &[String],
+    look_up: impl Fn(&str) -> Vec<SocketAddr> + Sync,
+) -> BTreeMap<&str, Vec<SocketAddr>> {
+    let taken = AtomicUsize::new(0);
+    let work = || {
+        let share = std::iter::from_fn(|| addresses.get(taken.fetch_add(1, Ordering::Relaxed)));
+        Vec::from_iter(share.map(|address| (address.as_str(), look_up(address))))
+    };
+    std::thread::scope(|scope| {
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+        let others = Vec::from_iter((1..addresses.len().min(PARALLEL_LOOKUPS)).map_while(spawn));
+        let theirs = others.into_iter().flat_map(|it| it.join().expect("a lookup does not panic"));
+        work().into_iter().chain(theirs).collect()
+    })
+}
+
 /// Has a node whose name has only IPv6 addresses listen on IPv6. Its own host knows that best.
-fn reachable(mut config: NodeConfig) -> NodeConfig {
-    let addresses: Vec<_> = config.advertise.to_socket_addrs().into_iter().flatten().collect();
+fn reachable(mut config: NodeConfig, look_up: impl FnOnce(&str) -> Vec<SocketAddr>) -> NodeConfig {
+    let addresses = look_up(&config.advertise);
     if let Some(first) = addresses.first().filter(|_| addresses.iter().all(|one| one.is_ipv6())) {
         let ip =
             if first.ip().is_loopback() { first.ip() } else { IpAddr::V6(Ipv6Addr::UNSPECIFIED) };
@@ -232,7 +266,7 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::setup::NewNode;
+    use crate::setup::{ClusterDir, NewNode};
 
     #[test]
     fn a_new_node_gets_the_clusters_s3_domain() {
@@ -256,12 +290,40 @@ mod tests {
         let bundle = Bundle { config, trust, identities: Vec::new(), admins: None, genesis: None };
         let host = tempfile::tempdir().unwrap();
         let left = host.path().join(IDENTITY_DIR).join(LEFT_FILE);
-        bundle.install(host.path()).unwrap();
+        bundle.install_with(host.path(), |_| Vec::new()).unwrap();
         std::fs::write(&left, "").unwrap();
         assert!(bundle.install(host.path()).unwrap_err().to_string().contains("has left"));
         std::fs::remove_file(host.path().join(CONFIG_FILE)).unwrap();
-        bundle.install(host.path()).unwrap();
+        bundle.install_with(host.path(), |_| Vec::new()).unwrap();
         assert!(!left.exists());
+    }
+
+    #[test]
+    fn a_new_clusters_names_are_looked_up_side_by_side_and_each_node_gets_its_own_answer() {
+        const HOSTS: usize = 9;
+        let mut inventory = Inventory::new(Default::default(), true);
+        for number in 0..HOSTS {
+            let kind = if number < 3 { NodeKind::KeyVoter } else { NodeKind::Storage };
+            let (host, placement) = (format!("h{number}.test"), Default::default());
+            inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
+        }
+        let (asked, began) = (AtomicUsize::new(0), std::time::Instant::now());
+        let answer_once_all_ask = |address: &str| {
+            asked.fetch_add(1, Ordering::Relaxed);
+            while asked.load(Ordering::Relaxed) < HOSTS {
+                assert!(began.elapsed().as_secs() < 20, "the others wait for {address}");
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            Vec::from_iter(address.starts_with("h4.").then(|| "[2001:db8::1]:1".parse().unwrap()))
+        };
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = ClusterDir::create_with(dir.path(), inventory, answer_once_all_ask).unwrap();
+        assert_eq!(asked.into_inner(), HOSTS);
+        for node in &cluster.inventory.nodes {
+            let config: NodeConfig =
+                read_toml(&cluster.node_dir(&node.name).join(CONFIG_FILE)).unwrap();
+            assert_eq!(config.listen.is_ipv6(), config.advertise.starts_with("h4."));
+        }
     }
 
     #[test]
@@ -272,8 +334,10 @@ mod tests {
             inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
         for (resolved, listen) in [("[2001:db8::1]:9001", "[::]"), ("192.0.2.1:9001", "0.0.0.0")] {
             let advertise = resolved.into();
-            let config =
-                reachable(NodeConfig { advertise, ..node_config(&inventory, &node, false) });
+            let config = reachable(
+                NodeConfig { advertise, ..node_config(&inventory, &node, false) },
+                look_up,
+            );
             let all = [config.s3.unwrap().listen, config.listen, config.admin.listen];
             assert_eq!(
                 all.map(|one| one.to_string()),

@@ -10,6 +10,7 @@
 //! ```
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,7 +23,8 @@ use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::bundle::{
-    self, Bundle, CONFIG_FILE, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml,
+    self, Bundle, CONFIG_FILE, GENESIS_FILE, IDENTITY_DIR, create_private_dir, look_up,
+    look_up_all, write_toml,
 };
 use super::inventory::{FORMAT, PORTS_PER_NODE, check_host, check_name};
 use super::{Inventory, NewNode, NodeEntry};
@@ -77,7 +79,15 @@ impl ClusterDir {
     }
 
     /// The inventory is written last, so a folder that a crash left half made can be made again.
-    pub fn create(path: &Path, mut inventory: Inventory) -> Result<Self> {
+    pub fn create(path: &Path, inventory: Inventory) -> Result<Self> {
+        Self::create_with(path, inventory, look_up)
+    }
+
+    pub(super) fn create_with(
+        path: &Path,
+        mut inventory: Inventory,
+        look_up: impl Fn(&str) -> Vec<SocketAddr> + Sync,
+    ) -> Result<Self> {
         inventory.check_founders()?;
         create_private_dir(path)?;
         let lock = lock(path)?;
@@ -92,11 +102,14 @@ impl ClusterDir {
         authority.save(&cluster.authority_path())?;
         authority.trust().save(&cluster.trust_path())?;
         let genesis = cluster.inventory.genesis();
-        for node in &cluster.inventory.nodes {
+        let nodes = &cluster.inventory.nodes;
+        let addresses = Vec::from_iter(nodes.iter().map(|node| node.address(node.peer_port())));
+        let found = look_up_all(&addresses, look_up);
+        for node in nodes {
             let genesis = (node.kind == NodeKind::KeyVoter).then(|| genesis.clone());
             cluster
                 .bundle(node, cluster.issue(&authority, node, None)?, genesis)?
-                .install(&cluster.node_dir(&node.name))?;
+                .install_with(&cluster.node_dir(&node.name), |address| found[address].clone())?;
         }
         cluster.write_client_config(&cluster.client_config_path(), token)?;
         cluster.save()?;
