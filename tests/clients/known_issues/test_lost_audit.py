@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from .faults import failing
 from .lab import Lab
 from .verdicts import expect, require, within
 
@@ -115,3 +116,24 @@ def test_a_crash_or_a_clean_reboot_beside_a_dead_voter_still_lists(lab: Lab) -> 
     lab.order("erase-proof", lab.data("key-2"))
     start(lab, "key-2")
     expect(lists_reads(lab), "a clean reboot stops the listing")
+
+
+def test_a_voter_that_is_killed_after_it_registers_keeps_its_audits_proof(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    lab.settle()
+    lab.kill("key-3")
+    lab.kill("key-2")
+    lab.start("key-2")
+    require(within(30, lambda: lab.order(*LISTING)), "a plain crash made the audit wait")
+    lab.kill("key-2")
+    # A start first syncs this file to store control's answer.
+    fault = failing(lab, "sync", lab.data("key-2") / "superblock", "kill").begin()
+    lab.start("key-2", fault.env)
+    require(within(30, lambda: lab.process("key-2")["pid"] is None), "it was not killed")
+
+    lab.start("key-2")
+
+    lists = within(20, lambda: lab.attempt(*LISTING).returncode == 0)
+    waits = "audit-waits" in lab.attempt("status", "--json").stdout
+    expect(lists, "the audit waits", sign=waits)

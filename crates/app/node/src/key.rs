@@ -129,13 +129,14 @@ async fn join(
     }
     let gate = ring.clone();
     let may_vote = Arc::new(move || gate.may_vote());
+    let proof = memory.clone();
     let control =
         Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote, memory })
             .await?;
     on_control(&control);
     ring.follow(control.view());
     let member = tokio::select! {
-        member = control.join() => member?,
+        member = control.join_and_tell(|start| keyfall_audit::note_start(proof, start)) => member?,
         // The join may wait for this very replica's vote.
         cause = control.failed() => anyhow::bail!(cause),
     };

@@ -29,5 +29,6 @@ pub use archive::Archive;
 pub use audit::Audit;
 pub use backup::{Copied, copy_chains, update_chains, wait_for_heads};
 pub use entry::{Counted, Release, Share};
+pub use proof::note_start;
 pub use reserve::Reserve;
 pub use unlabelled::refuse_other_clusters_audit;

@@ -19,6 +19,7 @@ use crate::recovery::Condition;
 /// In memory, and in the data directory.
 pub(crate) const FILE: &str = "chain-ends";
 const DRAFT: &str = "chain-ends.draft";
+const IDLE_FILE: &str = "idle-starts";
 /// In memory, each chain that has grown since the record has a slot after it. None spans two pages.
 const SLOT_BYTES: usize = 128;
 
@@ -32,6 +33,29 @@ pub(crate) struct Record {
 
 impl Format for Record {
     const MAGIC: [u8; 4] = *b"KFAE";
+    const VERSION: u16 = 5;
+}
+
+impl Record {
+    /// Whether no start between its own and `start` can have acknowledged anything.
+    fn is_followed_by(&self, start: Start, memory: Option<&dyn Disk>) -> bool {
+        let idle = memory.and_then(|it| it.load(IDLE_FILE).ok().flatten());
+        self.start.next() == start
+            || idle.is_some_and(|Idle { after, last }| {
+                after == self.start && [last, last.next()].contains(&start)
+            })
+    }
+}
+
+/// In memory. The starts that follow `after`, up to `last`, ran here and have not opened the audit.
+#[derive(Serialize, Deserialize)]
+struct Idle {
+    after: Start,
+    last: Start,
+}
+
+impl Format for Idle {
+    const MAGIC: [u8; 4] = *b"KFIS";
     const VERSION: u16 = 5;
 }
 
@@ -59,13 +83,28 @@ struct Slots {
     places: BTreeMap<String, usize>,
 }
 
+/// Passes the proof in memory on to a start that control has just numbered. If that were killed
+/// before it opens its audit, it would otherwise leave the same gap as a copy.
+pub fn note_start(memory: Option<Arc<dyn Disk>>, start: Start) {
+    let Some(memory) = memory else { return };
+    let record = recall(&*memory).filter(|it| it.is_followed_by(start, Some(&*memory)));
+    if let Some(Err(error)) =
+        record.map(|it| memory.save(IDLE_FILE, &Idle { after: it.start, last: start }))
+    {
+        tracing::warn!(%error, "cannot note this start in the audit's restart proof");
+    }
+}
+
 impl Proof {
     /// `stored` is the record in the data directory.
     pub fn open(memory: Option<Arc<dyn Disk>>, stored: Option<Record>, start: Start) -> Self {
         let mut found = memory.as_deref().and_then(recall).into_iter().chain(stored);
-        let record = found.find(|it| it.start.next() == start).map(|it| Record { start, ..it });
+        let record = found.find(|it| it.is_followed_by(start, memory.as_deref()));
+        let record = record.map(|it| Record { start, ..it });
         let mut proof = Self { start, record, memory, slots: None, is_closed: false };
         proof.rewrite_memory();
+        // From now on this start may acknowledge entries.
+        proof.is_closed |= proof.memory.as_ref().is_some_and(|it| it.remove(IDLE_FILE).is_err());
         proof
     }
 
@@ -169,4 +208,37 @@ fn recall(memory: &dyn Disk) -> Option<Record> {
         record.entries.insert(chain, entries);
     }
     Some(record)
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn rule_11_a_proof_outlasts_its_machines_idle_starts_but_no_other() {
+        let holds_after = |starts: &[_]| {
+            let memory: Option<Arc<dyn Disk>> = Some(Arc::new(MemoryDisk::new(1 << 20)));
+            Proof::open(memory.clone(), None, Start(1)).begin_again(BTreeMap::new());
+            starts.iter().for_each(|start| note_start(memory.clone(), Start(*start)));
+            Proof::open(memory, None, Start(starts[starts.len() - 1])).record.is_some()
+        };
+        assert!(holds_after(&[2]) && holds_after(&[2, 3, 4]));
+        assert!(!holds_after(&[3]) && !holds_after(&[2, 4]) && !holds_after(&[2, 4, 5]));
+    }
+
+    #[test]
+    fn rule_11_a_start_that_opened_the_audit_is_not_idle() {
+        let memory: Arc<dyn Disk> = Arc::new(MemoryDisk::new(1 << 20));
+        let open = |stored, start| {
+            note_start(Some(memory.clone()), Start(start));
+            Proof::open(Some(memory.clone()), stored, Start(start))
+        };
+        let mut first = open(None, 1);
+        first.begin_again(BTreeMap::new());
+        first.close();
+        open(first.to_store(), 2).erase_memory();
+        assert!(open(first.to_store(), 3).record.is_none());
+    }
 }

@@ -162,13 +162,21 @@ impl Control {
 
     /// Founds the cluster if it is new, and registers this node. Waits for the other voters.
     pub async fn join(&self) -> Result<Member, StartError> {
+        self.join_and_tell(drop).await
+    }
+
+    /// See [`Applicant::join_and_tell`].
+    pub async fn join_and_tell(
+        &self,
+        on_start: impl FnOnce(keyfall_types::Start),
+    ) -> Result<Member, StartError> {
         let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
         let join = async {
             if let Some(genesis) = &shared.config.genesis {
                 let configured = &shared.config.member.key_nodes;
                 service.found_if_new(genesis, configured, shared.staged.as_deref()).await?;
             }
-            Ok::<_, StartError>(shared.applicant.join().await?)
+            Ok::<_, StartError>(shared.applicant.join_and_tell(on_start).await?)
         };
         let member = tokio::select! {
             member = join => member?,

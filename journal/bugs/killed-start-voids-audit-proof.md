@@ -1,0 +1,23 @@
+# A key voter that was killed as it started lost its audit's restart proof
+
+**Partly open.** It was found by reading, and then shown on processes.
+
+**How it showed.** One of three voters was dead. Another was killed as it stored control's answer to its registration. After its next start, `audit list` failed and `status` showed `audit-waits`.
+
+**Cause.** The proof counts only for the next start, and was passed on only as the audit opened. That is after a sync and the first view. A start that died before then left the same gap as a copy.
+
+**Fix.** As soon as control answers, the voter notes its start in memory as idle, as a storage node does for its log. The proof holds across an unbroken row of idle starts.
+Opening the audit removes the note before anything is acknowledged.
+
+| Not taken | Why |
+|---|---|
+| Allow a gap of one start | A copy that ran once leaves that gap |
+| Excuse a start that has no chain | It may have acknowledged the dead voter's entries |
+| Repeat the dead process's registration under its nonce | It would close the first case below. But a registration that control never saw would then become a start, and each start changes what control believes of the disk |
+
+**Left.** Both cases cost a wait, and no entry.
+
+- A kill after the registration is sent and before its answer arrives. Storage nodes have [the same gap](../restart-proof.md#copies).
+- A kill in the first start after a reboot, before the audit opens. The proof is then only on the disk.
+
+**Tests.** `test_a_voter_that_is_killed_after_it_registers_keeps_its_audits_proof` failed before the fix. The two in `audit/src/proof.rs` check that any other start still voids the proof.
