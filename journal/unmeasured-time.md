@@ -34,7 +34,7 @@ Only the last four were built.
 
 ## Why the operator's word was dropped
 
-`keyfall node confirm-time TIME` is on the branch `confirm-time-trial`. It refused a time that was ahead of the clocks, but not the time of clocks that were ahead, which is what `date` prints on that host.
+`keyfall node confirm-time TIME` is in commit 69be4961. It refused a time that was ahead of the clocks, but not the time of clocks that were ahead, which is what `date` prints on that host.
 We moved every clock ahead, and ran each case once with and once without such a confirmation:
 
 | Case | Without | With |
