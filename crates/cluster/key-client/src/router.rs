@@ -22,11 +22,13 @@ const FOR_A_CHUNK: Ask = Ask {
     name: "keys",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(10),
+    transfer: Duration::ZERO,
     resend_after: CALL_TIMEOUT,
     retries: false,
     limit: CALL_TIMEOUT,
 };
 const FOR_A_SECRET: Ask = Ask {
+    transfer: Duration::ZERO,
     resend_after: Duration::from_millis(700),
     retries: true,
     // Long enough for control to elect a leader and grant key nodes new leases.
@@ -37,6 +39,7 @@ const IN_BULK: Ask = Ask {
     name: "keys in bulk",
     lane: Lane::Background,
     soonest_hedge: Duration::from_millis(400),
+    transfer: Duration::ZERO,
     resend_after: CALL_TIMEOUT,
     ..FOR_A_SECRET
 };

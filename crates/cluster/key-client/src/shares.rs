@@ -15,6 +15,7 @@ const FOR_SHARES: Ask = Ask {
     name: "key shares",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(5),
+    transfer: Duration::ZERO,
     resend_after: LIMIT,
     retries: false,
     limit: LIMIT,

@@ -61,6 +61,7 @@ impl LeaderFinder {
             name: R::METHOD,
             lane: R::LANE,
             soonest_hedge: ASK_ANOTHER_AFTER,
+            transfer: Duration::ZERO,
             resend_after: work,
             retries: true,
             limit: patience + work,

@@ -12,6 +12,7 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_types::{NodeId, TenantId};
 
+use crate::read::time_to_send;
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
 
 /// For a smaller chunk, the further step would cost more than the holders' queue.
@@ -25,6 +26,7 @@ const RELAY: Ask = Ask {
     name: "relayed chunk read",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(20),
+    transfer: Duration::ZERO,
     resend_after: GIVE_UP_AFTER,
     retries: false,
     limit: GIVE_UP_AFTER,
@@ -60,7 +62,8 @@ impl Inner {
             .filter(|node| *node != me)
     }
 
-    /// Asks the holders after all, if the relay fails or is late.
+    /// Asks the holders after all, if the relay fails or has had the time to serve its whole row.
+    /// Any sooner, and every gateway would turn to them just when the chunk is too large for that.
     pub async fn fetch_through(
         &self,
         relay: NodeId,
@@ -76,6 +79,8 @@ impl Inner {
             let content = content.filter(|content| keyfall_crypto::digest(content) == chunk.digest);
             content.map(Ok).ok_or(Miss::Elsewhere(()))
         };
-        self.net.ask(&RELAY, || vec![0, 1], attempt).await.unwrap_or_else(|_| Err(too_late()))
+        let row = self.square.get(&self.member.view(), self.net.me()).map_or(1, |it| it.rows());
+        let ask = Ask { transfer: time_to_send(chunk) * row as u32, ..RELAY };
+        self.net.ask(&ask, || vec![0, 1], attempt).await.unwrap_or_else(|_| Err(too_late()))
     }
 }

@@ -25,6 +25,7 @@ const WRITE: Ask = Ask {
     name: "chunk write",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(750),
+    transfer: Duration::ZERO,
     resend_after: CALL_TIMEOUT,
     retries: true,
     limit: GIVE_UP_AFTER,

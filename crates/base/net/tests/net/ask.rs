@@ -15,6 +15,7 @@ const ASK: Ask = Ask {
     name: "test",
     lane: Lane::Foreground,
     soonest_hedge: ms(10),
+    transfer: Duration::ZERO,
     resend_after: ms(700),
     retries: true,
     limit: ms(5000),

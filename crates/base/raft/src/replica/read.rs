@@ -74,6 +74,7 @@ impl Replica {
             name,
             lane: Lane::Consensus,
             soonest_hedge,
+            transfer: Duration::ZERO,
             resend_after: limit,
             retries: false,
             limit,

@@ -28,6 +28,7 @@ const FROM_VOTERS: Ask = Ask {
     name: "catalog majority lookup",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(2),
+    transfer: Duration::ZERO,
     resend_after: LIMIT,
     retries: false,
     limit: LIMIT,

@@ -39,6 +39,7 @@ fn question(batch: &Batch) -> Ask {
         name,
         lane: Lane::Foreground,
         soonest_hedge: Duration::from_millis(first_probe_ms),
+        transfer: Duration::ZERO,
         resend_after: Duration::MAX,
         retries: false,
         limit: super::DEADLINE,

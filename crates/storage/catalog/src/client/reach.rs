@@ -23,6 +23,7 @@ const LOOKUP: Ask = Ask {
     name: "catalog lookup",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(60),
+    transfer: Duration::ZERO,
     resend_after: Duration::from_millis(700),
     retries: true,
     // Requests whose callers have left by then are dropped from the call.
@@ -36,6 +37,7 @@ pub const JUDGEMENT: Ask = Ask {
     name: "catalog judgement",
     lane: Lane::Background,
     soonest_hedge: Duration::from_millis(500),
+    transfer: Duration::ZERO,
     resend_after: Duration::from_secs(2),
     ..LOOKUP
 };

@@ -34,6 +34,7 @@ const QUESTION: Ask = Ask {
     name: "catalog merge",
     lane: Lane::Foreground,
     soonest_hedge: Duration::from_millis(100),
+    transfer: Duration::ZERO,
     resend_after: CALL_TIMEOUT,
     retries: false,
     limit: CALL_TIMEOUT,
