@@ -136,7 +136,7 @@ impl Inner {
             }
             Err(Miss::Elsewhere(ReplicaError::Missing))
         };
-        let read = Ask { transfer: time_to_send(chunk), ..READ };
+        let read = Ask { transfer: time_to_send(chunk) * crate::trial('a').into(), ..READ };
         self.net.ask(&read, holders, ask).await.map_err(|cause| match cause {
             _ if !lacking.lock().keyless.is_empty() => ReplicaError::KeyLost,
             Some(ReplicaError::Missing) if began.elapsed() >= GIVE_UP_AFTER => too_late(),

@@ -80,7 +80,12 @@ impl Inner {
             content.map(Ok).ok_or(Miss::Elsewhere(()))
         };
         let row = self.square.get(&self.member.view(), self.net.me()).map_or(1, |it| it.rows());
-        let ask = Ask { transfer: time_to_send(chunk) * row as u32, ..RELAY };
+        let ask = Ask {
+            transfer: time_to_send(chunk)
+                * row as u32
+                * (u32::from(crate::trial('b')) + 4 * u32::from(crate::trial('c'))),
+            ..RELAY
+        };
         self.net.ask(&ask, || vec![0, 1], attempt).await.unwrap_or_else(|_| Err(too_late()))
     }
 }
