@@ -28,3 +28,19 @@ In the test, 1,000 gateways make the holders send a chunk of 1,000 bytes 31 time
 
 On 495 one-core machines p99 was about 80 ms in calm seconds, and up to 5.8 s in those with more bytes read. The guess is that every gateway then gives up on its busy relay, and asks the holders.
 One machine's loopback is too quick to show that. The question for 250 one-core machines: does p99 fall if a hedge waits for the bytes to cross?
+
+Each machine had its share of the reference load among 995. Commit aae6e2e4 has the switches, which changed every 15 s, so each row has four turns and 56 counted seconds.
+No request failed. The hosts took up to 0.45 of the core from the machines that were sampled, and the floor was not run. Pairs are reads, writes, in ms.
+
+| A hedge waits longer, at 40 MB/s | p50 | Median of the seconds' p99 | Mean | Worst |
+|---|---|---|---|---|
+| Nowhere, as it was | 18.9, 24.3 | 207, 258 | 210, 277 | 352, 737 |
+| For one copy, in a direct read | 17.7, 24.1 | 197, 246 | 244, 354 | 721, 1,737 |
+| **For a row's copies, in a relayed read** | 16.9, 22.5 | 174, 215 | 193, 239 | 672, 786 |
+| Both | 16.3, 23.0 | 168, 219 | 181, 241 | 360, 721 |
+| Both, and four times as long for a relay | 16.9, 23.0 | 180, 217 | 197, 284 | 508, 1,212 |
+
+- **Waiting for the relay is kept.** It took a sixth off the usual p99. In the test, 100 gateways with busy relays made the holders send a chunk 100 times, and now 10.
+- **It is not shown to end the long stalls.** Only one very large popular object came up, in a turn of the second row, which has the worst second because of it.
+- Waiting in a direct read gained too little to tell from noise, and would make every read wait longer for a stalled holder. It was taken out. I had expected it to save half the bytes of reads. It saved about a twentieth of a node's traffic in the one pair of turns that I compared.
+- The price is that a frozen relay holds up its row's read of 1 MiB for 0.3 s on 150 nodes and 0.8 s on 1,000, until it counts as silent. That was not measured on 150 machines.

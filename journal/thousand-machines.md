@@ -61,3 +61,26 @@ The question is still the first one, and only 995 one-core machines answer it. T
 
 Over 500 machines were refused a third time. Two narrower questions remain, which need hundreds of one-core machines. Does this build serve each machine's share from a *young* bucket? The first run had split the bucket before it measured that.
 And does control's limit, which was tried on 100 machines, prevent the collapse that 495 had under the whole load?
+
+**Yes to both, but p99 is ten times the floor's.** [The manual](../docs/performance.md#machines-with-one-core) has the figures. The build was a2dedd86, and the catalog had 78 ranges in all when the load began.
+
+| Load, in order | p50 | p99 | p99 in the worst 10 s |
+|---|---|---|---|
+| Half, the first 40 s | 21, 25 | 442, 819 | 819, 1,212 |
+| The job and the kills | 20, 24 | 352, 573 | The same |
+| The minute after | 15, 21 | 168, 221 | 1,507, 721 |
+| Half, all machines overwrite the same hot keys | 16, 21 | 148, 205 | 164, 229 |
+| All of it for 40 s | 385, 639 | A tenth was refused | A third in the worst second that I looked at |
+| Half, 13 s later | 14, 20 | 262, 467 | 385, 754 |
+| The floor: three plain phases | 6, 12 | 25 to 38, 38 to 45 | |
+| The floor beside a copy of 10 MB/s | 6, 12 | 34, 49 | |
+| The floor with majority reads, key calls and audit syncs | 7, 12 | 39, 45 | |
+
+- The floor's copy was too slow for a fair match, since the median node swept at 99 MB/s. The floor also keeps each object's size, and serves the hottest from a cache.
+- The job was shorter than I expected. The kills came 5 s into its 9.4 s, near the end of the sweep.
+- A machine was 0.49 busy, of which Keyfall's process took 0.18. Under the floor it was 0.23. A profile on one machine had no function of Keyfall's over 3%, and an idle node used 0.02 cores.
+- The tail has three known parts. Splits fill the first 20 s. From second 20 to 39, 5% of lookups and 2% of commits were relayed, and those took 51 and 109 ms on average. And [large popular objects](popular-chunks.md#hedges-undo-the-relays) bring stalls.
+- Nodes were marked as limping 648 times in four minutes, and `status` offered to evict each. What those marks cost is not known.
+- In the rehearsal, five kills among 30 machines took three voters of one range, and 68 requests failed until they were back.
+
+The rehearsal and this run cost 127 core-hours, and the trial of hedges 50.

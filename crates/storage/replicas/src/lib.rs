@@ -124,19 +124,6 @@ fn unavailable(cause: impl ToString) -> ReplicaError {
     ReplicaError::Unavailable(cause.to_string())
 }
 
-/// Whether the file that `KEYFALL_TRIAL` names has this letter.
-fn trial(letter: char) -> bool {
-    static LETTERS: Mutex<Option<(std::time::Instant, String)>> = Mutex::new(None);
-    let mut letters = LETTERS.lock();
-    letters.take_if(|(at, _)| at.elapsed() > Duration::from_millis(300));
-    let read =
-        || std::env::var("KEYFALL_TRIAL").ok().and_then(|it| std::fs::read_to_string(it).ok());
-    letters
-        .get_or_insert_with(|| (std::time::Instant::now(), read().unwrap_or_default()))
-        .1
-        .contains(letter)
-}
-
 fn too_late() -> ReplicaError {
     unavailable("no answer in time")
 }

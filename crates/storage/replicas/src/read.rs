@@ -28,12 +28,6 @@ const READ: Ask = Ask {
 /// All members may lack a chunk for a moment, to a gateway whose view of the group is behind, or
 /// while repair fetches it from a member that has just left.
 const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
-/// As on a small machine that also has other work.
-const SLOWEST_BYTES_PER_S: u32 = 40_000_000;
-
-pub fn time_to_send(chunk: &ChunkRef) -> Duration {
-    Duration::from_secs(chunk.len.into()) / SLOWEST_BYTES_PER_S
-}
 
 /// The nodes that have told one read that they lack its chunk, in one epoch of the group.
 struct Lacking {
@@ -136,8 +130,7 @@ impl Inner {
             }
             Err(Miss::Elsewhere(ReplicaError::Missing))
         };
-        let read = Ask { transfer: time_to_send(chunk) * crate::trial('a').into(), ..READ };
-        self.net.ask(&read, holders, ask).await.map_err(|cause| match cause {
+        self.net.ask(&READ, holders, ask).await.map_err(|cause| match cause {
             _ if !lacking.lock().keyless.is_empty() => ReplicaError::KeyLost,
             Some(ReplicaError::Missing) if began.elapsed() >= GIVE_UP_AFTER => too_late(),
             cause => cause.unwrap_or_else(too_late),

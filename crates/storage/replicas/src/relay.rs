@@ -12,7 +12,6 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_types::{NodeId, TenantId};
 
-use crate::read::time_to_send;
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
 
 /// For a smaller chunk, the further step would cost more than the holders' queue.
@@ -21,6 +20,8 @@ pub const COSTLY_BYTES: u32 = 256 << 10;
 const COSTLY_FOR_ALL_BYTES: usize = 32 << 20;
 /// A call costs about as much CPU as sending this.
 const CALL_AS_BYTES: usize = 40 << 10;
+/// A relay sends this much on a small machine that also has other work.
+const RELAY_BYTES_PER_S: u32 = 40_000_000;
 
 const RELAY: Ask = Ask {
     name: "relayed chunk read",
@@ -80,12 +81,8 @@ impl Inner {
             content.map(Ok).ok_or(Miss::Elsewhere(()))
         };
         let row = self.square.get(&self.member.view(), self.net.me()).map_or(1, |it| it.rows());
-        let ask = Ask {
-            transfer: time_to_send(chunk)
-                * row as u32
-                * (u32::from(crate::trial('b')) + 4 * u32::from(crate::trial('c'))),
-            ..RELAY
-        };
+        let transfer = Duration::from_secs(u64::from(chunk.len) * row as u64) / RELAY_BYTES_PER_S;
+        let ask = Ask { transfer, ..RELAY };
         self.net.ask(&ask, || vec![0, 1], attempt).await.unwrap_or_else(|_| Err(too_late()))
     }
 }

@@ -24,6 +24,8 @@ const HOLDERS: [u32; 3] = [2001, 2002, 2003];
 #[derive(Clone, Copy)]
 enum Relays {
     Sound,
+    /// Each takes 50 ms to send the chunk to its team.
+    Busy,
     Wrong,
     Frozen,
 }
@@ -36,6 +38,15 @@ async fn sent_by_holders(demand: Demand, relays: Relays) -> [u32; 3] {
 async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) -> [u32; 3] {
     let (network, content) = (Network::new(1), Bytes::from(vec![7; bytes]));
     network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+    if matches!(relays, Relays::Busy) {
+        network.watch(|sent| {
+            Duration::from_millis(if sent.is_reply && sent.method == "store.relay" {
+                50
+            } else {
+                0
+            })
+        });
+    }
     let mut view = FakeKeyService::view(&[NodeId(2000)], TENANT, 1);
     let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(2000)].clone() };
     view.nodes.extend((1..=gateways).map(|id| (NodeId(id), storage.clone())));
@@ -59,7 +70,7 @@ async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) ->
         let keys = KeyClient::new(net.clone(), member.clone());
         let replicas = Replicas::new(net.clone(), member, keys, watch::channel(0).1);
         match relays {
-            Relays::Sound => {}
+            Relays::Sound | Relays::Busy => {}
             Relays::Wrong => net.handle(|_, _: RelayChunk| async { Some(Bytes::from("wrong")) }),
             Relays::Frozen => net.handle(|_, _: RelayChunk| std::future::pending()),
         }
@@ -79,6 +90,12 @@ async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) ->
 #[tokio::test(start_paused = true)]
 async fn a_popular_chunk_leaves_its_holders_once_for_each_team() {
     let sent = sent_by_holders(Demand::Repeated, Relays::Sound).await;
+    assert_eq!(sent.iter().sum::<u32>(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_team_waits_for_a_relay_that_is_busy_sending() {
+    let sent = sent_by_holders(Demand::Repeated, Relays::Busy).await;
     assert_eq!(sent.iter().sum::<u32>(), 10);
 }
 
