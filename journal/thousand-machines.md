@@ -70,7 +70,7 @@ And does control's limit, which was tried on 100 machines, prevent the collapse 
 | The job and the kills | 20, 24 | 352, 573 | The same |
 | The minute after | 15, 21 | 168, 221 | 1,507, 721 |
 | Half, all machines overwrite the same hot keys | 16, 21 | 148, 205 | 164, 229 |
-| All of it for 40 s | 385, 639 | A tenth was refused | A third in the worst second that I looked at |
+| All of it for 40 s | 385, 639 | A tenth was refused | 38% in the worst second |
 | Half, 13 s later | 14, 20 | 262, 467 | 385, 754 |
 | The floor: three plain phases | 6, 12 | 25 to 38, 38 to 45 | |
 | The floor beside a copy of 10 MB/s | 6, 12 | 34, 49 | |

@@ -303,8 +303,15 @@ impl Gateway {
     /// A request that is not simulated still earns its node a part of a retry.
     async fn succeed_elsewhere(&self) {
         let (name, lane, limit) = ("elsewhere", Lane::Foreground, LONGEST_TURN);
-        let ask =
-            Ask { name, lane, soonest_hedge: limit, resend_after: limit, retries: false, limit };
+        let ask = Ask {
+            name,
+            lane,
+            soonest_hedge: limit,
+            transfer: Duration::ZERO,
+            resend_after: limit,
+            retries: false,
+            limit,
+        };
         _ = self.net.ask(&ask, || vec![0], |_, _| ready(Ok::<_, Miss<()>>(()))).await;
     }
 }
