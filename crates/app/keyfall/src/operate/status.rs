@@ -218,7 +218,7 @@ pub fn amount_left(known_bytes: u64, nodes_unknown: u32) -> String {
 
 fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     let to_go = s.seconds_left.map_or("time left unknown".into(), |seconds| {
-        format!("about {} to go", duration(Duration::from_secs(seconds)))
+        format!("about {} to go before the proof", duration(Duration::from_secs(seconds)))
     });
     let deadline = match s.deadline.map(|deadline| deadline.since(Timestamp::now())) {
         None => String::new(),
@@ -245,5 +245,12 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     let slowest =
         output::list(s.nodes.iter().filter(|n| n.bytes_left > 0).take(SLOWEST_SHOWN).map(pace));
     lines.extend((!slowest.is_empty()).then(|| format!("Slowest: {slowest}")));
+    let alone = s.nodes.iter().filter_map(|node| node.seconds_left).max().unwrap_or(0);
+    if s.seconds_left.is_some_and(|seconds| seconds < alone) {
+        let alone = duration(Duration::from_secs(alone));
+        lines.push(format!(
+            "The time left counts on moving data off slow nodes, which alone would need {alone}"
+        ));
+    }
     lines
 }

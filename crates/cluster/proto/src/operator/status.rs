@@ -49,7 +49,7 @@ pub struct TenantStatus {
     pub key_calls: u64,
     /// Of all nodes together.
     pub bytes_per_s: u64,
-    /// For the slowest node at its present rate.
+    /// Until the last node has swept its copies or handed them over. The proof follows.
     pub seconds_left: Option<u64>,
     pub deadline_at_risk: bool,
     /// On the worst node.

@@ -1,5 +1,6 @@
 //! Feeds the leader's record of what clients wait, and the limits on sweeps and requests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::control::{ControlResult, NodeLoad};
@@ -20,6 +21,12 @@ pub(super) struct Pacing {
     pub waits: WaitLog,
     pub congestion: Congestion,
     line: FinishLine,
+}
+
+impl Pacing {
+    pub fn reliefs(&self) -> BTreeMap<NodeId, Duration> {
+        self.line.reliefs(self.began.elapsed())
+    }
 }
 
 impl Default for Pacing {

@@ -295,8 +295,10 @@ impl Service {
         let (state, renewals) = self.replica.state_and_renewals();
         let voters = self.group().map(|group| group.status().voters).unwrap_or_default();
         let waits = self.pacing.lock().waits.recent();
+        let reliefs = self.pacing.lock().reliefs();
         Reporter {
             waits,
+            reliefs,
             now: Timestamp::now(),
             leader: self.net.me(),
             loads: self.loads.lock().clone(),

@@ -59,6 +59,8 @@ struct Sweeper {
     behind_since: Option<Duration>,
     /// All its groups are moving off it, so to sweep them would only slow its clients.
     rests: bool,
+    /// By the latest plan that has it shed its groups.
+    relief_ends_at: Option<Duration>,
 }
 
 fn median(values: impl Iterator<Item = f64>) -> f64 {
@@ -119,6 +121,13 @@ impl FinishLine {
         Some((common * (own / usual).max(LEAST_SHARE_OF_RATE)) as u64)
     }
 
+    /// In how long the nodes that are to shed their groups should be rid of them.
+    /// A plan counts bytes alone, and moves may stall, so one that is overdue is given as long again.
+    pub fn reliefs(&self, now: Duration) -> BTreeMap<NodeId, Duration> {
+        let sweepers = self.sweeping.iter();
+        sweepers.filter_map(|(id, it)| Some((*id, it.relief_ends_at?.abs_diff(now)))).collect()
+    }
+
     /// Call this each second, with the share of clients' requests that were slow.
     pub fn advance(
         &mut self,
@@ -142,6 +151,7 @@ impl FinishLine {
         let line_s = median(meters.keys().map(seconds_left));
         self.find_nodes_behind(line_s, meters.len().div_ceil(NODES_PER_NODE_BEHIND), now);
         let mut steps = self.needless_moves(state);
+        self.forget_lapsed_plans(state);
         if !self.is_cluster_congested {
             steps.extend(self.relieve(state, loads, line_s, now));
         }
@@ -197,6 +207,16 @@ impl FinishLine {
         needless.map(|(id, epoch)| Step::AbortMove(*id, *epoch)).collect()
     }
 
+    fn forget_lapsed_plans(&mut self, state: &State) {
+        let moves = self.relief_moves.keys().filter_map(|id| state.view.groups[id].moving);
+        let shedding = BTreeSet::from_iter(moves.map(|step| step.from));
+        for (id, sweeper) in &mut self.sweeping {
+            if !shedding.contains(id) && !self.relieved_until.contains_key(id) {
+                sweeper.relief_ends_at = None;
+            }
+        }
+    }
+
     fn relieve(&mut self, state: &State, loads: &Loads, line_s: f64, now: Duration) -> Vec<Step> {
         let behind = self.sweeping.iter().filter_map(|(id, sweeper)| {
             let behind_for = now - sweeper.behind_since?;
@@ -208,6 +228,9 @@ impl FinishLine {
         else {
             return Vec::new();
         };
+        for (_, sweeper) in self.sweeping.iter_mut().filter(|(id, _)| plan.nodes.contains(id)) {
+            sweeper.relief_ends_at = Some(now + plan.ends_in);
+        }
         let mut steps = Vec::new();
         for (id, step) in plan.moves {
             let epoch = state.view.groups[&id].epoch;

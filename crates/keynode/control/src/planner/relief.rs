@@ -46,6 +46,8 @@ pub(super) struct Outlook {
 pub(super) struct Plan {
     pub moves: BTreeMap<GroupId, Move>,
     pub ends_in: Duration,
+    /// Those that the moves relieve, and those that will be relieved if they stay behind.
+    pub nodes: BTreeSet<NodeId>,
 }
 
 struct Straggler<'a> {
@@ -97,13 +99,20 @@ pub(super) fn plan(
                     .then_some((goal_s, counts))
             })
         })?;
-    let relieved = stragglers.iter().zip(counts).filter(|(it, count)| it.has_waited && *count > 0);
+    let shedding = stragglers.iter().zip(counts).filter(|(_, count)| *count > 0);
+    let relieved = shedding.clone().filter(|(it, _)| it.has_waited);
     let their_groups = relieved.clone().flat_map(|(straggler, _)| &straggler.groups);
     let sources = their_groups.flat_map(|(_, group)| group.nodes()).collect();
     for (straggler, count) in relieved {
         (0..count).try_for_each(|_| helpers.take_a_group(straggler, &sources, seconds_left));
     }
-    Some(Plan { moves: helpers.planned, ends_in: Duration::from_secs_f64(goal_s) })
+    let moves = helpers.planned.clone();
+    // These moves are not made. They only show whether any node could take a group.
+    for (straggler, _) in shedding.filter(|(it, _)| !it.has_waited) {
+        helpers.take_a_group(straggler, &sources, seconds_left);
+    }
+    let nodes = helpers.planned.values().map(|step| step.from).collect();
+    Some(Plan { moves, ends_in: Duration::from_secs_f64(goal_s), nodes })
 }
 
 fn stragglers<'a>(

@@ -41,6 +41,8 @@ pub struct Reporter {
     pub leader: NodeId,
     pub loads: BTreeMap<NodeId, Arc<NodeLoad>>,
     pub waits: RecentWaits,
+    /// In how long slow nodes should have handed their groups over, which ends their sweeps.
+    pub reliefs: BTreeMap<NodeId, Duration>,
     pub silences: BTreeMap<NodeId, Duration>,
     pub searches: Searches,
     /// Control's own.

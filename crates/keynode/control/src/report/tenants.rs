@@ -1,6 +1,7 @@
 //! Tenants, their keys and their jobs.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::control::SweepProgress;
@@ -140,8 +141,7 @@ impl Reporter {
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };
-        let slowest = nodes.first().and_then(|node| node.seconds_left);
-        let seconds_left = slowest.filter(|_| !tenant.steering.paused);
+        let seconds_left = self.seconds_left(&nodes).filter(|_| !tenant.steering.paused);
         let times = nodes.iter().filter_map(|node| seconds_for(node.bytes_left, node.bytes_per_s));
         let end = self.now.plus(Duration::from_secs(times.max().unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
@@ -181,6 +181,17 @@ impl Reporter {
             certificate: newest_certificate(state, id),
             latency: Default::default(),
         }
+    }
+
+    /// Until the last node has swept its copies or handed them over. `nodes` has the slowest first.
+    fn seconds_left(&self, nodes: &[NodeSweep]) -> Option<u64> {
+        let reliefs = BTreeMap::from_iter(self.reliefs.iter().filter_map(|(id, left)| {
+            Some((&self.state.view.nodes.get(id)?.name, left.as_secs() + 1))
+        }));
+        let left = |node: &NodeSweep| {
+            Some(node.seconds_left?.min(*reliefs.get(&node.node).unwrap_or(&u64::MAX)))
+        };
+        nodes.first()?.seconds_left.and(nodes.iter().filter_map(left).max())
     }
 
     /// The nodes that have reported a clean disk, and those that have not.

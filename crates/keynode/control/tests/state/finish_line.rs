@@ -6,8 +6,8 @@ use keyfall_proto::control::{NodeLoad, SweepMeter};
 use keyfall_proto::view::Move;
 use keyfall_types::{GroupId, NodeId};
 
-use crate::job_model::{Case, LONG, SENSITIVE, SHORT, SLOW_ANYWAY, run};
-use crate::world::World;
+use crate::job_model::{Case, LONG, SENSITIVE, SHORT, SLOW_ANYWAY, run, run_watched};
+use crate::world::{TENANT, World};
 
 #[test]
 fn relief_ends_a_job_soon_after_the_median_node_would() {
@@ -15,6 +15,20 @@ fn relief_ends_a_job_soon_after_the_median_node_would() {
         let [with, without] = [true, false].map(|relieves| run(Case { relieves, ..SHORT }, seed));
         let has_paid = with.seconds < without.seconds || with.moves == 0;
         assert!(with.seconds < 33.0 && has_paid, "{with:?}, {without:?}");
+    }
+}
+
+#[test]
+fn the_time_left_counts_on_relief_only_where_that_can_come() {
+    let tiny = Case { tenant_bytes: 2.7e9, other_bytes: 0.1e9, speed: 0.029, ..SHORT };
+    let large = Case { tenant_bytes: 100e9, ..SHORT };
+    for case in [tiny, large, Case { relieves: false, ..SHORT }] {
+        let mut ends = Vec::new();
+        let outcome = run_watched(case, 0, |at, reporter| {
+            ends.push(at + reporter.tenant_status(TENANT).seconds_left.unwrap() as f64);
+        });
+        let is_near = |end: &f64| (0.7..1.8).contains(&(end / outcome.seconds));
+        assert!(ends.len() > 10 && ends.iter().all(is_near), "{ends:?}, {outcome:?}");
     }
 }
 
@@ -169,6 +183,18 @@ fn a_straggler_sheds_every_group_and_rests_meanwhile() {
     }
     assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
     assert!(has_rested);
+}
+
+#[test]
+fn the_time_given_to_moves_that_stall_grows_until_they_are_called_off() {
+    let mut job = Job::begin();
+    (0..30).for_each(|_| _ = job.keep_reporting(ONE_STRAGGLER));
+    let left = |job: &Job| job.line.reliefs(Duration::from_secs(job.second)).remove(&NodeId(11));
+    assert!(left(&job) > Some(Duration::from_mins(8)), "{:?}", left(&job));
+    job.report([3000; 8]);
+    job.line.is_cluster_congested = true;
+    job.keep_reporting(ONE_STRAGGLER);
+    assert_eq!(left(&job), None);
 }
 
 #[test]

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_control::planner::{FinishLine, Loads};
+use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, Step};
-use keyfall_proto::control::{NodeLoad, SweepMeter};
+use keyfall_proto::control::{NodeLoad, SweepMeter, SweepProgress};
 use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::world::World;
+use crate::world::{TENANT, World};
 
 const STEPS_PER_S: u32 = 5;
 const STEP_S: f64 = 1.0 / STEPS_PER_S as f64;
@@ -22,6 +23,8 @@ const GROUPS_PER_NODE: f64 = 30.0;
 const MEDIAN_BYTES_PER_S: f64 = 640e6;
 /// A byte that is sent or received costs as much as this many that are swept.
 const COST_OF_COPYING: f64 = 2.0;
+/// A node reports its rate over this many.
+const RATE_STEPS: usize = 30 * STEPS_PER_S as usize;
 const HAND_OVER_S: f64 = 1.0;
 
 const CALM: [f64; 2] = [0.001, 0.004];
@@ -32,6 +35,7 @@ pub const SHORT: Case = Case {
     nodes: 150,
     tenant_bytes: 12e9,
     other_bytes: 1.5e9,
+    speed: 1.0,
     spell_s: f64::INFINITY,
     slow_shares: CALM,
     paces: true,
@@ -46,6 +50,8 @@ pub struct Case {
     /// These two are for each node.
     pub tenant_bytes: f64,
     pub other_bytes: f64,
+    /// Tiny objects are swept and copied at this part of the usual bytes a second.
+    pub speed: f64,
     /// The mean time for which a node keeps its speed.
     pub spell_s: f64,
     /// The share of requests that are slow with no sweep, and beside one at the median rate.
@@ -75,6 +81,7 @@ struct Node {
     /// Each with the time at which the node drops it.
     unswept: BTreeMap<GroupId, f64>,
     bytes_done: f64,
+    swept_by_step: Vec<f64>,
     copying_bytes_per_s: f64,
 }
 
@@ -139,7 +146,7 @@ impl Model {
         let mut harm = 0.0;
         for node in self.nodes.values_mut() {
             if self.rng.random_bool(STEP_S / self.case.spell_s) {
-                node.most_bytes_per_s = draw_speed(&mut self.rng);
+                node.most_bytes_per_s = draw_speed(&mut self.rng) * self.case.speed;
             }
             node.unswept.retain(|_, dropped_at| *dropped_at > self.now_s);
             let live = node.unswept.len() as f64 / GROUPS_PER_NODE;
@@ -153,6 +160,7 @@ impl Model {
             let swept = left.min(able.clamp(0.0, allowed) * STEP_S);
             node.part_left *= if swept < left { 1.0 - swept / left } else { 0.0 };
             node.bytes_done += swept;
+            node.swept_by_step.push(swept);
             harm += ((swept / STEP_S + copying) / MEDIAN_BYTES_PER_S).powi(2);
         }
         harm / f64::from(self.case.nodes)
@@ -161,12 +169,18 @@ impl Model {
     fn load(&self, node: &Node) -> NodeLoad {
         let Case { tenant_bytes, other_bytes, relieves, .. } = self.case;
         let live = node.unswept.len() as f64 / GROUPS_PER_NODE;
+        let bytes_left = (node.part_left * live * tenant_bytes).ceil() as u64;
+        let progress =
+            SweepProgress { bytes_left, bytes_done: node.bytes_done as u64, ..Default::default() };
+        let recent = &node.swept_by_step[node.swept_by_step.len().saturating_sub(RATE_STEPS)..];
         NodeLoad {
+            sweeps: vec![(TENANT, progress)],
+            sweep_bytes_per_s: (recent.iter().sum::<f64>() / (recent.len() as f64 * STEP_S)) as u64,
             meter: SweepMeter {
                 at: Duration::from_secs_f64(self.now_s),
                 bytes_done: node.bytes_done as u64,
                 bytes_read: node.bytes_done as u64,
-                bytes_left: (node.part_left * live * tenant_bytes).ceil() as u64,
+                bytes_left,
             },
             stored_bytes: (node.part_left * tenant_bytes + node.bytes_done + other_bytes) as u64,
             free_bytes: if relieves { (tenant_bytes + other_bytes) as u64 } else { 0 },
@@ -177,11 +191,16 @@ impl Model {
 }
 
 pub fn run(case: Case, seed: u64) -> Outcome {
+    run_watched(case, seed, |_, _| {})
+}
+
+/// Every ten seconds, `watch` gets the time and what control would report.
+pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) -> Outcome {
     let (mut world, mut rng) = (World::new(case.nodes), SmallRng::seed_from_u64(seed));
     world.reprotect();
     let nodes = world.state.storage_members().map(|(id, _)| {
         let unswept = world.state.groups_kept_on(id).map(|(id, _)| (id, f64::INFINITY)).collect();
-        let most_bytes_per_s = draw_speed(&mut rng);
+        let most_bytes_per_s = draw_speed(&mut rng) * case.speed;
         (id, Node { most_bytes_per_s, part_left: 1.0, unswept, ..Node::default() })
     });
     let nodes = nodes.collect();
@@ -222,6 +241,11 @@ pub fn run(case: Case, seed: u64) -> Outcome {
                 model.world.apply(Command::Plan(steps)).unwrap();
             }
             shares.push(share);
+            if shares.len() % 10 == 0 {
+                let reliefs = line.reliefs(now);
+                let (now, loads) = (model.world.now.plus(now), loads.clone());
+                watch(model.now_s, Reporter { now, loads, reliefs, ..model.world.reporter() });
+            }
         }
     }
     let mean = |shares: &[f64]| shares.iter().sum::<f64>() / shares.len() as f64;

@@ -241,6 +241,7 @@ impl World {
         let voters = state.view.key_voters().map(|id| (id, state.view.nodes[&id].incarnation));
         let voters = voters.collect();
         Reporter {
+            reliefs: Default::default(),
             state,
             now: self.now,
             leader: NodeId(1),
