@@ -25,7 +25,7 @@ With both and 384 at once, 150 machines wrote 300 million objects in 20 minutes.
 
 - The median node swept 41,000 copies a second, and the slowest 14,000. One idle machine had done 255,000. A call for keys in bulk took 50 ms at the median, with the key nodes' machines about 70% busy.
 - **The proof is what clients feel.** Until it began, write p99 was at most 98 ms in each ten seconds. It was then 590, 188, 106 and 131 ms. The cause was not looked for; all ranges begin their scans together.
-- The time left that `status` showed was far too long: 15 minutes after 27 s, and 5 minutes when the sweep had 80 s to go.
+- The time left that `status` showed was far too long: 15 minutes after 27 s, and 5 minutes when the sweep had 80 s to go. It [ignored relief](bugs/time-left-ignores-relief.md).
 - Nodes peaked at 1.3 to 1.8 GiB, not the 0.9 of three nodes on one machine.
-- `exposure` used 4.5 of eight cores. Its first 85 s ran beside the load. It was cut off at 330 s, so its list was never compared with the certificate's hash.
+- `exposure` used 4.5 of eight cores. Its first 85 s ran beside the load. It was cut off at 330 s, so its list was never compared with the certificate's hash. It has been [made quicker](listing-300-million.md) since.
 - The restart killed processes, so the page cache stayed warm. Twenty seconds after the start, p99 was 47 and 52 ms.

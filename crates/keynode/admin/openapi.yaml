@@ -216,6 +216,7 @@ paths:
                     description: "On the first page: the list's hashes, if a certificate has them"
                     type: [array, "null"]
                     items: { $ref: "#/components/schemas/ListPart" }
+                  storage_nodes: { type: integer, description: "Those that are up. The more there are, the more sections they can serve at once" }
                   sections:
                     description: "On the first page: cursors that can be followed at the same time, in place of `next`. Each leads up to where the following one begins"
                     type: array
@@ -959,7 +960,7 @@ components:
         copies_done: { type: integer }
         key_calls: { type: integer }
         bytes_per_s: { type: integer, description: Of all nodes together }
-        seconds_left: { type: [integer, "null"], description: For the slowest node }
+        seconds_left: { type: [integer, "null"], description: Until the last node has swept its copies or handed them over. The proof follows }
         deadline_at_risk: { type: boolean }
         latency: { $ref: "#/components/schemas/JobLatency" }
         foreground_p99_us: { type: integer, description: On the worst node }

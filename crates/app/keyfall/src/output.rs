@@ -39,6 +39,12 @@ pub fn print(text: impl Display) -> Result<()> {
     }
 }
 
+/// For gigabytes of output. In a pipe of the usual size, writer and reader wake each other for every 64 KiB.
+pub fn widen_pipe() {
+    // It fails if the output is no pipe, or the user may have no larger one.
+    _ = rustix::pipe::fcntl_setpipe_size(io::stdout(), 1 << 20);
+}
+
 /// Lets a command that only lists stop early.
 pub fn is_reader_gone() -> bool {
     READER_GONE.load(Ordering::Relaxed)

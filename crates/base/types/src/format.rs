@@ -8,7 +8,6 @@
 use std::cell::Cell;
 use std::fmt;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 /// One number for the layout of everything that nodes store and send.
@@ -90,7 +89,7 @@ pub fn to_marked(value: &impl Serialize) -> Vec<u8> {
     })
 }
 
-pub fn from_marked<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
+pub fn from_marked<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<T> {
     let (version, body) = match bytes.strip_prefix(&MARK).and_then(<[u8]>::split_first_chunk) {
         Some((version, body)) => (FormatVersion(u16::from_le_bytes(*version)), body),
         None => (FormatVersion::V1, bytes),

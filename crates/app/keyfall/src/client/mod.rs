@@ -104,6 +104,10 @@ impl Api {
         })
     }
 
+    pub fn endpoint_count(&self) -> usize {
+        self.addresses.lock().len()
+    }
+
     /// For one of many streams of requests. It has its own connection, and begins at another key node.
     pub fn for_stream(&self, number: usize) -> Self {
         let mut addresses = self.addresses.lock().clone();

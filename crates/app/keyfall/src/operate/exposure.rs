@@ -2,30 +2,27 @@
 
 pub(super) mod check;
 mod late;
+mod lines;
 mod reads;
 mod sections;
 
-use std::io::{self, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_admin::bodies::ExposedVersions;
-use keyfall_proto::exposure::ExposedVersion;
-use keyfall_types::JobId;
-use serde::Serialize;
+use keyfall_admin::bodies::{ExposedVersions, PackedVersions};
+use keyfall_types::{JobId, from_marked};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use self::check::{Check, Counted};
 use self::late::Late;
+use self::lines::{Lines, Row};
 use self::reads::Reads;
 use super::evidence::exists;
 use super::{Session, tenant_name};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
-
-const USUAL_LINE_BYTES: usize = 320;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -43,14 +40,6 @@ impl Args {
     }
 }
 
-#[derive(Serialize)]
-struct Line {
-    #[serde(flatten)]
-    version: ExposedVersion,
-    /// Whether a client has read it since the leak. `None` if the access log cannot say.
-    read: Option<bool>,
-}
-
 #[derive(Default)]
 pub struct Totals {
     pub versions: u64,
@@ -61,6 +50,7 @@ pub struct Totals {
 /// CSV, or with `--json` one object a line.
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     const TITLES: &str = "bucket,key,version_id,size,held,modified,deleted,certain,read,late";
+    output::widen_pipe();
     let mut titles = (!session.out.json).then_some(TITLES);
     let show = |lines: &str| {
         titles.take().into_iter().chain(lines.strip_suffix('\n')).try_for_each(output::print)
@@ -100,17 +90,17 @@ pub async fn write(
     let cursors =
         if first.sections.is_empty() { Vec::from_iter(first.next) } else { first.sections };
     let _turn = if cursors.is_empty() { None } else { Some(LONG_LIST.lock().await) };
-    let rest = sections::pages(api, list, cursors, first.since.is_some());
+    let rest = sections::pages(api, list, cursors, first.storage_nodes, first.since.is_some());
     let reads = Reads::find(api, &list.tenant, first.since).await?;
     let late =
         if first.lacks_marks { Late::find(api, list, first.job).await? } else { Late::default() };
     let marks = Arc::new(Marks { reads, late, out });
     let rest = rest.map(|page| {
         let marks = marks.clone();
-        let rendering = spawn_blocking(move || marks.render(page?.unpack()?));
+        let rendering = spawn_blocking(move || marks.render(&page?));
         async { rendering.await? }
     });
-    let first_page = stream::iter([marks.render(first.versions)]);
+    let first_page = stream::iter([marks.render(&PackedVersions::new(&first.versions))]);
     let mut pages = std::pin::pin!(first_page.chain(rest.buffered(check::cores())));
     let (mut totals, mut check) = (Totals::default(), first.parts.map(Check::against));
     while let Some(page) = pages.try_next().await? {
@@ -140,49 +130,19 @@ struct Rendered {
 }
 
 impl Marks {
-    fn render(&self, versions: Vec<ExposedVersion>) -> Result<Rendered> {
-        let (mut lines, mut counted, mut totals) = (
-            Vec::with_capacity(versions.len() * USUAL_LINE_BYTES),
-            Counted::default(),
-            Totals::default(),
-        );
-        for mut version in versions {
-            version.late |= self.late.includes(&version)?;
-            counted.add(&version);
-            let line = Line { read: self.reads.include(&version), version };
+    fn render(&self, page: &PackedVersions) -> Result<Rendered> {
+        let bytes = page.to_bytes()?;
+        let rows: Vec<Row> = from_marked(&bytes)?;
+        let (mut lines, mut counted, mut totals) =
+            (Lines::new(self.out, rows.len()), Counted::default(), Totals::default());
+        let reads = self.reads.include(&rows);
+        for (mut row, read) in rows.into_iter().zip(reads) {
+            row.late |= self.late.includes(&row.lasting_fields())?;
+            counted.add(&row.lasting_fields(), row.late);
+            lines.add(&row, read)?;
             totals.versions += 1;
-            totals.unknown += u64::from(line.read.is_none());
-            if self.out.json {
-                serde_json::to_writer(&mut lines, &line)?;
-            } else {
-                write_csv(&mut lines, &line)?;
-            }
-            lines.push(b'\n');
+            totals.unknown += u64::from(read.is_none());
         }
-        Ok(Rendered { lines: String::from_utf8(lines)?, counted, totals })
+        Ok(Rendered { lines: lines.finish()?, counted, totals })
     }
-}
-
-fn write_csv(to: &mut Vec<u8>, Line { version, read }: &Line) -> io::Result<()> {
-    let flag = |value| if value { ",true" } else { ",false" };
-    for text in [&version.bucket, &version.key, &version.version_id] {
-        write_cell(to, text);
-    }
-    write!(to, "{}{},{}", version.size, flag(version.held), version.modified)?;
-    for value in [Some(version.deleted), Some(version.certain), *read, Some(version.late)] {
-        to.extend(value.map_or(",", flag).as_bytes());
-    }
-    Ok(())
-}
-
-/// A name is a tenant's text, which neither a terminal nor a spreadsheet may run.
-fn write_cell(to: &mut Vec<u8>, text: &str) {
-    to.push(b'"');
-    to.extend(text.trim_start().starts_with(['=', '+', '-', '@', '\'']).then_some(b'\''));
-    if text.contains(|letter: char| letter.is_control() || matches!(letter, '\\' | '"')) {
-        to.extend(output::plain(&text.replace('\\', r"\\")).replace('"', "\"\"").as_bytes());
-    } else {
-        to.extend(text.as_bytes());
-    }
-    to.extend(b"\",");
 }

@@ -323,6 +323,9 @@ pub struct ExposedVersions {
     /// up to where the following one begins.
     #[serde(default)]
     pub sections: Vec<String>,
+    /// Those that are up. The more there are, the more sections they can serve at once.
+    #[serde(default)]
+    pub storage_nodes: usize,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
 }

@@ -11,8 +11,8 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::exposure::{
     ExposedPage, ExposedVersion, Exposure, FindExposureList, ListExposed,
 };
-use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Revision, TenantId};
+use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_types::{FormatVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -100,6 +100,7 @@ pub async fn page(
         since,
         parts,
         sections,
+        storage_nodes: storage_nodes(&view).count(),
         next,
     };
     // Dozens of pages are written at once, and leases share this runtime.
@@ -110,12 +111,16 @@ pub async fn page(
     written.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
 }
 
+fn storage_nodes(view: &ClusterView) -> impl Iterator<Item = NodeId> {
+    let storage = (view.nodes.iter())
+        .filter(|(id, node)| node.kind == NodeKind::Storage && node.up && !view.is_evicted(**id));
+    storage.map(|(id, _)| *id).filter(|id| !id.is_further_disk())
+}
+
 /// Any storage node passes the call on to the range. They take turns, as many pages are asked for at once.
 async fn fetch(caller: &Caller, call: ListExposed) -> Result<ExposedPage, ApiError> {
     let view = caller.member()?.view();
-    let storage = (view.nodes.iter())
-        .filter(|(id, node)| node.kind == NodeKind::Storage && node.up && !view.is_evicted(**id));
-    let mut nodes = Vec::from_iter(storage.map(|(id, _)| *id).filter(|id| !id.is_further_disk()));
+    let mut nodes = Vec::from_iter(storage_nodes(&view));
     nodes.sort_by_cached_key(|node| (!view.is_fit(*node), rand::random::<u32>()));
     let mut why = "no storage node is up".to_owned();
     for node in nodes.into_iter().take(NODES_TRIED) {

@@ -4,7 +4,7 @@ use std::io;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_proto::exposure::ExposedVersion;
-use keyfall_types::{from_marked, to_marked};
+use keyfall_types::to_marked;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -33,9 +33,9 @@ impl PackedVersions {
         Self(Base64(compress_prepend_size(&to_marked(&versions))))
     }
 
-    pub fn unpack(&self) -> io::Result<Vec<ExposedVersion>> {
-        let bytes = decompress_size_prepended(&self.0.0).map_err(io::Error::other)?;
-        from_marked(&bytes).map_err(io::Error::other)
+    /// For [`keyfall_types::from_marked`], whose result may borrow from them.
+    pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        decompress_size_prepended(&self.0.0).map_err(io::Error::other)
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_proto::exposure::{ExposedVersion, ListPart, PartHasher};
+use keyfall_proto::exposure::{ExposedVersion, LastingFields, ListPart, PartHasher};
 
 const BYTES_PARSED_AT_ONCE: u64 = 1 << 20;
 
@@ -29,9 +29,9 @@ pub struct Counted {
 }
 
 impl Counted {
-    pub fn add(&mut self, version: &ExposedVersion) {
-        if !version.late {
-            version.lasting_fields().append_to(&mut self.fields);
+    pub fn add(&mut self, version: &LastingFields, is_late: bool) {
+        if !is_late {
+            version.append_to(&mut self.fields);
             self.ends.push(self.fields.len());
         }
     }
@@ -96,7 +96,8 @@ pub async fn file(path: &Path, certified: Vec<ListPart>) -> Result<()> {
     let parse = |lines: Result<Vec<u8>>| {
         let mut counted = Counted::default();
         for line in String::from_utf8(lines?)?.lines() {
-            counted.add(&serde_json::from_str(line)?);
+            let version: ExposedVersion = serde_json::from_str(line)?;
+            counted.add(&version.lasting_fields(), version.late);
         }
         anyhow::Ok(counted)
     };

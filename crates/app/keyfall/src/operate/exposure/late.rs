@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use anyhow::{Context, Result};
 use keyfall_admin::bodies::ExposedVersions;
-use keyfall_proto::exposure::{ExposedVersion, exposed_digest};
+use keyfall_proto::exposure::{LastingFields, exposed_digest};
 use keyfall_proto::import::version_named;
 use keyfall_proto::operator::CertificateSummary;
 use keyfall_types::{Digest, JobId, Timestamp};
@@ -20,8 +20,8 @@ const MOST_CANDIDATES: usize = 1 << 18;
 
 type Mark = (Timestamp, Digest);
 
-fn mark_of(version: &ExposedVersion) -> Result<Mark> {
-    let ExposedVersion { bucket, key, version_id, size, modified, .. } = version;
+fn mark_of(version: &LastingFields) -> Result<Mark> {
+    let LastingFields { bucket, key, version_id, size, modified, .. } = version;
     let id = version_named(version_id).context("the list has a malformed version id")?;
     Ok((*modified, exposed_digest(bucket, key, id, *size)))
 }
@@ -68,7 +68,7 @@ impl Late {
         while let Some(cursor) = next {
             let page: ExposedVersions = api.get(&list.path(&cursor)).await?;
             for version in page.versions.iter().filter(|version| !version.late) {
-                unmarked.add(mark_of(version)?);
+                unmarked.add(mark_of(&version.lasting_fields())?);
             }
             next = page.next;
         }
@@ -83,7 +83,7 @@ impl Late {
         Ok(Self(late.unwrap_or_default()))
     }
 
-    pub fn includes(&self, version: &ExposedVersion) -> Result<bool> {
+    pub fn includes(&self, version: &LastingFields) -> Result<bool> {
         Ok(!self.0.is_empty() && self.0.contains(&mark_of(version)?))
     }
 }

@@ -6,9 +6,9 @@ use anyhow::Result;
 use keyfall_admin::bodies::ReadIds;
 use keyfall_proto::access_log::version_digest;
 use keyfall_proto::audit::AuditLine;
-use keyfall_proto::exposure::ExposedVersion;
-use keyfall_types::{ChunkId, Timestamp};
+use keyfall_types::Timestamp;
 
+use super::lines::Row;
 use crate::client::{Api, escaped, tenant_path};
 use crate::operate::audit;
 use crate::operate::evidence::exists;
@@ -49,18 +49,32 @@ impl Reads {
         Ok(Self { versions, chunks })
     }
 
-    /// `None` if no read is known, but one may be in a gap.
-    pub fn include(&self, version: &ExposedVersion) -> Option<bool> {
-        let ExposedVersion { bucket, key, version_id, modified, chunks, .. } = version;
-        let is_read =
-            self.versions.all.contains(&version_digest(bucket, key, version_id, *modified))
-                || chunk_ids(chunks.as_deref().unwrap_or_default())
-                    .any(|id| self.chunks.all.contains(&id));
-        (is_read || !self.versions.has_gaps).then_some(is_read)
+    /// For each row. `None` if no read is known, but one may be in a gap.
+    pub fn include(&self, rows: &[Row]) -> Vec<Option<bool>> {
+        let mut reads = vec![(!self.versions.has_gaps).then_some(false); rows.len()];
+        let digest = |row: &Row| version_digest(row.bucket, row.key, row.version_id, row.modified);
+        self.versions.mark(&mut reads, rows.iter().map(digest).enumerate());
+        let chunks = rows.iter().enumerate().flat_map(|(nth, row)| {
+            chunk_ids(row.chunks.as_deref().unwrap_or_default()).map(move |id| (nth, id))
+        });
+        self.chunks.mark(&mut reads, chunks);
+        reads
     }
 }
 
 impl Ids {
+    fn mark(&self, reads: &mut [Option<bool>], ids: impl Iterator<Item = (usize, [u8; 16])>) {
+        if self.all.is_empty() {
+            return;
+        }
+        // With nothing between them, the lookups wait for memory side by side.
+        for (nth, id) in Vec::from_iter(ids) {
+            if self.all.contains(&id) {
+                reads[nth] = Some(true);
+            }
+        }
+    }
+
     async fn fetch(&mut self, api: &Api, path: String) -> Result<()> {
         let mut next = Some(String::new());
         while let Some(cursor) = next {
@@ -73,6 +87,11 @@ impl Ids {
     }
 }
 
-fn chunk_ids(names: &[String]) -> impl Iterator<Item = [u8; 16]> {
-    names.iter().filter_map(|name| Some(name.parse::<ChunkId>().ok()?.0))
+fn chunk_ids(names: &[impl AsRef<str>]) -> impl Iterator<Item = [u8; 16]> {
+    names.iter().filter_map(|name| {
+        let mut id = [0; 16];
+        let digits: &[u8; 32] = name.as_ref().as_bytes().try_into().ok()?;
+        hex_simd::decode(digits, hex_simd::Out::from_slice(&mut id)).ok()?;
+        Some(id)
+    })
 }

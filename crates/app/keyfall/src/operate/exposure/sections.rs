@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -17,7 +18,11 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::Args;
 use crate::client::Api;
 
-const SECTIONS_AT_ONCE: usize = 32;
+/// A section's pages come one after another, so this bounds the list's rate. Within these limits it
+/// is one for each storage node.
+const SECTIONS_AT_ONCE: RangeInclusive<usize> = 32..=128;
+/// Each takes one of the connections that all operators share.
+const SECTIONS_PER_KEY_NODE: usize = 32;
 const BYTES_IN_MEMORY_PER_SECTION: usize = 4 << 20;
 
 /// The first sections are fetched from now on, before the stream is polled.
@@ -26,13 +31,16 @@ pub fn pages(
     api: &Api,
     list: &Args,
     cursors: Vec<String>,
+    storage_nodes: usize,
     packed: bool,
 ) -> impl Stream<Item = Result<PackedVersions>> {
     let start = move |(number, cursor)| {
         Section::start(api.for_stream(number), list.clone(), cursor, packed)
     };
     let mut later = cursors.into_iter().enumerate().map(start);
-    let running = VecDeque::from_iter(later.by_ref().take(SECTIONS_AT_ONCE));
+    let at_once = storage_nodes.min(api.endpoint_count() * SECTIONS_PER_KEY_NODE);
+    let at_once = at_once.clamp(*SECTIONS_AT_ONCE.start(), *SECTIONS_AT_ONCE.end());
+    let running = VecDeque::from_iter(later.by_ref().take(at_once));
     stream::try_unfold((running, later), |(mut running, mut later)| async {
         while let Some(first) = running.front_mut() {
             if let Some(page) = first.next_page().await? {
