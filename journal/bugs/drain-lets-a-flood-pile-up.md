@@ -62,9 +62,43 @@ All fell in or just after a second whose slowest write took 500 ms or more. The 
 ## A further cost
 
 A model-run review tried ten surges of clients that wait for their answers, and try again 50 ms after a refusal. They connect in eight waves, and run for 11 s in the gate's model. Eight surges were about the same with and without the postponement.
-In two, the gate refused the clients while the drain was postponed. That excuses the tenant, whose retries then seem to keep the refusals going. This was not mended.
+In two, the gate refused the clients while the drain was postponed. That excuses the tenant, whose retries then keep the refusals going. **This is not mended.**
 
 | Surge | Refused: before, after | Served | A quiet tenant's p99, ms |
 |---|---|---|---|
 | 4,000 clients in 350 ms at three gateways, 2 ms of work | 0, 822,991 | 29,793, 26,565 | 44, 44 |
 | 960 clients in 140 ms at one gateway, 5 ms of work | 0, 195,327 | 7,069, 9,956 | 7, 37 |
+
+### What was tried against it
+
+While they connect, such clients are a flood: none has had an answer to wait for. Once refused, they come back, and so remain one. No small change that I tried queues both surges, whatever their retries, and still refuses a flood in time.
+
+- **Resume:** a postponed drain starts again after a tick in which the backlog did not grow, if nobody was refused yet.
+- **Grace n:** the gate ignores the backlog for at least the postponement's first n ticks.
+- **Pause n:** after a postponement with refusals, the tenant is not refused for n ticks. If its backlog has stopped growing by then, it is drained.
+
+All figures are from the model, with surges that run for 7 s. They count the surges that are still refused after 3 s.
+In each pair, the first is for a retry after 50 ms. The second is for a backoff: a random wait of up to 1 s, whose limit doubles with each refusal.
+I chose among the options with the review's ten and a grid of 36: 720 to 1,760 clients in 105 to 420 ms, at one or two gateways.
+The 60 random ones were drawn afterwards, from 320 to 7,200 clients in 21 to 630 ms, at one to six gateways, with and without a load balancer.
+
+| | Of the ten | Of the grid's 36 | Of 60 random | A flood's longest wait at twice the peak, ms | Its most waiting at five times | The gate's tests |
+|---|---|---|---|---|---|---|
+| The tenant alone, so never curbed | 3, 3 | 35, 35 | 53, 53 | 201 | 564 | |
+| No postponement, as before | 2, 2 | 0, 0 | 4, 4 | 537 | 2,619 | One fails |
+| **The postponement, as now** | 4, 4 | 18, 19 | 24, 25 | 288 | 567 | Pass |
+| Resume | 4, 4 | 9, 9 | Not run | 288 | 567 | Pass |
+| Grace 3 | 3, 3 | 6, 6 | Not run | 292 | 967 | Pass |
+| Resume, grace 3 | 3, 3 | 2, 2 | 14, 14 | 292 | 967 | Pass |
+| Resume, grace 4 | 3, 3 | 1, 1 | Not run | 337 | 1,168 | One fails |
+| Resume, grace 6 | 2, 2 | 1, 1 | Not run | 887 | 1,571 | Two fail |
+| Pause 3 | 2, 4 | 2, 19 | Not run | 288 | 627 | Pass |
+| Pause 5 | 2, 4 | 2, 19 | 12, 25 | 288 | 1,029 | Pass |
+| Resume, grace 3, pause 5 | 2, 3 | 1, 2 | 7, 14 | 292 | 1,029 | Pass |
+
+- A pause seemed to be the fix: both surges end up queued, after 21,542 and 6,304 refusals. But it fits only retries that come sooner than it ends. With a backoff it gains nothing, and every flood piles up a second time.
+- Resume with grace 3 queues the 960 clients without a refusal, but not the 4,000. Those need a grace of 6. It mends about half of the random surges that got worse, and lets 70% more of a flood wait. In one surge the quiet p99 rose from 7 to 53 ms.
+- With a backoff from 100 ms, the runs stopped at the seventh of the ten, where a quiet request was refused. That happens without the postponement too, and was not looked into.
+
+None was adopted, and the postponement stays. Its cost is wider than the ten showed, but its gain was measured on real nodes, and the gate refuses even more of these surges when their tenant is alone.
+So the cause lies in the gate: each refusal prolongs the overload, in which it keeps too short a queue to see that the clients would wait. The long drain only hid that.
