@@ -107,3 +107,19 @@ An independent model-run reading compared each changed test with its form before
 | a82e944c | `test_a_range_serves_with_one_voter_down_…` | As strict. Its set-up moved into a function | |
 | a2dedd86 | `old_formats` | Stricter | It also reads the exported evidence, and [found a bug](bugs/evidence-lacks-certificates-warnings.md) |
 | c82db5f9 | `bench/skew` | As strict. It only prints more | |
+
+## Late retentions, and three fixes to key nodes
+
+An independent model-run reading compared each changed test with its form before.
+
+| Commit | Check | Verdict |
+|---|---|---|
+| d721f930 | `sign` in `expect_a_retention_to_end_on_time` | **Weaker** for the test that is expected to fail. It took only 403 for the known delay, and now also takes any 503, even from a cluster that serves no delete. Nor is 403 still that bug's sign. To be as strict, it must demand 503 with "Try again in". The tests that must pass are as strict, since they fail with or without the sign |
+| 4b941501 | `an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used` | Stricter on what it names: it now counts the files, and checks that the late erasure adds no addendum. Narrower in that no test still starts a node on key files with an empty `has-left`. On processes, such a node kept and named them |
+| 4b941501 | `a_node_erases_itself_for_good_and_only_on_the_leaders_word` | As strict. Its pattern only skips a new field |
+| 4b941501 | `test_an_evicted_key_node_erases_its_keys_after_a_start_without_them` | Stricter. Only its mark of an expected failure went |
+| 9b697a5a | `rules.toml`: `11-audit-next-start` | As strict, by reading. The edit follows the moved condition, and still lets any start pass |
+| bb8133ba | `test_a_voter_catches_up_from_its_own_volume_of_before_the_upgrade` | Stricter. It lost its mark, has three cases for one, and the nodes must settle |
+
+The new `test_an_upgraded_voter_refuses_another_voters_control_of_before_the_upgrade` checks neither why the node ended, nor that the volume is unchanged.
+It is changed: the node appends to the other voter's Raft log, and loses its own restart proof. With its own volume back and one voter down, control then had no leader in three runs of three. Before bb8133ba it served in all three.
