@@ -26,13 +26,10 @@ An empty superblock is also how an operator vouches for a volume, or takes back 
 - Comparing a stamp with its note exactly. Peers' counters are often equal, and a note may lag behind its own volume.
 - The names of audit chains. Every key node has every chain, and no chain names its cluster.
 - Refusing `segments/` without a superblock. Its files are sealed under the node's own key, which already stops the start, and an empty superblock there would hide its age.
+- Taking an upgraded voter's old volume whose contents prove its cluster. Commit bb8133ba built that, and was taken back. It refused another voter's `control/` only after it had appended to that log and spent its own restart proof. Reading the log's owner first, without opening it for writing, was not tried.
 
-**Cost.** A node whose root key is lost at the very restart that upgrades it needs the empty file.
-
-**Old images.** At first the rule for later formats also refused a voter's own `control/` or `audit/` from before the upgrade. A voter that has had format 4 now claims one whose contents prove its cluster:
-control's state has the data directory's cluster, or the audit names a tenant or an archived chain of that state. What proves nothing is still refused, as are all such volumes beside an empty data directory or a new `keys/`.
-A peer's `control/` gets the empty superblock, and is then refused as its log opens.
-`test_a_voter_catches_up_from_its_own_volume_of_before_the_upgrade` failed before for each volume and for both. The two tests after it have the strangers.
+**Cost.** After the rise a voter refuses an image of its own `control/` or `audit/` from before the upgrade, where it used to catch up. The script `migrate_7524ba6` expects that catching up, and now fails at that step.
+So does `roll`, with images of both volumes. A node whose root key is lost at the very restart that upgrades it needs the empty file.
 
 **Left.**
 

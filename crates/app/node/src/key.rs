@@ -52,9 +52,7 @@ impl KeyParts {
             keyfall_control::refuse_orders_until_open(&net);
         }
         let applicant = Applicant::new(net.clone(), config.clone()).await?;
-        applicant
-            .check_cluster_and(unlabelled::claim_old_images(&config.volumes, config.kind))
-            .await?;
+        applicant.check_cluster().await?;
         unlabelled::refuse_other_clusters(&net, &applicant, config.kind).await?;
         drop(applicant);
         let volumes = config.volumes.clone();

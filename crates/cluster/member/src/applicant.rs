@@ -144,16 +144,7 @@ impl Applicant {
     /// Refuses volumes of another cluster than the voters'. Call it before anything opens them.
     /// If any has run, this waits for a voter, and on a voter for another.
     pub async fn check_cluster(&self) -> Result<(), JoinError> {
-        self.check_cluster_and(std::future::ready(Ok(()))).await
-    }
-
-    /// As [`Self::check_cluster`], and runs `vouch` before a volume with no superblock is refused.
-    pub async fn check_cluster_and(
-        &self,
-        vouch: impl Future<Output = io::Result<()>>,
-    ) -> Result<(), JoinError> {
         check_cluster(self.finder.net(), self.volumes(), &self.voters()).await?;
-        vouch.await?;
         Ok(self.volumes().run(Volumes::claim_unlabelled).await?)
     }
 

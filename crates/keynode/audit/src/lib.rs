@@ -31,4 +31,4 @@ pub use backup::{Copied, copy_chains, update_chains, wait_for_heads};
 pub use entry::{Counted, Release, Share};
 pub use proof::note_start;
 pub use reserve::Reserve;
-pub use unlabelled::{is_this_clusters_audit, refuse_other_clusters_audit};
+pub use unlabelled::refuse_other_clusters_audit;

@@ -30,8 +30,9 @@ pub async fn refuse_other_clusters_audit(
     volumes: &Volumes,
     view: &Arc<ClusterView>,
 ) -> io::Result<()> {
-    let Contents { chains, names_tenants, names_this_cluster } =
-        Contents::of(volumes, view.clone()).await?;
+    let known = view.clone();
+    let found = volumes.run(move |it| Contents::read(&it.data_dir().folder(FOLDER)?, &known));
+    let Contents { chains, names_tenants, names_this_cluster } = found.await?;
     if chains.is_empty() || names_this_cluster {
         return Ok(());
     }
@@ -55,11 +56,6 @@ pub async fn refuse_other_clusters_audit(
     Err(volumes.refuse_unlabelled(VolumeKind::Audit, what))
 }
 
-/// Whether the volume names a tenant or an archived chain of `view`. Changes nothing.
-pub async fn is_this_clusters_audit(volumes: &Volumes, view: Arc<ClusterView>) -> io::Result<bool> {
-    Ok(Contents::of(volumes, view).await?.names_this_cluster)
-}
-
 #[derive(Default)]
 struct Contents {
     /// Those that have a sound entry.
@@ -69,10 +65,6 @@ struct Contents {
 }
 
 impl Contents {
-    async fn of(volumes: &Volumes, view: Arc<ClusterView>) -> io::Result<Self> {
-        volumes.run(move |it| Self::read(&it.data_dir().folder(FOLDER)?, &view)).await
-    }
-
     /// Stops at the first sign of this cluster. Blocks.
     fn read(folder: &Arc<dyn Disk>, view: &ClusterView) -> io::Result<Self> {
         let (mut found, mut copies) = (Self::default(), Vec::new());

@@ -88,14 +88,9 @@ impl Volumes {
     pub fn claim_unlabelled(&self) -> io::Result<()> {
         let (data_dir, name) = (&*self.0.data_dir, self.0.root.lock().owner.name.clone());
         for kind in check_unlabelled(data_dir, &name, self.0.node_kind, self.is_format_4())? {
-            self.claim(kind)?;
+            data_dir.folder(&kind.path(Incarnation::FIRST))?.replace_file(SUPERBLOCK_FILE, &[])?;
         }
         Ok(())
-    }
-
-    /// Says that an [unlabelled](Self::is_unlabelled) volume is this node's.
-    pub fn claim(&self, kind: VolumeKind) -> io::Result<()> {
-        self.0.data_dir.folder(&kind.path(Incarnation::FIRST))?.replace_file(SUPERBLOCK_FILE, &[])
     }
 
     pub(super) fn label_audit_after_format_4(&self) {
