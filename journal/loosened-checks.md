@@ -123,3 +123,5 @@ An independent model-run reading compared each changed test with its form before
 
 The new `test_an_upgraded_voter_refuses_another_voters_control_of_before_the_upgrade` checks neither why the node ended, nor that the volume is unchanged.
 It is changed: the node appends to the other voter's Raft log, and loses its own restart proof. With its own volume back and one voter down, control then had no leader in three runs of three. Before bb8133ba it served in all three.
+
+That commit was then taken back, and `sign` now demands what the reading proposed.

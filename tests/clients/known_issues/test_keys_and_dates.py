@@ -125,11 +125,13 @@ def expect_a_retention_to_end_on_time(lab: Lab) -> None:
 
     version = bucket.must("PUT", "x", b"x", lock).headers["x-amz-version-id"]
 
-    def delete() -> int:
-        return bucket.send("DELETE", f"x?versionId={version}").status
+    def delete() -> Answer:
+        return bucket.send("DELETE", f"x?versionId={version}")
 
-    ended = within(OUTAGE_S / 2, lambda: delete() == 204)
-    expect(ended, "it still binds 16 s after its date", sign=delete() in (403, 503))
+    ended = within(OUTAGE_S / 2, lambda: delete().status == 204)
+    last = delete()
+    is_late = last.status == 503 and b"Try again in" in last.body
+    expect(ended, "it still binds 16 s after its date", sign=is_late)
 
 
 def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
