@@ -5,6 +5,7 @@
 
 mod applicant;
 mod boot;
+mod confirm;
 mod control_state;
 mod disks;
 #[cfg(feature = "fake")]
@@ -30,6 +31,7 @@ mod voter_roll;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
+pub use confirm::Unconfirmed;
 pub use disks::{DiskState, Disks};
 #[cfg(feature = "fake")]
 pub use fake::FakeHandle;

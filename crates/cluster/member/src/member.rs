@@ -21,6 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::SteadyClock;
 use crate::boot::{BootTime, StartClock};
+use crate::confirm::Renewals;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
 use crate::memory::ViewKeeper;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     /// The newest revision that is known to exist.
     pub wanted: watch::Sender<Revision>,
     pub lease: watch::Sender<Lease>,
+    pub renewals: watch::Sender<Renewals>,
     pub sealing_key: SetOnce<Arc<SealingKey>>,
     pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
     /// Of a storage node, until the task that stores the fences takes it.
@@ -93,6 +95,7 @@ impl Shared {
             views: watch::Sender::new(view),
             wanted: watch::Sender::default(),
             lease: watch::Sender::default(),
+            renewals: watch::Sender::default(),
             sealing_key: SetOnce::new(),
             keepers: Mutex::default(),
             view_keeper: Mutex::default(),

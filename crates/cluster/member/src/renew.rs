@@ -86,6 +86,7 @@ impl Shared {
     }
 
     async fn renew(&self) -> io::Result<()> {
+        self.renewals.send_modify(|it| it.begun += 1);
         let fenced = self.lease.borrow().fenced();
         let share = MAX_REPORTS_IN_FLIGHT.div_ceil(self.view.load().nodes.len());
         let limit = share.min(MAX_REPORTS_PER_RENEWAL);
@@ -159,6 +160,7 @@ impl Shared {
                 let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
                 *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
                 self.want(revision);
+                self.renewals.send_modify(|it| (it.granted, it.revision) = (it.begun, revision));
                 self.finder().net().confirm_pins(time);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.note_attendance();

@@ -1,7 +1,5 @@
 //! The cluster's settings, its admins, and entries in the audit for what is done to its files.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::audit::check_admin_name;
@@ -13,8 +11,6 @@ use keyfall_types::FormatVersion;
 use super::bodies::{AdminInfo, ApiError, Done, ErrorCode, Grant, NewAdmin, PkiStep};
 use super::caller::Caller;
 use super::error::Answer;
-
-const VIEW_WAIT: Duration = Duration::from_secs(2);
 
 impl Caller {
     /// For what needs a format that the cluster has not reached yet.
@@ -49,11 +45,13 @@ pub async fn change_settings(
         caller.refuse_before(FormatVersion::V5)?;
     }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
-    let mut views = caller.member()?.watch();
-    let changed = views.wait_for(|view| view.settings == view.settings.with(&change));
     // A repeated order is not obeyed again, so its values may never show.
-    drop(tokio::time::timeout(VIEW_WAIT, changed).await);
-    settings(caller).await
+    let member = caller.member()?;
+    let view = member.view_showing_or_current(|it| it.settings == it.settings.with(&change)).await;
+    let view = view.map_err(|error| {
+        ApiError::new(ErrorCode::Unavailable, format!("the order was taken, but {error}"))
+    })?;
+    Ok(Json(view.settings.clone()))
 }
 
 pub async fn admins(caller: Caller) -> Json<Vec<String>> {

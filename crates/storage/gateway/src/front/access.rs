@@ -2,12 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use http::request::Parts;
 use http::{HeaderMap, Method};
 use keyfall_key_client::KeyClient;
+use keyfall_member::Member;
+use keyfall_proto::view::ClusterView;
 use keyfall_types::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
@@ -26,8 +27,11 @@ use crate::data::Backend;
 use crate::error::{lacking, unavailable, unknown_key};
 use crate::panics::uncontained;
 
-/// How long an unknown access key is waited for. It may be newer than this node's view.
-const NEW_KEY_PATIENCE: Duration = Duration::from_secs(1);
+/// A view by which the access key may be refused. The key may be newer than the one at hand.
+pub(super) async fn view_for_key(member: &Member, id: &str) -> S3Result<Arc<ClusterView>> {
+    let view = member.view_showing_or_current(|view| view.access_keys.contains_key(id)).await;
+    view.map_err(|error| unavailable("key service", error))
+}
 
 /// Whose signature a request has. Every name that it goes on to use is looked up under that tenant.
 pub(super) async fn authenticate(
@@ -38,12 +42,8 @@ pub(super) async fn authenticate(
 ) -> S3Result<(Caller, Chain)> {
     let claim = Claim::of(head, parameters, Timestamp::now())?;
     let (member, id) = (&backend.member, claim.access_key);
-    if !member.view().access_keys.contains_key(id) {
-        let mut views = member.watch();
-        let appears = views.wait_for(|view| view.access_keys.contains_key(id));
-        drop(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await);
-    }
-    let key = member.view().usable_access_key(id).cloned().ok_or_else(unknown_key)?;
+    let key =
+        view_for_key(member, id).await?.usable_access_key(id).cloned().ok_or_else(unknown_key)?;
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;

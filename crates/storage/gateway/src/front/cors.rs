@@ -12,10 +12,12 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use keyfall_objects::{BucketName, CorsRule, Query, Refusal};
+use keyfall_proto::view::ClusterView;
 use keyfall_types::FormatVersion;
 use s3s::{HttpResponse, S3Result};
 
 use super::Front;
+use super::access::view_for_key;
 use super::guards::Parameters;
 use crate::data::Failure;
 use crate::error::custom;
@@ -37,7 +39,9 @@ impl Front {
         parameters: &Parameters<'_>,
     ) -> S3Result<Option<HeaderMap>> {
         let Some(wish) = Wish::of(head) else { return Ok(None) };
-        let Some(bucket) = self.claimed_bucket(head, parameters) else { return Ok(None) };
+        let Some(id) = claimed_access_key(head, parameters) else { return Ok(None) };
+        let bucket = self.claimed_bucket(head, id, &*view_for_key(&self.member, id).await?);
+        let Some(bucket) = bucket else { return Ok(None) };
         let _pass = self.gate.admit(bucket.tenant).await?;
         let rules: Vec<CorsRule> = match Box::pin(self.backend.read(Query::Cors(bucket))).await {
             Err(Failure::Refused(Refusal::NoSuchBucket)) => return Ok(None),
@@ -47,9 +51,9 @@ impl Front {
         Ok(rule.map(|rule| wish.granted_by(rule)))
     }
 
-    fn claimed_bucket(&self, head: &Parts, parameters: &Parameters) -> Option<BucketName> {
-        let view = Some(self.member.view()).filter(|view| view.format >= FormatVersion::V5)?;
-        let tenant = view.usable_access_key(claimed_access_key(head, parameters)?)?.tenant;
+    fn claimed_bucket(&self, head: &Parts, id: &str, view: &ClusterView) -> Option<BucketName> {
+        let tenant =
+            view.usable_access_key(id).filter(|_| view.format >= FormatVersion::V5)?.tenant;
         let in_host = self.domain.as_ref().and_then(|domain| domain.bucket_in(text(head, &HOST)?));
         let name = in_host.or_else(|| Some(head.uri.path().split('/').nth(1)?.to_owned()))?;
         s3s::path::check_bucket_name(&name).then_some(BucketName { tenant, name })
