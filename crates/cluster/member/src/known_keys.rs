@@ -50,7 +50,13 @@ impl Member {
         ahead.retain(|id, keys| is_news(&view, *id, keys));
         self.spawn(|shared| async move {
             let report = ReportKnownKeys { start: shared.start, ahead };
-            while shared.finder().call(report.clone(), CALL_PATIENCE).await.is_err() {
+            let mut views = shared.views.subscribe();
+            loop {
+                // Control would refuse an evicted node, and audit each refusal.
+                _ = views.wait_for(|view| !view.is_evicted(shared.me)).await;
+                if shared.finder().call(report.clone(), CALL_PATIENCE).await.is_ok() {
+                    return;
+                }
                 sleep(RETRY_AFTER).await;
             }
         });

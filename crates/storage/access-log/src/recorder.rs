@@ -214,7 +214,8 @@ impl Recorder {
             // A disk that takes no new data may still take this.
             nodes = holders(&view, me, |id| view.is_up(id) || id == me);
         }
-        nodes.retain(|node| segment.stored.get(node) != Some(&batches));
+        // Every holder would refuse an evicted node. The segment waits in memory for its return.
+        nodes.retain(|node| segment.stored.get(node) != Some(&batches) && !view.is_evicted(me));
         let sends = nodes.iter().map(|node| self.send_to(*node, segment, latest.clone()));
         let outcomes = join_all(sends).await;
         for (node, outcome) in nodes.into_iter().zip(outcomes) {

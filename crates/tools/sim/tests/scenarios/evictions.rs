@@ -1,17 +1,20 @@
-//! Running nodes that are evicted in a row, just after others have joined.
+//! Running nodes that are evicted.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_net::Request;
 use keyfall_proto::control::{ControlError, PlaceRange, ReportRanges};
+use keyfall_proto::keys::ReportKnownKeys;
 use keyfall_proto::operator::{ListReplicas, NodeChange};
 use keyfall_proto::view::NodeKind;
 use keyfall_sim::cluster::PLAIN_BUCKET;
 use keyfall_sim::{operator, simulate};
 use keyfall_types::NodeId;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, name};
+use crate::scene::{LONG, Scene, eventually, name};
 
 fn hold_up(scene: &Scene, methods: &'static [&str]) {
     scene.cluster.network.watch(move |message| {
@@ -59,5 +62,30 @@ fn an_eviction_is_refused_for_a_range_whose_move_control_has_not_heard_of() {
         order(3, NodeChange::EvictSharingNames).await.unwrap();
         let gateway = scene.cluster.node(voters[2]).serving().unwrap();
         scene.clients.put(&gateway, &name(PLAIN_BUCKET, "0"), 1, false).await.unwrap();
+    });
+}
+
+#[test]
+fn an_evicted_node_that_runs_on_makes_no_refused_call_and_reports_once_it_is_back() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+        operator::change_node(cluster, node.id, NodeChange::Evict).await.unwrap();
+        sleep(LONG * 2).await;
+        assert!(cluster.control.view().is_evicted(node.id) && node.process().is_some());
+
+        let refused = Arc::new(Mutex::new(Vec::new()));
+        for (_, net) in cluster.nodes().iter().filter_map(|node| node.process()) {
+            let refused = refused.clone();
+            net.on_forbidden(move |_, method, _| refused.lock().push(method.to_owned()));
+        }
+        sleep(LONG * 2).await;
+        assert_eq!(*refused.lock(), [""; 0]);
+
+        operator::change_node(cluster, node.id, NodeChange::Resume).await.unwrap();
+        eventually("its report", || {
+            node.process().is_some_and(|it| it.1.calls_sent().contains_key(ReportKnownKeys::METHOD))
+        })
+        .await;
     });
 }
