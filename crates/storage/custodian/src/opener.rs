@@ -89,11 +89,19 @@ impl Opener {
             let (opener, net) = (opener.clone(), own_net.clone());
             async move {
                 opener.check_caller(caller.node)?;
-                match opener.read(tenant, &chunk).await {
+                let has_unread_segments = opener.store.has_unread_segments();
+                let read = match opener.read(tenant, &chunk).await {
                     Err(lack @ (StoreError::NotHere | StoreError::Damaged))
                         if caller.node == net.me() =>
                     {
                         Box::pin(opener.read_from_barred(&net, tenant, &chunk)).await?.ok_or(lack)
+                    }
+                    read => read,
+                };
+                match read {
+                    // The copy may be in one of them, so this must not count towards calling it lost.
+                    Err(StoreError::NotHere) if has_unread_segments => {
+                        Err(StoreError::Io("some segments cannot be read yet".into()))
                     }
                     read => read,
                 }

@@ -1,10 +1,11 @@
-//! Jobs beside a segment that a node has not been able to read since its start.
+//! Jobs and reads beside a segment that a node has not been able to read since its start.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::{Blocker, GetTenantStatus};
+use keyfall_replicas::Demand;
 use keyfall_sim::cluster::{Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
@@ -90,5 +91,24 @@ fn a_job_names_the_object_of_a_chunk_that_is_only_in_unread_segments() {
         node.drive.lock().files.at(&file_name).fail_reads(false);
         eventually("the destruction", || scene.is_destroyed()).await;
         scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
+    });
+}
+
+#[test]
+fn a_read_waits_for_a_chunk_that_is_only_in_unread_segments() {
+    simulate(async {
+        let (scene, chunk) = with_one_object().await;
+        let mut file_name = String::new();
+        for node in &scene.nodes {
+            file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+        }
+        let gateway = scene.gateway();
+        let replicas = gateway.replicas.clone();
+        let read = async move { replicas.read(tenant(), &chunk, Demand::Once).await.map(drop) };
+        let mend = async {
+            sleep(Duration::from_secs(4)).await;
+            scene.nodes[2].drive.lock().files.at(&file_name).fail_reads(false);
+        };
+        assert_eq!(tokio::join!(gateway.process.run(read), mend).0, Some(Ok(())));
     });
 }
