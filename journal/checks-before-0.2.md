@@ -123,3 +123,18 @@ A checker that shares no code with the product recorded clients' requests under 
 |---|---|---|---|---|
 | 59aa2105 | 14 | About 475,000 | 263 | Two ways for a hung disk to stall a job in silence, and a `node resume` that skipped a disk. All are fixed. Four objects timed out in the read-back at a load of 600, and were never confirmed |
 | fb3db349 | 8 | 104,098 | 70 | Nothing. All 14,796 objects read back. The checker's test of itself crashed, so the run ended as undecided, and its other planted faults were tried by hand |
+
+## After the later fixes
+
+A second checker was written from the manual alone, for clusters of up to 12 storage nodes with little data. It caught all 23 faults that were planted in a record.
+
+| Build | Requests | Certificates | Found |
+|---|---|---|---|
+| a2dedd86 | 1,207,737 | 1,410 | A 403 for a new access key, and an evicted node that filled the audit. Both are fixed |
+| 8d5334d7 | 260,753 | 272 | Two of 32 runs **failed** on the new 503 for a late retention; see [below](loosened-checks.md#the-second-checkers-test-of-locks) |
+
+Seven rounds of the fault run passed, one of them on 7fb1d5f4. They include `--upgrade` and `--single`.
+
+Seeds 12,013,500 to 12,014,299 passed on a build between those. Of the next 1,500, two failed on 8d5334d7. [One is fixed](bugs/read-calls-unread-copy-lost.md), and [the other](bugs/cut-link-beside-dead-disk.md) is the only one that fails on 7fb1d5f4.
+
+CI failed three tests once, beside several builds: `the_voters_together_count_each_read_under_a_revoked_key_once`, `rates_hold_across_gateways_and_within_one_body` and `test_a_voters_memory_grows_in_step_with_key_versions`. They passed unchanged in the next three runs.

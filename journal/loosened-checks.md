@@ -125,3 +125,11 @@ The new `test_an_upgraded_voter_refuses_another_voters_control_of_before_the_upg
 It is changed: the node appends to the other voter's Raft log, and loses its own restart proof. With its own volume back and one voter down, control then had no leader in three runs of three. Before bb8133ba it served in all three.
 
 That commit was then taken back, and `sign` now demands what the reading proposed.
+
+## The second checker's test of locks
+
+It took any 5xx that lasted 20 s for a stuck cluster. A default retention that was set under clocks three days behind now gets 503 for its day, where it got 403. Two models that had written neither judged the test wrong.
+The first one's replacement accepts just that answer, checks more of the lock, and passed six seeds. In two of them, founded under a clock that was ahead, the 503 came before the true date.
+
+The second found it stricter on safety, but **looser on refusals.** It does not check that the wait ends, and its lower bound on the wait is stale after an extension. Neither was mended.
+It also allows a delay that P5's limits did not list, for clocks that are behind when a retention is set. They now do.
