@@ -132,7 +132,7 @@ A second checker was written from the manual alone, for clusters of up to 12 sto
 |---|---|---|---|
 | a2dedd86 | 1,207,737 | 1,410 | A 403 for a new access key, and an evicted node that filled the audit. Both are fixed |
 | 8d5334d7 | 260,753 | 272 | Two of 32 runs **failed** on the new 503 for a late retention; see [below](loosened-checks.md#the-second-checkers-test-of-locks) |
-| 7fb1d5f4 | 264,328 | 282 | The same two runs failed. One more missed a time limit, and the checker caught only 22 of its 23 planted faults |
+| 7fb1d5f4 | 264,328 | 282 | The same two runs failed. One more counted such a 503, just after a date, as a disruption. The checker caught only 22 of its 23 planted faults |
 
 Seven rounds of the fault run passed, one of them on 7fb1d5f4. They include `--upgrade` and `--single`.
 
