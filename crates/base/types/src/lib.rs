@@ -10,7 +10,9 @@ mod time;
 
 pub use backoff::{Backoff, jittered};
 pub use format::with::*;
-pub use format::{FormatVersion, from_marked, is_default_before_v5, to_marked};
+pub use format::{
+    FormatVersion, from_marked, is_default_before_v5, is_default_before_v6, to_marked,
+};
 pub use group_id::GroupId;
 pub use ids::*;
 pub use sizes::{encoded_bytes, until_bytes};

@@ -95,7 +95,7 @@ impl Member {
         let noted = volumes.run(move |volumes| volumes.note_format(format)).await;
         // Without its files, a release that the operator goes back to would find an empty disk.
         let is_noted = match noted {
-            Err(error) if format < FormatVersion::NEWEST && !volumes.is_format_4() => {
+            Err(error) if format < FormatVersion::V5 && !volumes.is_format_4() => {
                 return Err(error);
             }
             noted => noted.unwrap_or(false),

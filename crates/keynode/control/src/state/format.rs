@@ -62,7 +62,7 @@ impl State {
                 self.time_open_destructions();
                 self.begin_marking_late_uploads();
             }
-            if raise.to >= FormatVersion::V5 {
+            if before < FormatVersion::V5 && raise.to >= FormatVersion::V5 {
                 // The view now has a place for these.
                 self.nodes.clone().keys().for_each(|id| self.note_rights(*id));
                 self.tenants.clone().keys().for_each(|id| self.publish_history(*id));
