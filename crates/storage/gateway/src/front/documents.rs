@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use http::HeaderMap;
 use quick_xml::Reader;
-use quick_xml::events::Event;
+use quick_xml::events::{BytesStart, Event};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::guards::Parameters;
@@ -115,10 +115,20 @@ fn children_of(root: &[u8], element: &[u8]) -> &'static str {
     }
 }
 
+/// The elements that hold a number.
+const NUMBERS: &str = "Days Years NoncurrentDays NewerNoncurrentVersions DaysAfterInitiation \
+                       ObjectSizeGreaterThan ObjectSizeLessThan MaxAgeSeconds PartNumber Size";
+
+fn is_among(names: &str, element: &[u8]) -> bool {
+    names.split(' ').any(|name| name.as_bytes() == element)
+}
+
 /// An element whose end has yet to come.
 struct Open {
     children: &'static str,
     entries_left: usize,
+    /// Its text so far, if it holds a number.
+    number: Option<Vec<u8>>,
 }
 
 impl Open {
@@ -128,8 +138,41 @@ impl Open {
             // A delete's keys, and its `Quiet`.
             _ => MAX_PAGE as usize + 1,
         };
-        Self { children: children_of(root, element), entries_left }
+        let number = is_among(NUMBERS, element).then(Vec::new);
+        Self { children: children_of(root, element), entries_left, number }
     }
+
+    /// s3s skips text between elements, so `<Filter>tmp/</Filter>` would cover the whole bucket.
+    fn add_text(&mut self, text: &[u8]) -> S3Result {
+        if !self.children.is_empty() && !text.trim_ascii().is_empty() {
+            let children = self.children.replace(' ', ", ");
+            return Err(malformed(&format!("has text where only elements belong ({children})")));
+        }
+        self.number.iter_mut().for_each(|number| number.extend(text));
+        Ok(())
+    }
+
+    /// s3s stops at the first character that is no digit, so `2,555` days would be 2.
+    fn close(self, element: &[u8]) -> S3Result {
+        let text = String::from_utf8_lossy(self.number.as_deref().unwrap_or_default().trim_ascii());
+        if !text.is_empty() && text.parse::<i64>().is_err() {
+            return Err(malformed(&format!("needs a whole number in {}", element.escape_ascii())));
+        }
+        Ok(())
+    }
+}
+
+/// s3s skips attributes, so `<Filter Prefix="tmp/"/>` would cover the whole bucket. Only those of XML
+/// itself pass, and a grantee's type.
+fn check_attributes(element: &BytesStart) -> S3Result {
+    for attribute in element.attributes().with_checks(false) {
+        let name = attribute.map_err(|_| malformed("is not well formed"))?.key;
+        let namespace = name.prefix().map_or(name.into_inner(), |prefix| prefix.into_inner());
+        if !is_among("xml xmlns xsi", namespace) && element.name().as_ref() != b"Grantee" {
+            return Err(malformed("has an attribute where an element belongs"));
+        }
+    }
+    Ok(())
 }
 
 fn malformed(why: &str) -> S3Error {
@@ -152,6 +195,7 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
         match reader.read_event().map_err(|_| malformed("is not well formed"))? {
             Event::Start(_) if path.len() == MAX_DEPTH => return Err(malformed("is too deep")),
             Event::Start(element) => {
+                check_attributes(&element)?;
                 let name = element.name().into_inner();
                 if let Some(parent) = path.last_mut() {
                     let entries_left = parent.entries_left.checked_sub(1);
@@ -161,7 +205,7 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
                     let rest = xml.get(skipped + reader.buffer_position() as usize..);
                     let is_idle = name == b"MFADelete"
                         && rest.is_some_and(|rest| rest.starts_with(b"Disabled</"));
-                    if !is_idle && !parent.children.split(' ').any(|known| known.as_bytes() == name)
+                    if !is_idle && !is_among(parent.children, name)
                     {
                         unknown.get_or_insert_with(|| {
                             format!("{:.64}", name.escape_ascii().to_string())
@@ -172,13 +216,15 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
                 }
                 path.push(Open::new(root.get_or_insert_with(|| name.to_vec()), name));
             }
-            Event::End(_) => drop(path.pop()),
+            Event::End(end) => path.pop().map_or(Ok(()), |open| open.close(end.name().as_ref()))?,
+            Event::Text(text) => add_text(&mut path, &text)?,
             // s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.
             Event::CData(_) => return Err(lacking("CDATA sections; escape the text instead")),
             Event::GeneralRef(name) => {
-                if let Ok(Some(character)) = name.resolve_char_ref()
-                    && is_refused_as_reference(character)
-                {
+                // No named entity is a digit or white space, so one can stand for them all.
+                let character = name.resolve_char_ref().ok().flatten().unwrap_or('&');
+                add_text(&mut path, character.encode_utf8(&mut [0; 4]).as_bytes())?;
+                if is_refused_as_reference(character) {
                     let end = skipped + reader.buffer_position() as usize;
                     let reference = [b"&", &*name, b";"].concat();
                     // A replacement in any other place would name another key.
@@ -193,6 +239,14 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
         }
     }
     unknown.map_or(Ok(references), |name| Err(lacking(format_args!("the element {name} here"))))
+}
+
+fn add_text(path: &mut [Open], text: &[u8]) -> S3Result {
+    match path.last_mut() {
+        Some(open) => open.add_text(text),
+        None if text.trim_ascii().is_empty() => Ok(()),
+        None => Err(malformed("has text outside its root element")),
+    }
 }
 
 /// Replaces each reference by its character, which is shorter, and fills the end with spaces.
