@@ -29,6 +29,7 @@ pub use growth::{Growth, growth};
 pub use memory::MemoryRows;
 pub use model::*;
 pub use rows::{Rows, RowsMut, Scan, Table, split_point};
+pub use writes::check_write;
 
 use keyfall_proto::catalog::Span;
 use keyfall_types::Revision;

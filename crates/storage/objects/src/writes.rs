@@ -214,17 +214,7 @@ impl<'a> Writer<'a> {
                 }
             }
         }
-        let needs_object = |test: &Condition| {
-            !matches!(
-                test,
-                Condition::Absent | Condition::NotEtag(_) | Condition::VersionUnchanged(_)
-            )
-        };
-        match &current {
-            Some(version) => check_conditions(&commit.conditions, version)?,
-            None if commit.conditions.iter().any(needs_object) => return Err(Refusal::NoSuchKey),
-            None => {}
-        }
+        check_write(&commit.conditions, current.as_ref())?;
         Ok(current)
     }
 
@@ -309,6 +299,21 @@ type Outcome = Result<Changed, Refusal>;
 
 fn lock_of(version: &Version) -> Lock {
     version.object.as_ref().map(|object| object.attributes.lock).unwrap_or_default()
+}
+
+/// Whether the conditions let a write follow a key's current object.
+pub fn check_write(conditions: &[Condition], current: Option<&Version>) -> Result<(), Refusal> {
+        let needs_object = |test: &Condition| {
+            !matches!(
+                test,
+                Condition::Absent | Condition::NotEtag(_) | Condition::VersionUnchanged(_)
+            )
+        };
+    match current {
+        Some(version) => check_conditions(conditions, version),
+        None if conditions.iter().any(needs_object) => Err(Refusal::NoSuchKey),
+        None => Ok(()),
+    }
 }
 
 fn check_conditions(conditions: &[Condition], version: &Version) -> Result<(), Refusal> {

@@ -1,11 +1,9 @@
 //! What S3 says in a response and s3s's types cannot.
 
-use http::header::{CONTENT_RANGE, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::header::CONTENT_RANGE;
+use http::{HeaderMap, StatusCode};
 use s3s::xml::{SerializeContent, Serializer};
 use s3s::{HttpResponse, S3Error, S3Result};
-
-use super::late::LateBody;
 
 /// An operation puts this in its response's extensions, to change the XML that s3s writes.
 #[derive(Clone)]
@@ -53,10 +51,6 @@ pub(crate) fn amend_response(response: &mut HttpResponse, condition: Option<&str
     {
         let element = Elements(format!("<Condition>{condition}</Condition>").into());
         response.extensions_mut().insert(Amendment::Append(element));
-    }
-    if let Some(late) = response.extensions_mut().remove::<LateBody>() {
-        *response.body_mut() = late.take();
-        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     }
     // s3s ignores the status that a read asks for.
     if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Versioning, Wanted,
+    Algorithm, Condition, Found, Object, ObjectChange, Query, Refusal, Selected, Selection, Versioning, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{Action, Resource};
@@ -18,11 +18,11 @@ use tokio::time::timeout;
 
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, number_header, text_header, with_checksum};
-use super::late::{LONGEST_SILENCE, LateBody};
+use super::late::{LONGEST_SILENCE, Late};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes, is_no_object};
 use crate::checksum::{self, Claims};
-use crate::data::{self, RACE_RETRIES, Staged};
+use crate::data::{self, Failure, RACE_RETRIES, Staged};
 use crate::error::{lacking, raced, refused};
 
 const SMALL_COPY_BYTES: u64 = 4 << 20;
@@ -104,15 +104,14 @@ impl Caller {
         let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
         let copy_source_version_id = source.shown_version.clone();
         let mut commit = self.conditional_commit(headers)?;
-        let has_own_conditions = !commit.conditions.is_empty();
+        let own_conditions = commit.conditions.len();
         let guard = source.guard(&name);
         commit.conditions.extend(guard.iter().cloned());
         let answer = attributes::encryption_headers(&attributes);
         let (staging, is_late) = self.begin_copy(source, name.clone(), algorithm).await?;
         if is_late {
-            let home = self.backend.home(&self.bucket(&name.bucket)).await?;
-            let has_ids = home.state.config.versioning == Versioning::Enabled;
-            commit.chosen_id = has_ids.then(|| VersionId(rand::random()));
+            self.check_target(&name, &commit.conditions[..own_conditions]).await?;
+            commit.chosen_id = self.choose_id(&name).await?;
         }
         let output = |version: Option<VersionId>, copy_object_result| CopyObjectOutput {
             copy_object_result,
@@ -136,7 +135,7 @@ impl Caller {
                 {
                     let source = caller.source(input.copy_source, conditions, None).await?;
                     let is_unchanged = source.guard(&name) == guard;
-                    return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
+                    return if is_unchanged && own_conditions > 0 { Err(error) } else { Ok(None) };
                 }
                 changed => changed?,
             };
@@ -146,12 +145,29 @@ impl Caller {
         if is_late {
             let mut response = S3Response::with_headers(output(chosen_id, None), answer);
             let result = async { Ok(finish.await?.ok_or_else(raced)?.1) };
-            response.extensions.insert(LateBody::new(result));
+            response.extensions.insert(Late::new(result));
             return Ok(Some(response));
         }
         let respond =
             |(version, result)| S3Response::with_headers(output(version, Some(result)), answer);
         Ok(finish.await?.map(respond))
+    }
+
+    /// The commit decides. But once the answer has begun, a client can no longer be told why it failed.
+    async fn check_target(&self, name: &ObjectName, conditions: &[Condition]) -> S3Result {
+        let query = Query::Version { name: name.clone(), version: None, bytes: Wanted::Nothing };
+        let current = match self.backend.read::<Found>(query).await {
+            Err(Failure::Refused(Refusal::NoSuchKey)) => None,
+            found => Some(found?.version).filter(|latest| latest.object.is_some()),
+        };
+        keyfall_objects::check_write(conditions, current.as_ref()).map_err(refused)
+    }
+
+    /// The version's id is a header, so an early answer needs it before the commit.
+    async fn choose_id(&self, name: &ObjectName) -> S3Result<Option<VersionId>> {
+        let home = self.backend.home(&self.bucket(&name.bucket)).await?;
+        let has_ids = home.state.config.versioning == Versioning::Enabled;
+        Ok(has_ids.then(|| VersionId(rand::random())))
     }
 
     pub(super) async fn upload_part_copy(
@@ -185,7 +201,7 @@ impl Caller {
         let mut response =
             S3Response::with_headers(output, attributes::encryption_headers(&started.attributes));
         if is_late {
-            response.extensions.insert(LateBody::new(finish));
+            response.extensions.insert(Late::new(finish));
         } else {
             response.output.copy_part_result = Some(finish.await?);
         }

@@ -1,16 +1,17 @@
 //! Makes each request's record for the access log.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
-use http::{HeaderMap, HeaderValue, Method, Request, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use keyfall_proto::access_log::{AccessRecord, NO_TENANT};
 use percent_encoding::percent_decode_str;
 use s3s::path::{S3Path, parse_virtual_hosted_style};
 use s3s::{Body, HttpResponse};
 
 use super::body::Exchange;
-use super::{Front, guards};
+use super::{Front, REQUEST_ID, guards};
 use crate::api::number_header;
 use crate::config::AddressRange;
 
@@ -39,8 +40,8 @@ impl Target {
 }
 
 /// Goes into the log when it is dropped, so a request that is cut short has its record too.
-pub(super) struct LogEntry<'a> {
-    front: &'a Front,
+pub(super) struct LogEntry {
+    front: Arc<Front>,
     exchange: Exchange,
     record: AccessRecord,
     method: Method,
@@ -48,15 +49,16 @@ pub(super) struct LogEntry<'a> {
     host: Option<HeaderValue>,
     authorization: Option<HeaderValue>,
     is_copy: bool,
+    announced_version: Option<String>,
 }
 
-impl<'a> LogEntry<'a> {
-    pub fn begin(front: &'a Front, request: &Request<Body>, exchange: &Exchange) -> Self {
+impl LogEntry {
+    pub fn begin(front: &Arc<Front>, request: &Request<Body>, exchange: &Exchange) -> Self {
         front.recorder.begin_request();
         let (headers, peer) = (request.headers(), request.extensions().get::<PeerAddress>());
         let address = peer.map(|peer| client_address(peer.0, headers, &front.trusted_proxies));
         Self {
-            front,
+            front: front.clone(),
             exchange: exchange.clone(),
             record: AccessRecord { address, status: NO_ANSWER, ..AccessRecord::default() },
             method: request.method().clone(),
@@ -64,6 +66,7 @@ impl<'a> LogEntry<'a> {
             host: front.domain.as_ref().and(headers.get(HOST)).cloned(),
             authorization: headers.get(AUTHORIZATION).cloned(),
             is_copy: request.method() == Method::PUT && headers.contains_key("x-amz-copy-source"),
+            announced_version: None,
         }
     }
 
@@ -71,13 +74,24 @@ impl<'a> LogEntry<'a> {
         let (record, headers) = (&mut self.record, response.headers());
         let text = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
         record.status = response.status().as_u16();
-        record.request_id = text("x-amz-request-id").unwrap_or_default();
+        record.request_id = text(REQUEST_ID).unwrap_or_default();
         record.version_id = text("x-amz-version-id");
         if self.method == Method::GET && response.status().is_success() {
             let known = || response.body().bytes().map(|body| body.len() as u64);
             record.bytes =
                 number_header(headers, CONTENT_LENGTH.as_str()).or_else(known).unwrap_or(0);
         }
+    }
+
+    /// For an answer that has begun before its operation has ended.
+    pub fn await_outcome(&mut self) {
+        self.record.status = NO_ANSWER;
+        self.announced_version = self.record.version_id.take();
+    }
+
+    pub fn note_outcome(&mut self, status: StatusCode) {
+        self.record.status = status.as_u16();
+        self.record.version_id = self.announced_version.take().filter(|_| status.is_success());
     }
 
     fn parameter(&self, name: &str) -> Option<String> {
@@ -112,7 +126,7 @@ impl<'a> LogEntry<'a> {
     }
 }
 
-impl Drop for LogEntry<'_> {
+impl Drop for LogEntry {
     fn drop(&mut self) {
         let mut record = std::mem::take(&mut self.record);
         let mut state = self.exchange.lock();

@@ -6,6 +6,7 @@ mod body;
 mod connections;
 mod cors;
 mod documents;
+mod early_answer;
 mod guards;
 mod logging;
 mod signature;
@@ -39,7 +40,7 @@ pub(crate) use self::connections::{Stop, serve};
 use self::body::{Exchange, Payload, RequestBody};
 use self::documents::Document;
 use crate::admission::Gate;
-use crate::api::{self, Operations};
+use crate::api::{self, Late, Operations};
 use crate::budget::{Share, counted};
 use crate::checksum::Claims;
 use crate::config::{AddressRange, GatewayConfig, Limits, MAX_XML_BYTES};
@@ -51,6 +52,7 @@ use crate::rates::{PacedBody, Rates};
 pub(crate) const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
 const SMALL_BYTES: u64 = 1 << 20;
+const REQUEST_ID: &str = "x-amz-request-id";
 /// Little beside what any connection takes.
 const UNCOUNTED_ANSWER_BYTES: usize = 16 << 10;
 
@@ -106,7 +108,7 @@ impl Front {
         })
     }
 
-    pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
+    pub async fn handle(self: &Arc<Self>, request: Request<Body>) -> HttpResponse {
         let started = Instant::now();
         let method = request.method().clone();
         // hyper sends no `100 Continue` for an empty body. The AWS CLI then keeps this answer's status
@@ -142,9 +144,7 @@ impl Front {
             && status != StatusCode::NOT_IMPLEMENTED
             && !state.is_over_rate;
         if has_failed {
-            self.metrics.failures.inc();
-            let failure = (Timestamp::now(), message.unwrap_or_else(|| status.to_string()));
-            self.member.update_load(|load| load.last_failure = Some(failure));
+            self.count_failure(message.unwrap_or_else(|| status.to_string()));
         }
         if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
             // A slow client says nothing about this node's load.
@@ -158,10 +158,19 @@ impl Front {
         }
         self.metrics.requests.inc();
         entry.note_answer(&response);
+        if let Some(operation) = Late::take_from(&mut response) {
+            drop(state);
+            return self.clone().answer_early(response, operation, entry);
+        }
         match state.throttle.take().filter(|_| method == Method::GET && status.is_success()) {
             Some(throttle) => response.map(|body| PacedBody::wrap(body, throttle)),
             None => response,
         }
+    }
+
+    fn count_failure(&self, message: String) {
+        self.metrics.failures.inc();
+        self.member.update_load(|load| load.last_failure = Some((Timestamp::now(), message)));
     }
 
     async fn admit(&self, tenant: TenantId, exchange: &Exchange) -> S3Result {
@@ -296,7 +305,7 @@ fn identify(
     let (request_id, status) =
         (format!("{:016X}", rand::random::<u64>()), response.status().as_u16());
     let id = HeaderValue::try_from(&request_id).expect("digits are valid in a header");
-    response.headers_mut().insert("x-amz-request-id", id);
+    response.headers_mut().insert(REQUEST_ID, id);
     if status < 400 {
         tracing::debug!(request_id, %method, status, access_key, "answered an S3 request");
         return None;

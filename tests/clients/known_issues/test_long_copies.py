@@ -1,0 +1,152 @@
+"""Copies that take so long that their 200 is sent before they have ended."""
+
+from __future__ import annotations
+
+import json
+import os
+import select
+import socket
+import socketserver
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from http.client import HTTPResponse, IncompleteRead
+from urllib.parse import urlsplit
+from xml.etree import ElementTree
+
+import pytest
+
+import raw
+from cluster import MIB
+
+from .faults import FileFault, failing
+from .lab import Bucket, Lab
+from .verdicts import expect, require, within
+
+# With a second for each sync, its copy takes a quarter of a minute or more.
+LARGE = bytes(60 * MIB)
+
+
+def found_on_slow_disks(lab: Lab) -> tuple[Bucket, FileFault]:
+    slowness = failing(lab, "sync", "*/segments/*", "stall")
+    lab.plan()
+    lab.up(slowness.env)
+    bucket = lab.bucket("acme")
+    bucket.tenant.client().create_bucket(Bucket="target")
+    return bucket, slowness
+
+
+def begin_copy(bucket: Bucket, target: str, headers: raw.Headers | None = None) -> HTTPResponse:
+    headers = {"x-amz-copy-source": "data/source", "Connection": "close"} | (headers or {})
+    connection = raw.connect(bucket.tenant)
+    connection.request("PUT", target, headers=raw.sign(bucket.tenant, "PUT", target, headers))
+    return connection.getresponse()
+
+
+@contextmanager
+def watching(url: str, early_answers: threading.Semaphore) -> Iterator[str]:
+    """Gives an address that leads to `url`, and counts the early answers that pass."""
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with (
+                suppress(OSError),
+                socket.create_connection(("127.0.0.1", urlsplit(url).port)) as node,
+            ):
+                other = {node: self.request, self.request: node}
+                while data := (sender := select.select(other, [], [])[0][0]).recv(MIB):
+                    other[sender].sendall(data)
+                    if sender is node and b"transfer-encoding: chunked" in data:
+                        early_answers.release()
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def test_no_client_takes_a_failed_copy_for_a_move(lab: Lab) -> None:
+    bucket, slowness = found_on_slow_disks(lab)
+    tenant, early_answers = bucket.tenant, threading.Semaphore(0)
+    (lab.scratch / "aws").write_text("[default]\ns3 =\n  multipart_threshold = 1GB\n")
+
+    with watching(tenant.url, early_answers) as host, ThreadPoolExecutor() as pool:
+        env = os.environ | {
+            "AWS_ACCESS_KEY_ID": tenant.access_key,
+            "AWS_SECRET_ACCESS_KEY": tenant.secret_key,
+            "AWS_CONFIG_FILE": str(lab.scratch / "aws"),
+            "MC_HOST_kf": f"http://{tenant.access_key}:{tenant.secret_key}@{host}",
+            "RCLONE_CONFIG": os.devnull,
+        }
+        moves = {
+            "mc": f"--config-dir {lab.scratch}/mc mv kf/data/mc kf/target/mc",
+            "aws": f"--endpoint-url http://{host} s3 mv s3://data/aws s3://target/aws",
+            "s3cmd": f"--config {os.devnull} --no-ssl --host {host} --host-bucket {host} "
+            "mv s3://data/s3cmd s3://target/s3cmd",
+            "rclone": f"--s3-provider Other --s3-env-auth --s3-endpoint http://{host} "
+            "--s3-no-check-bucket moveto :s3:data/rclone :s3:target/rclone",
+        }
+
+        def move(tool: str) -> int:
+            command = [tool, *moves[tool].split()]
+            return subprocess.run(command, env=env, stdin=subprocess.DEVNULL).returncode
+
+        for tool in moves:
+            bucket.must("PUT", tool, LARGE)
+        slowness.begin()
+        exit_codes = pool.map(move, moves)
+        require(all(early_answers.acquire(timeout=40) for _ in moves), "a copy got no early answer")
+        tenant.client().delete_bucket(Bucket="target")
+        slowness.end()
+
+    for tool, exit_code in zip(moves, exit_codes, strict=True):
+        expect(bucket.send("HEAD", tool).status == 200, f"{tool} deleted its source")
+        expect(exit_code != 0, f"{tool} reported success")
+
+
+def test_a_long_copy_is_answered_and_logged_as_it_ended(lab: Lab) -> None:
+    bucket, slowness = found_on_slow_disks(lab)
+    s3 = bucket.tenant.client()
+    for name in ("data", "target"):
+        s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
+    bucket.must("PUT", "source", LARGE)
+    bucket.must("PUT", "taken")
+    upload = s3.create_multipart_upload(Bucket="target", Key="part")["UploadId"]
+    part = f"/target/part?partNumber=1&uploadId={upload}"
+
+    slowness.begin()
+    with ThreadPoolExecutor(5) as pool:
+        hopeless = pool.submit(begin_copy, bucket, "/data/taken", {"If-None-Match": "*"})
+        targets = ["/data/made", "/data/left", "/target/failed", part]
+        made, left, *failed = pool.map(lambda target: begin_copy(bucket, target), targets)
+    require(all(it.status == 200 for it in [made, left, *failed]), "a copy got no early answer")
+    left.close()
+    s3.delete_bucket(Bucket="target")
+    slowness.end()
+
+    def logged() -> list[tuple[str, int, str | None]]:
+        records = map(json.loads, lab.order("access-log", "acme", "--json").splitlines())
+        copies = [it for it in records if "Copy" in it["operation"]]
+        return sorted((it["key"], it["status"], it.get("version_id")) for it in copies)
+
+    assert ElementTree.fromstring(made.read()).tag.endswith("CopyObjectResult")
+    require(within(30, lambda: len(logged()) >= 5), "a copy has no record")
+    assert logged() == [
+        ("failed", 404, None),
+        ("left", 499, None),
+        ("made", 200, made.headers["x-amz-version-id"]),
+        ("part", 404, None),
+        ("taken", 412, None),
+    ]
+    assert b"PreconditionFailed" in hopeless.result().read()
+    for answer in failed:
+        with pytest.raises(IncompleteRead) as broken:
+            answer.read()
+        with pytest.raises(ElementTree.ParseError):
+            ElementTree.fromstring(broken.value.partial)
+        assert b"<Code>NoSuchBucket</Code>" in broken.value.partial
+        assert answer.headers["x-amz-request-id"] in lab.log("storage-1")
