@@ -303,12 +303,9 @@ fn lock_of(version: &Version) -> Lock {
 
 /// Whether the conditions let a write follow a key's current object.
 pub fn check_write(conditions: &[Condition], current: Option<&Version>) -> Result<(), Refusal> {
-        let needs_object = |test: &Condition| {
-            !matches!(
-                test,
-                Condition::Absent | Condition::NotEtag(_) | Condition::VersionUnchanged(_)
-            )
-        };
+    let needs_object = |test: &Condition| {
+        !matches!(test, Condition::Absent | Condition::NotEtag(_) | Condition::VersionUnchanged(_))
+    };
     match current {
         Some(version) => check_conditions(conditions, version),
         None if conditions.iter().any(needs_object) => Err(Refusal::NoSuchKey),

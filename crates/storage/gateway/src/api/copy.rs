@@ -1,10 +1,11 @@
 //! `CopyObject` and `UploadPartCopy`. A chunk has one owner, so a copy copies bytes (rule 7).
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Condition, Found, Object, ObjectChange, Query, Refusal, Selected, Selection, Versioning, Wanted,
+    Algorithm, Condition, Found, Object, ObjectChange, Query, Refusal, Selected, Selection,
+    Versioning, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{Action, Resource};
@@ -304,6 +305,7 @@ impl Caller {
         let mut buffers = self.buffers(data::window_bytes(size) + for_reads).await?;
         let memory = buffers.split_off(for_reads);
         let bytes = data::download(&self.backend, source.name, source.selected, memory).await?;
+        let bytes = bytes.map(|chunk| self.check_key().and(chunk));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;
         self.confirm_access().await.map(|()| staged)

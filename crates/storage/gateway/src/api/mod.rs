@@ -96,8 +96,13 @@ impl Caller {
 
     /// `patience` is how long to wait for a lease.
     async fn confirm_access_within(&self, patience: Duration) -> S3Result {
+        await_lease(&self.backend.member, patience).await?;
+        self.check_key()
+    }
+
+    /// Fails once this node knows that the access key has expired or was revoked.
+    pub fn check_key(&self) -> S3Result {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
-        await_lease(member, patience).await?;
         self.check_expiry()?;
         if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
     }

@@ -47,8 +47,11 @@ pub(super) async fn authenticate(
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;
+    let caller = Caller::new(backend.clone(), id, key, claim.signed_at);
+    // Before the request can use any of its tenant's rate, turns or buffers.
+    caller.check_key()?;
     backend.key_uses.note(member, id);
-    Ok((Caller::new(backend.clone(), id, key, claim.signed_at), chain))
+    Ok((caller, chain))
 }
 
 /// Runs once the signature holds, and before any of the body is read.

@@ -16,10 +16,11 @@ use s3s::{S3Error, S3Result, StdError, s3_error};
 
 use super::aws_chunked::Decoder;
 use super::documents::Document;
+use super::key_watch::KeyWatch;
 use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 use super::slow_clients::Allowance;
 use crate::admission::Pass;
-use crate::api::{Trailers, number_header};
+use crate::api::{Caller, Trailers, number_header};
 use crate::budget::Share;
 use crate::checksum::Hasher;
 use crate::error::sha256_mismatch;
@@ -160,6 +161,8 @@ pub(super) struct RequestBody {
     incoming: s3s::Body,
     exchange: Exchange,
     allowance: Allowance,
+    /// `None` if there is no body to wait for.
+    key_watch: Option<KeyWatch>,
     /// `None` after the end.
     payload: Option<Payload>,
     undecoded: Bytes,
@@ -172,14 +175,18 @@ impl RequestBody {
         incoming: s3s::Body,
         payload: Payload,
         exchange: Exchange,
+        caller: &Caller,
         timeout: Duration,
     ) -> Self {
         let (allowance, (undecoded, trailers)) = (Allowance::new(timeout), Default::default());
         let pace = exchange.lock().throttle.clone().map(Pace::new);
-        Self { incoming, exchange, allowance, pace, payload: Some(payload), undecoded, trailers }
+        let key_watch = (!incoming.is_end_stream()).then(|| KeyWatch::new(caller.clone()));
+        let payload = Some(payload);
+        Self { incoming, exchange, allowance, key_watch, pace, payload, undecoded, trailers }
     }
 
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
+        self.key_watch.iter_mut().try_for_each(|watch| watch.check(cx))?;
         while let Some(payload) = &mut self.payload {
             if let Some(data) = payload.next(&mut self.undecoded)? {
                 match &mut self.exchange.lock().document {

@@ -205,8 +205,7 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
                     let rest = xml.get(skipped + reader.buffer_position() as usize..);
                     let is_idle = name == b"MFADelete"
                         && rest.is_some_and(|rest| rest.starts_with(b"Disabled</"));
-                    if !is_idle && !is_among(parent.children, name)
-                    {
+                    if !is_idle && !is_among(parent.children, name) {
                         unknown.get_or_insert_with(|| {
                             format!("{:.64}", name.escape_ascii().to_string())
                         });

@@ -8,6 +8,7 @@ mod cors;
 mod documents;
 mod early_answer;
 mod guards;
+mod key_watch;
 mod logging;
 mod signature;
 mod slow_clients;
@@ -229,7 +230,8 @@ impl Front {
         }
         caller.withheld = guards::prepare(&mut head, &parameters)?;
         let payload = Payload::of(&mut head.headers, &caller.withheld, chain)?;
-        let body = RequestBody::new(body, payload, exchange.clone(), self.limits.client_timeout);
+        let timeout = self.limits.client_timeout;
+        let body = RequestBody::new(body, payload, exchange.clone(), &caller, timeout);
         caller.trailers = body.trailers.clone();
         let mut body = Body::http_body(body);
         if head.method == Method::PUT && documents::may_need_mending(&parameters) {
