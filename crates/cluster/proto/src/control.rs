@@ -28,6 +28,10 @@ pub enum ControlError {
     #[error("the node has started since")]
     #[serde(with = "keyfall_types::only_v2")]
     StartedSince(keyfall_types::Start),
+    /// The token that gave the order does not allow it.
+    #[error("{0}")]
+    #[serde(with = "keyfall_types::only_v6")]
+    Forbidden(String),
 }
 
 pub type ControlResult<T> = Result<T, ControlError>;

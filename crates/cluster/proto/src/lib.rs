@@ -7,6 +7,7 @@ pub mod certificate;
 pub mod chunk;
 pub mod control;
 pub mod exposure;
+pub mod grant;
 pub mod import;
 mod key_bytes;
 pub mod keys;

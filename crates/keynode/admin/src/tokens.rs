@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use keyfall_member::Member;
+use keyfall_proto::grant::{Grant, check_token_change};
 use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-
-use crate::bodies::Grant;
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -86,7 +85,7 @@ impl Admins {
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str).filter(|name| self.hash_of(name).is_some())
+        self.entries().map(|(name, _)| name)
     }
 
     /// Hashes are compared, so timing says nothing about a token.
@@ -100,13 +99,13 @@ impl Admins {
         Some(Grant::of_entry(self.hash_of(name)?)?.1)
     }
 
-    /// Somebody must always be able to add tokens.
+    /// Each name that has a token, with its entry.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.keys().filter_map(|name| Some((name.as_str(), self.hash_of(name)?)))
+    }
+
     pub fn check_removal(&self, name: &str) -> Result<(), String> {
-        let is_full = |other| other != name && self.grant_of(other) == Some(Grant::default());
-        if self.names().any(is_full) {
-            return Ok(());
-        }
-        Err(format!("{name} has the only token of an admin that never expires; add another first"))
+        check_token_change(self.entries(), name, None)
     }
 }
 

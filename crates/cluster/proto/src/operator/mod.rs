@@ -30,6 +30,8 @@ pub use tenants::*;
 pub use timeline::*;
 pub use webhook::*;
 
+use crate::grant::Grant;
+
 /// The most tenants that one call may name.
 pub const MAX_TENANTS_PER_CALL: usize = 10_000;
 
@@ -41,7 +43,8 @@ pub struct Order {
     /// Stands for the client's idempotency key, which must not serve for two different orders.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub key: Option<u64>,
-    /// The hash of the admin's token, since the name may have another by the time the order arrives.
+    /// The hash of the admin's token with its [`Grant`], since the name may have another token by the
+    /// time the order arrives.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub token_hash: Option<String>,
     /// The revision of the key node's view as it took the order, which bounds how late it may apply.
@@ -58,6 +61,12 @@ pub struct Order {
 impl Order {
     pub fn by(actor: impl Into<String>) -> Self {
         Self { actor: actor.into(), id: rand::random(), ..Self::default() }
+    }
+
+    /// What the caller's token allows. The cluster's own orders have no token, and no limit.
+    pub fn grant(&self) -> Grant {
+        let entry = self.token_hash.as_deref().and_then(Grant::of_entry);
+        entry.map(|(_, grant)| grant).unwrap_or_default()
     }
 }
 

@@ -13,6 +13,9 @@ pub struct Webhook {
     /// The only CAs to trust. Without it, those of the key node's machine are.
     pub ca_pem: Option<String>,
     pub secret: WebhookSecret,
+    /// The id of the order that set it. No other may be shown its secret.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub order: Option<u64>,
 }
 
 /// The key service derives the secret from this, so control's log and backups do not have it.

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::control::ControlError;
+use keyfall_proto::grant::check_token_change;
 use keyfall_proto::operator::{Administer, Administration, Blocker, Names};
 use keyfall_proto::settings::{Settings, SettingsChange};
 use keyfall_types::FormatVersion;
@@ -22,6 +23,13 @@ impl Caller {
             return Err(ApiError { blockers: vec![Blocker::new("upgrading", advice)], ..refusal });
         }
         Ok(())
+    }
+
+    /// Control judges this too, but does not know the tokens that only this node's file has.
+    async fn set_admin(&self, name: String, token_hash: Option<String>) -> Answer<Done> {
+        check_token_change(self.admins.entries(), &name, token_hash.as_deref())
+            .map_err(ControlError::Invalid)?;
+        self.administer(Administration::SetAdmin { name, token_hash }).await
     }
 
     pub(super) async fn administer(&self, change: Administration) -> Answer<Done> {
@@ -81,15 +89,11 @@ pub async fn add_admin(
     if grant != Grant::default() {
         caller.refuse_before(FormatVersion::V5)?;
     }
-    let entry = grant.entry(&sha256);
-    let why = if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
-        "`sha256` must be the token's SHA-256, in hexadecimal".into()
-    } else if caller.admins.hash_of(&name).is_some_and(|known| known != entry) {
-        format!("{name} has a token; choose another name, or remove it")
-    } else {
-        return caller.administer(Administration::SetAdmin { name, token_hash: Some(entry) }).await;
-    };
-    Err(ApiError::new(ErrorCode::Invalid, why))
+    if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
+        let why = "`sha256` must be the token's SHA-256, in hexadecimal";
+        return Err(ApiError::new(ErrorCode::Invalid, why));
+    }
+    caller.set_admin(name, Some(grant.entry(&sha256))).await
 }
 
 pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Done> {
@@ -101,8 +105,14 @@ pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Do
     if caller.admins.hash_of(&name).is_none() && !is_known && !caller.node.is_unconfirmed() {
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}")));
     }
-    caller.admins.check_removal(&name).map_err(ControlError::Invalid)?;
-    caller.administer(Administration::SetAdmin { name, token_hash: None }).await
+    // Control counts on no token that only a key node's file has.
+    let unlimited = caller.admins.entries().filter(|(_, entry)| Grant::is_unlimited(entry));
+    let remaining =
+        Vec::from_iter(unlimited.map(|(other, _)| other).filter(|other| *other != name));
+    if let Some(other) = remaining.iter().max_by_key(|other| view.admins.contains_key(**other)) {
+        caller.have_token_adopted(other).await?;
+    }
+    caller.set_admin(name, None).await
 }
 
 pub async fn record_pki_step(

@@ -6,8 +6,8 @@ use keyfall_proto::operator::{Blocker, Tenants};
 use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub use super::grant::{Grant, Role};
 pub use super::packed::{Base64, PackedVersions, ReadIds};
+pub use keyfall_proto::grant::{Grant, Role};
 
 /// Requests with the same value in this header are one order, and must have the same body.
 pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";

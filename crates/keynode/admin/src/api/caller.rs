@@ -87,13 +87,13 @@ pub(super) async fn authenticate(
         refuse_ignored_input(&head, &body)?;
     }
     if !is_way_out {
-        caller.have_token_adopted().await?;
+        caller.have_token_adopted(&caller.order.actor).await?;
     }
     if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
         name_order(&mut caller.order, path, key.as_bytes(), &body);
     }
-    head.extensions.insert(caller);
-    Ok(next.run(extract::Request::from_parts(head, body.into())).await)
+    head.extensions.insert(caller.clone());
+    caller.unless_name_passes(next.run(extract::Request::from_parts(head, body.into()))).await
 }
 
 /// An order must not be carried out without a part of it, such as `dry_run`.
@@ -247,8 +247,8 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 
 impl Caller {
     /// So that a token that was put into a key node's file is on the audit's record before it is used.
-    async fn have_token_adopted(&self) -> Result<(), ApiError> {
-        let (view, name) = (self.member()?.view(), self.order.actor.clone());
+    pub async fn have_token_adopted(&self, name: &str) -> Result<(), ApiError> {
+        let (view, name) = (self.member()?.view(), name.to_owned());
         if view.admins.contains_key(&name) {
             return Ok(());
         }

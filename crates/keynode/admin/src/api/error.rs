@@ -65,6 +65,7 @@ impl From<ControlError> for ApiError {
         match error {
             ControlError::NotFound(_) => Self::new(ErrorCode::NotFound, message),
             ControlError::Invalid(_) => Self::new(ErrorCode::Invalid, message),
+            ControlError::Forbidden(_) => Self::new(ErrorCode::Forbidden, message),
             ControlError::Blocked(blockers) => {
                 Self { code: ErrorCode::NotSafeYet, message, blockers }
             }

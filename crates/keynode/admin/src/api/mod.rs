@@ -9,7 +9,6 @@ mod endpoints;
 mod error;
 mod evidence;
 mod exposure;
-mod grant;
 mod key_nodes;
 mod keys;
 mod nodes;

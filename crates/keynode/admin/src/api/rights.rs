@@ -1,20 +1,15 @@
 //! Which token may use which route. A route that is not listed here is for admins alone.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::request::Parts;
 use keyfall_proto::operator::{ListKeys, Names};
-use keyfall_types::Timestamp;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{FormatVersion, Timestamp};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::bodies::{ApiError, ErrorCode, Role, Which};
 use super::caller::Caller;
-
-/// Each rewrites all of a tenant's data, on disks that other tenants share.
-const OWN_REVOCATIONS_PER_HOUR: usize = 5;
 
 /// What a route shows or changes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +109,27 @@ impl Caller {
         }
     }
 
-    /// Hold the result until the order has ended, so that no other passes the same count.
+    /// Questions name their tenant, and a deleted tenant's name may pass to a new one, though never
+    /// back. So an answer is about the token's own tenant if that still has the name afterwards.
+    pub(super) async fn unless_name_passes<T>(
+        &self,
+        answer: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let Some(id) = self.grant.tenant else { return Ok(answer.await) };
+        let (name, member) = (self.own_tenant()?, self.member()?);
+        let answer = answer.await;
+        // No deletion ends until every node has heard of it, or has lost its lease.
+        let has_lease = member.has_lease();
+        let keeps_name = |view: &ClusterView| {
+            has_lease && view.tenants.get(&id).is_some_and(|it| !it.is_emptied())
+        };
+        let current = member.view_showing_or_current(keeps_name).await;
+        current.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
+        if self.own_tenant()? == name { Ok(answer) } else { Err(self.out_of_reach()) }
+    }
+
+    /// Before format 6 control counts no revocations, so this node does. Hold the result until the
+    /// order has ended, so that no other passes the same count.
     pub(super) async fn admit_revocation(
         &self,
         which: &Which,
@@ -122,19 +137,16 @@ impl Caller {
         static TURNS: [Mutex<()>; 64] = [const { Mutex::const_new(()) }; 64];
         self.require(Role::Responder)?;
         self.check_tenants(which)?;
+        if self.member()?.view().format >= FormatVersion::V6 {
+            return Ok(None);
+        }
         let Some((id, tenant)) = self.grant.tenant.zip(self.own_tenant()?) else { return Ok(None) };
         let turn = TURNS[id.0 as usize % TURNS.len()].lock().await;
         let Json(keys) = self.control(ListKeys { tenant }).await?;
-        let is_recent = |time: &Timestamp| Timestamp::now().since(*time) < Duration::from_hours(1);
         let own = keys.iter().filter(|key| key.revoked_by.as_ref() == Some(&self.order.actor));
-        let orders = BTreeSet::from_iter(own.filter_map(|key| key.revoked_at).filter(is_recent));
-        if orders.len() >= OWN_REVOCATIONS_PER_HOUR {
-            let why = format!(
-                "a token that is limited to a tenant may revoke its keys {OWN_REVOCATIONS_PER_HOUR} \
-                 times in an hour; wait, or ask an operator of the cluster"
-            );
-            return Err(ApiError::new(ErrorCode::Forbidden, why));
-        }
+        let allowed =
+            self.grant.check_revocation(own.filter_map(|key| key.revoked_at), Timestamp::now());
+        allowed.map_err(|why| ApiError::new(ErrorCode::Forbidden, why))?;
         Ok(Some(turn))
     }
 }

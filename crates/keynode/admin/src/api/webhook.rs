@@ -2,7 +2,8 @@
 
 use axum::Json;
 use keyfall_proto::operator::{
-    Administration, GetWebhook, Webhook, WebhookChange, WebhookSecret, WebhookState,
+    Administer, Administration, GetWebhook, Order, Webhook, WebhookChange, WebhookSecret,
+    WebhookState,
 };
 use keyfall_types::FormatVersion;
 use serde::{Deserialize, Serialize};
@@ -53,13 +54,25 @@ pub(super) async fn set(
 ) -> Answer<WebhookCredentials> {
     let credential_version = caller.member()?.view().credential_version();
     let secret = WebhookSecret { credential_version, salt: rand::random() };
-    let webhook = Webhook { url: url.clone(), ca_pem, secret };
+    let order = Some(caller.order.id);
+    let webhook = Webhook { url: url.clone(), ca_pem, secret, order };
     Receiver::new(&webhook).await.map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
     let _done = caller.change_webhook(WebhookChange::Set(webhook)).await?;
     // A repeated order has kept the salt that it first came with.
-    let stored = caller.control(GetWebhook).await?.0.webhook.filter(|it| it.url == url);
-    let overtaken = || ApiError::new(ErrorCode::Invalid, "a later order has changed the webhook");
-    let key = SigningKey::of(&stored.ok_or_else(overtaken)?, &caller.node.net).await;
+    let is_own = |stored: &Webhook| stored.secret == secret || stored.order == order;
+    let stored = caller.control(GetWebhook).await?.0.webhook.filter(is_own).ok_or_else(|| {
+        let why = "a later order may have changed the webhook; to get a secret, set it again with a \
+                   new Idempotency-Key";
+        ApiError::new(ErrorCode::Invalid, why)
+    })?;
+    if stored.secret != secret {
+        // Each showing is an order of its own, or only the first would be audited.
+        let order = Order { id: rand::random(), key: None, ..caller.order() };
+        let change =
+            Administration::Note { action: "show-webhook-secret".into(), detail: String::new() };
+        let Json(()) = caller.control(Administer { order, change }).await?;
+    }
+    let key = SigningKey::of(&stored, &caller.node.net).await;
     let key = key.map_err(|why| ApiError::new(ErrorCode::Unavailable, why))?;
     Ok(Json(WebhookCredentials { url, secret: key.for_receiver() }))
 }

@@ -20,7 +20,7 @@ use super::replica::Renewals;
 use super::restore::Staged;
 use super::service::Service;
 use crate::planner::{self, Ages};
-use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose, Without};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
 
 const TICK: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
@@ -185,12 +185,9 @@ impl Service {
     async fn keep_schedules(&self) -> ControlResult<()> {
         sleep(TICK).await;
         let (state, now) = (self.replica.state(), Timestamp::now());
-        let mut to_destroy = state.proven_jobs();
-        to_destroy.retain(|id| {
-            !state.due_versions(*id, now).is_empty() && state.is_safe(Without::RevokedKeys(*id))
-        });
-        if !to_destroy.is_empty() {
-            self.commit(Command::Advance(to_destroy)).await?;
+        let to_advance = state.jobs_to_advance(now);
+        if !to_advance.is_empty() {
+            self.commit(Command::Advance(to_advance)).await?;
         }
         for (id, survey) in &state.surveys {
             if let SurveyPurpose::Count { started_at } = survey.purpose

@@ -11,7 +11,7 @@ use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
@@ -313,10 +313,14 @@ impl Service {
             if state.is_done(order) {
                 continue;
             }
+            // No key is made for an order that is sure to be refused.
+            state.check_earlier_outcome(order)?;
             let skips_open_jobs = *change == KeyOrder::Reprotect { again: false };
             let ids = ids.iter().filter(|id| {
                 !(state.tenants[*id].lately_made_by(order).is_some()
-                    || skips_open_jobs && state.jobs.contains_key(*id))
+                    || skips_open_jobs
+                        && (state.jobs.contains_key(*id)
+                            || state.tenants[*id].has_version_from(order)))
             });
             // A job that opens before the commit takes the prepared version, and all starts again.
             let change =
@@ -354,12 +358,15 @@ impl Service {
         let state = self.replica.state();
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
         if change == (KeyOrder::Reprotect { again: false }) {
-            let refused = tenants.iter().filter(|id| !state.tenants[*id].has_version_from(&order));
+            let refused = state.left_out_by(&order, &tenants);
+            if !refused.is_empty() && state.format() >= FormatVersion::V6 {
+                self.commit(Command::RefuseReprotection((order.clone(), tenants.clone()))).await?;
+            }
             let entry = |id: &TenantId| {
                 let why = "a job is open".into();
                 audit_entry(order.actor.clone(), "reprotect-refused", Some(*id), why)
             };
-            self.commit_all(refused.map(entry).collect()).await?;
+            self.commit_all(refused.iter().map(entry).collect()).await?;
         }
         if change == KeyOrder::Rotate {
             self.await_spread().await;
@@ -383,20 +390,22 @@ impl Service {
     ) -> ControlResult<Vec<KeyInfo>> {
         let DestroyKeys { order, tenant, versions, when } = request;
         let tenant = self.read().await?.tenant_meant(&order, &tenant)?;
-        loop {
-            let (order, versions) = (order.clone(), versions.clone());
-            match self.commit(Command::Destroy { order, tenant, versions, when }).await {
-                Err(ControlError::Blocked(_)) => {
-                    let blockers = self.reporter().destruction_blockers(tenant);
-                    // With none left, the proof has just been completed.
-                    if !blockers.is_empty() {
-                        self.await_audit().await;
-                        return Err(ControlError::Blocked(blockers));
-                    }
-                }
-                outcome => break outcome?,
+        let command = Command::Destroy { order, tenant, versions, when };
+        let attempt = async || match self.commit(command.clone()).await {
+            Err(ControlError::Blocked(_)) => {
+                Err(ControlError::Blocked(self.reporter().destruction_blockers(tenant)))
             }
+            outcome => outcome,
+        };
+        let outcome = match attempt().await {
+            // The proof has just been completed. Each refusal is audited, so there is no third attempt.
+            Err(ControlError::Blocked(blockers)) if blockers.is_empty() => attempt().await,
+            outcome => outcome,
+        };
+        if let Err(ControlError::Blocked(_)) = outcome {
+            self.await_audit().await;
         }
+        outcome?;
         tokio::join!(self.await_certificate(tenant), self.await_audit());
         Ok(report::keys(&self.replica.state(), tenant))
     }

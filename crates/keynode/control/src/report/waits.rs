@@ -117,14 +117,15 @@ impl Reporter {
         blockers
     }
 
-    /// Empty unless a destruction has had no certificate for long.
+    /// Empty unless a job is between its two proofs, or a destruction has had no certificate for long.
     pub(super) fn certificate_waits(&self, tenant: TenantId) -> Vec<Blocker> {
-        if let Some(job) = self.state.jobs.get(&tenant)
-            && self.state.awaits_fence(job)
-            && self.state.unreported(job).next().is_none()
-        {
-            let advice = "The disks are clean. The catalog is asked once every node has stored \
-                          the fence or lost its lease, which takes a lease at most.";
+        if let Some(job) = self.state.jobs.get(&tenant).filter(|it| self.state.awaits_survey(it)) {
+            let advice = if self.state.awaits_fence(job) {
+                "The disks are clean. The catalog is asked once every node has stored the fence or \
+                 lost its lease, which takes a lease at most."
+            } else {
+                "The disks are clean, and the catalog is about to be asked."
+            };
             return vec![Blocker::new("surveying", advice)];
         }
         let serials = self.state.tenants[&tenant].destructions.iter();

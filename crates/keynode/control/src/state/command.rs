@@ -87,7 +87,7 @@ pub enum Command {
         tenants: Vec<TenantId>,
         revision: Revision,
     },
-    /// A scheduled destruction of these tenants' keys has come due.
+    /// These tenants' jobs can take a step, such as a destruction that has come due.
     Advance(Vec<TenantId>),
     Certify {
         serials: Vec<u64>,
@@ -130,6 +130,9 @@ pub enum Command {
     Samples(Vec<super::JobSample>),
     #[serde(with = "keyfall_types::only_v5")]
     Notices(Vec<super::Notice>),
+    /// An order without `again` meant these tenants, and has left out those that had an open job.
+    #[serde(with = "keyfall_types::only_v6")]
+    RefuseReprotection((Order, Vec<TenantId>)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -132,7 +132,8 @@ impl State {
                 not_before,
                 steady_not_before,
             });
-            self.record_mut(id).versions[&version].destroy = destroy;
+            let record = &mut self.record_mut(id).versions[&version];
+            (record.destroy, record.is_left_to_responders) = (destroy, false);
             if let Some(recall) = &mut self.recall {
                 recall.undecided.remove(&(id, version));
             }
@@ -164,7 +165,9 @@ impl State {
 
     pub(super) fn destroy_on_proof(&mut self, order: &Order, id: TenantId) {
         for version in self.view.tenants[&id].revoked_versions().collect::<Vec<_>>() {
-            self.destroy_version_on_proof(order, "reprotect", id, version);
+            if self.may_destroy(order, id, version) {
+                self.destroy_version_on_proof(order, "reprotect", id, version);
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use keyfall_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, SurveyPurpose};
+use super::{State, SurveyPurpose, Without};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -312,6 +312,23 @@ impl State {
     pub fn unreported<'a>(&'a self, job: &'a JobRecord) -> impl Iterator<Item = NodeId> + 'a {
         let members = self.storage_members();
         members.filter(|(id, node)| !job.has_report(*id, node.incarnation)).map(|(id, _)| id)
+    }
+
+    /// Every disk is clean, but the survey has not begun, or was voided.
+    pub fn awaits_survey(&self, job: &JobRecord) -> bool {
+        job.stage == Stage::Sweeping && self.unreported(job).next().is_none()
+    }
+
+    /// The jobs that can take a step with no further report. The leader looks for these all the time,
+    /// so a command that voids a proof need not start the next one.
+    pub fn jobs_to_advance(&self, now: Timestamp) -> Vec<TenantId> {
+        let is_ready = |id: TenantId, job: &JobRecord| match job.stage {
+            Stage::Proven(_) => {
+                !self.due_versions(id, now).is_empty() && self.is_safe(Without::RevokedKeys(id))
+            }
+            _ => self.awaits_survey(job) && !self.awaits_fence(job),
+        };
+        self.jobs.iter().filter(|(id, job)| is_ready(**id, job)).map(|(id, _)| *id).collect()
     }
 
     /// Takes whatever step the evidence now allows.

@@ -34,6 +34,9 @@ impl State {
                 tenant.job.is_none() && !self.retired_among(id, versions).is_empty()
             }
         };
+        if acts {
+            self.check_revocation_count(order, id)?;
+        }
         Ok(acts.then(|| tenant.active.next()))
     }
 
@@ -96,6 +99,21 @@ impl State {
         Ok(())
     }
 
+    /// Those of `tenants` for which `order` has made no version.
+    pub fn left_out_by(&self, order: &Order, tenants: &[TenantId]) -> Vec<TenantId> {
+        let is_left_out =
+            |id: &TenantId| self.tenants.get(id).is_some_and(|it| !it.has_version_from(order));
+        tenants.iter().copied().filter(is_left_out).collect()
+    }
+
+    pub(super) fn refuse_reprotection(&mut self, order: &Order, tenants: &[TenantId]) {
+        // Another copy of the order may have revoked their keys meanwhile.
+        let left_out = self.left_out_by(order, tenants);
+        if !left_out.is_empty() {
+            self.orders.reopen(order, &left_out, left_out.len() < tenants.len());
+        }
+    }
+
     pub(super) fn add_version(
         &mut self,
         order: &Order,
@@ -114,6 +132,7 @@ impl State {
             made_after: None,
             is_creation_undated: false,
             is_revocation_undated: false,
+            is_left_to_responders: false,
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);
@@ -164,6 +183,8 @@ impl State {
         let cause = incident.as_ref().map(ToString::to_string).unwrap_or_default();
         self.audit(&order.actor, "revoke", About::Key(id, version), format!("{detail}{cause}"));
         self.record_mut(id).versions[&version].revoked = Some(Act { incident, ..self.act(order) });
+        self.record_mut(id).versions[&version].is_left_to_responders =
+            self.is_from_responder(order);
         self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
     }
 

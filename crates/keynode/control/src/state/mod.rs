@@ -36,6 +36,7 @@ mod pairings;
 mod pins;
 mod recall;
 mod restore;
+mod rights;
 mod safety;
 mod surveys;
 mod tenants;
@@ -214,6 +215,7 @@ impl State {
             let why = "the audit is not being written; check the key nodes' disks and logs";
             return Err(ControlError::Unavailable(why.into()));
         }
+        self.check_rights(&command)?;
         if self.screen_after_restore(&command)? {
             return Ok(Outcome::Done);
         }
@@ -246,6 +248,9 @@ impl State {
             }
             Command::ChangeKeys { order, change, tenants } => {
                 self.change_keys(&order, &change, &tenants)?;
+            }
+            Command::RefuseReprotection((order, tenants)) => {
+                self.refuse_reprotection(&order, &tenants)
             }
             Command::ScheduleRotation { order, tenants, every_s } => {
                 self.schedule_rotation(&order, &tenants, every_s)?;

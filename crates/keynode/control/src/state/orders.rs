@@ -68,11 +68,17 @@ pub(super) enum Subject {
 
 impl Subject {
     pub fn of(command: &Command) -> Self {
-        match (command, &command.tenants()[..]) {
-            (Command::ChangeNode { node, .. }, _) => Self::Node(*node),
-            (Command::Keys(KeyCommand::Backup(_)), _) => Self::Backups,
-            (_, []) => Self::Cluster,
-            (_, [tenant]) => Self::Tenant(*tenant),
+        match command {
+            Command::ChangeNode { node, .. } => Self::Node(*node),
+            Command::Keys(KeyCommand::Backup(_)) => Self::Backups,
+            _ => Self::of_tenants(&command.tenants()),
+        }
+    }
+
+    fn of_tenants(tenants: &[TenantId]) -> Self {
+        match tenants {
+            [] => Self::Cluster,
+            [tenant] => Self::Tenant(*tenant),
             _ => Self::SeveralTenants,
         }
     }
@@ -92,6 +98,18 @@ impl Orders {
     /// Whether an order about `subject` has been logged under this number or a later one.
     pub fn any_from(&self, number: u64, subject: Subject) -> bool {
         self.by_number.range(number..).any(|(_, record)| record.subject.overlaps(subject))
+    }
+
+    /// Notes that an order which was logged as done was not safe yet for these tenants. It keeps its
+    /// number, so that whatever was logged since overtakes it.
+    pub fn reopen(&mut self, order: &Order, tenants: &[TenantId], is_partly_done: bool) {
+        let Some(number) = self.numbers.get(&order.id) else { return };
+        let record = &mut self.by_number[number];
+        (record.subject, record.next_part) = (Subject::of_tenants(tenants), 0);
+        record.refusal = Some(Refusal::Blocked);
+        if let Some(key) = record.key.take_if(|_| !is_partly_done) {
+            self.keys.remove(&key);
+        }
     }
 
     /// Gives the order the next number, also if it had one for an earlier part or refusal.
@@ -185,7 +203,21 @@ impl State {
         outcome
     }
 
-    fn check_earlier_outcome(&self, order: &Order) -> ControlResult<()> {
+    /// Whether an order about the same thing was logged after the one of this number.
+    fn is_overtaken(&self, number: u64, subject: Subject) -> bool {
+        // An order for a node is also one for each of its disks.
+        let shares_a_disk = |later: &OrderRecord| match (subject, later.subject) {
+            (Subject::Node(one), Subject::Node(other)) if self.format() >= FormatVersion::V6 => {
+                let others = self.members_meant_by(other);
+                self.members_meant_by(one).iter().any(|disk| others.contains(disk))
+            }
+            _ => false,
+        };
+        let mut later = self.orders.by_number.range(number + 1..);
+        later.any(|(_, record)| record.subject.overlaps(subject) || shares_a_disk(record))
+    }
+
+    pub fn check_earlier_outcome(&self, order: &Order) -> ControlResult<()> {
         let Some((number, record)) = self.orders.get(order) else {
             let is_too_old = order.taken_at.is_some_and(|taken| taken <= self.orders.floor);
             return if is_too_old { invalid(TOO_OLD) } else { Ok(()) };
@@ -196,7 +228,7 @@ impl State {
         match &record.refusal {
             Some(Refusal::Invalid(why)) => invalid(again(why)),
             Some(Refusal::NotFound(why)) => Err(ControlError::NotFound(again(why))),
-            Some(Refusal::Blocked) if self.orders.any_from(number + 1, record.subject) => {
+            Some(Refusal::Blocked) if self.is_overtaken(number, record.subject) => {
                 invalid(OVERTAKEN)
             }
             Some(Refusal::Blocked) | None => Ok(()),
@@ -220,6 +252,10 @@ impl State {
     /// The tenant that `order` means by `name`. For a repeat that is the one that it meant at first,
     /// even if the name has passed to another since.
     pub fn tenant_meant(&self, order: &Order, name: &str) -> ControlResult<TenantId> {
+        // The key node saw that this is the name of the token's tenant, but it may have passed since.
+        if let Some(own) = order.grant().tenant.filter(|own| self.tenants.contains_key(own)) {
+            return Ok(own);
+        }
         let holder = self.tenant_named(name)?;
         let Some((_, record)) = self.orders.get(order) else {
             return Ok(self.tenant_meant_in_format_4(order, name).unwrap_or(holder));

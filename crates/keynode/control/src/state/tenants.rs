@@ -52,6 +52,9 @@ pub struct VersionRecord {
     /// The same for `revoked`.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub is_revocation_undated: bool,
+    /// A responder revoked it, and no admin has set or cancelled its destruction.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub is_left_to_responders: bool,
 }
 
 impl VersionRecord {

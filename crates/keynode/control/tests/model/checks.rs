@@ -68,6 +68,15 @@ impl World<'_> {
                 self.fail("rule 5 key lost");
             }
         }
+        // A job that lacks nothing gets no further report, so only the leader can wake it.
+        let is_unproven = self.state.jobs.contains_key(&T) && self.state.proven_jobs().is_empty();
+        if is_unproven
+            && self.state.destruction_gaps(T).is_empty()
+            && !self.state.awaits_fence(&self.state.jobs[&T])
+            && self.state.jobs_to_advance(self.state.now).is_empty()
+        {
+            self.fail("a job waits for nothing");
+        }
         // At once, so that no proof here rests on the wait for the fence.
         if self.state.jobs.get(&T).is_some_and(|job| job.fenced_at.is_none()) {
             self.apply(Command::Fenced { tenants: vec![T], revision: self.state.view.revision });

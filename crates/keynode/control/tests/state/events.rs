@@ -18,7 +18,7 @@ fn change(world: &mut World, change: WebhookChange) {
 fn with_webhook() -> World {
     let (mut world, url) = (World::new(3), "https://a.example/private".into());
     let secret = WebhookSecret { credential_version: KeyVersion::FIRST, salt: [0; 16] };
-    change(&mut world, WebhookChange::Set(Webhook { url, ca_pem: None, secret }));
+    change(&mut world, WebhookChange::Set(Webhook { url, ca_pem: None, secret, order: None }));
     world
 }
 

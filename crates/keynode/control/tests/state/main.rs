@@ -21,6 +21,7 @@ mod outages;
 mod pins;
 mod placement;
 mod restore;
+mod rights;
 mod safety;
 mod several_disks;
 mod status;

@@ -23,7 +23,7 @@ fn is_paused(world: &World) -> bool {
     world.state.view.tenants[&TENANT].steering.paused
 }
 
-fn create(world: &mut World, order: Order, id: u64, name: &str) {
+pub fn create(world: &mut World, order: Order, id: u64, name: &str) {
     let (id, name, access_key) = (TenantId(id), name.into(), format!("KEY{id}"));
     let tenant =
         NewTenant { id, name, fingerprint: Fingerprint([1; 16]), access_key, salt: [0; 16] };
@@ -62,6 +62,26 @@ fn an_eviction_that_was_not_safe_is_judged_again_unless_an_order_about_its_node_
         world.change_node(resumed, NodeChange::Resume).unwrap();
         assert_eq!(world.apply(evict).is_err(), resumed == 11);
         assert_eq!(world.membership(11) == Membership::Member, resumed == 11);
+    }
+}
+
+#[test]
+fn orders_for_a_node_and_for_one_of_its_disks_overtake_each_other() {
+    for (evicted, resumed, is_overtaken) in [
+        ("node-11/0", "node-11", true),
+        ("node-11", "node-11/1", true),
+        ("node-11/0", "node-11/1", false),
+    ] {
+        let mut world = World::new(3);
+        world.start(NodeId(11).with_disk(1).0);
+        let [evicted, resumed] = [evicted, resumed].map(|it| world.state.addressee(it).unwrap());
+        let evict =
+            Command::ChangeNode { order: order(), node: evicted, change: NodeChange::Evict };
+        assert!(matches!(world.apply(evict.clone()), Err(ControlError::Blocked(_))));
+        world.start(14);
+        world.change_node(resumed.0, NodeChange::Resume).unwrap();
+        assert_eq!(world.apply(evict).is_err(), is_overtaken);
+        assert_eq!(world.membership(11) == Membership::Member, is_overtaken);
     }
 }
 

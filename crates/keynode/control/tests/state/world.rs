@@ -115,6 +115,11 @@ impl World {
             self.copy = self.copy.updated(&update).unwrap();
         }
         assert!(self.copy == self.state.view, "the view changed without its revision or its delta");
+        if self.state.jobs.contains_key(&TENANT) && !self.state.proven_jobs().contains(&TENANT) {
+            let has_reason = self.state.unreported(&self.state.jobs[&TENANT]).next().is_some()
+                || !self.reporter().destruction_blockers(TENANT).is_empty();
+            assert!(has_reason, "a job waits, and names no blocker");
+        }
         outcome
     }
 
