@@ -20,7 +20,6 @@ const NO_ANSWER = "This key node does not answer.";
 const NO_LEADER =
   "This key node runs, but gets no answer from control, which needs most of the voting key nodes. " +
   "Start those that are down. `keyfall status` names them.";
-const TOKEN = "keyfall-token";
 
 const tokenInput = /** @type {HTMLInputElement} */ (byId("token"));
 const filterInput = /** @type {HTMLInputElement} */ (byId("filter"));
@@ -32,12 +31,17 @@ const [newer, older] = /** @type {[HTMLButtonElement, HTMLButtonElement]} */ ([
   byId("audit-older"),
 ]);
 
+/**
+ * It is never stored. Each key node is a site of its own, so signing out on one could not remove it from another.
+ * @type {string | undefined}
+ */
+let token;
 /** @type {{cursors: string[], next?: string | null, asked?: string, askedMs?: number}} */
 let audit = { cursors: [] };
 /** @type {{at?: Date, keyNodes: NodeInfo[]}} */
 let shown = { keyNodes: [] };
 /** @type {unknown} */
-let trouble;
+let trouble = history.state?.refusal && new Error(history.state.refusal, { cause: 401 });
 /** When the page last had fresh figures, or began to ask for its first. */
 let waitingSinceMs = Date.now();
 /**
@@ -64,17 +68,30 @@ const patrol = { blocked: new Set(), next: 0 };
 let round = 0;
 let timer = 0;
 
+/**
+ * Loads the page afresh, so that nothing which the token was shown is left for the next one.
+ * @param {string} [refusal] Why the cluster does not take the token.
+ */
+function signOut(refusal) {
+  token = undefined;
+  document.body.hidden = true;
+  // A link to a tenant outlasts a mistyped token.
+  history.replaceState({ refusal }, "", shown.at ? location.pathname : location.href);
+  location.reload();
+}
+
 /** @param {string} path */
 async function request(path) {
   const response = await fetch(`/v1${path}`, {
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
+    headers: { authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
   }).catch(() => {
     throw new Error(NO_ANSWER);
   });
-  if (response.status === 401) sessionStorage.removeItem(TOKEN);
-  if (!response.ok) throw new Error((await response.json()).message, { cause: response.status });
-  return response;
+  if (response.ok) return response;
+  const { message } = await response.json();
+  if (response.status === 401 && token !== undefined) signOut(message);
+  throw new Error(message, { cause: response.status });
 }
 
 /** @type {<T>(path: string) => Promise<T>} */
@@ -96,7 +113,7 @@ const ofCluster = async (path) => {
 /** Tells a key node that is gone from one that waits for the others. */
 async function checkHealth() {
   const signal = AbortSignal.timeout(HEALTH_TIMEOUT_MS);
-  const isLate = sessionStorage.getItem(TOKEN) !== null && Date.now() - waitingSinceMs > OLD_AFTER_MS / 2;
+  const isLate = token !== undefined && Date.now() - waitingSinceMs > OLD_AFTER_MS / 2;
   const answer = isLate ? fetch("/healthz", { signal }).then((response) => response.json()) : undefined;
   health = await answer?.catch(() => undefined);
 }
@@ -110,7 +127,7 @@ function causeOfTrouble() {
 
 /** Also runs on a timer, since a frozen key node gives no error for a long time. */
 function showTrouble() {
-  const signedIn = sessionStorage.getItem(TOKEN) !== null;
+  const signedIn = token !== undefined;
   const isOld = signedIn && (Date.now() - waitingSinceMs > OLD_AFTER_MS || trouble !== undefined);
   if (!shown.at) byId("updated").textContent = signedIn ? "Asking the cluster…" : "";
   views.showTrouble(causeOfTrouble(), isOld ? shown.at : undefined, isOld ? shown.keyNodes : []);
@@ -357,26 +374,30 @@ async function refresh() {
   clearTimeout(timer);
   const mine = ++round;
   const overtaken = () => mine !== round;
-  if (sessionStorage.getItem(TOKEN) === null) return showTrouble();
+  if (token === undefined) return showTrouble();
   const error = await load(overtaken).catch((/** @type {unknown} */ error) => error);
   if (overtaken()) return;
   trouble = error;
   showTrouble();
-  if (sessionStorage.getItem(TOKEN) !== null) timer = window.setTimeout(refresh, REFRESH_MS);
+  if (token !== undefined) timer = window.setTimeout(refresh, REFRESH_MS);
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   // No token has a character that a header cannot carry, but the server should be the one to say so.
-  sessionStorage.setItem(TOKEN, tokenInput.value.trim().replace(/[^ -~]/g, "?"));
+  token = tokenInput.value.trim().replace(/[^ -~]/g, "?");
+  history.replaceState(null, "");
   tokenInput.value = "";
   waitingSinceMs = Date.now();
   refresh();
 });
-byId("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN);
-  location.reload();
+byId("sign-out").addEventListener("click", () => signOut());
+// A browser may keep a page that was left, and bring it back as it was.
+addEventListener("pagehide", () => {
+  token = undefined;
+  document.body.hidden = true;
 });
+addEventListener("pageshow", ({ persisted }) => persisted && signOut());
 filterInput.addEventListener("input", () => turnTenantsTo(0));
 byId("tenants-previous").addEventListener("click", () => turnTenantsTo(tenantPage - 1));
 byId("tenants-next").addEventListener("click", () => turnTenantsTo(tenantPage + 1));
