@@ -11,11 +11,9 @@ import ssl
 import time
 import tomllib
 import urllib.request
-import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -24,23 +22,10 @@ import pytest
 import raw
 from cluster import MIB, Cluster, Tenant, eventually, refused, run
 from minio import KEYS, PASSWORD, USER, Minio, outcome_of
+from source_buckets import HELD, Source, after, contents, retained
 
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
-
-LISTED = ("Key", "VersionId", "IsLatest", "ETag", "Size")
-READ = (
-    "VersionId",
-    "ETag",
-    "LastModified",
-    "Metadata",
-    "ContentType",
-    "CacheControl",
-    "ObjectLockMode",
-    "ObjectLockRetainUntilDate",
-    "ObjectLockLegalHoldStatus",
-)
-HELD = {"ObjectLockLegalHoldStatus": "ON"}
 
 
 @pytest.fixture(scope="module")
@@ -54,68 +39,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def minio(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Minio]:
     with Minio.running(tmp_path_factory.mktemp("minio")) as running:
         yield running
-
-
-class Source:
-    """A new bucket in MinIO."""
-
-    def __init__(self, minio: Minio, *, locked: bool) -> None:
-        self.s3, self.name = minio.s3, uuid.uuid4().hex
-        self.option = f"--bucket={self.name}"
-        self.s3.create_bucket(Bucket=self.name, ObjectLockEnabledForBucket=locked)
-
-    def put(self, key: str, **more: Any) -> dict[str, Any]:
-        """Returns the arguments that name the version."""
-        where: dict[str, Any] = {"Bucket": self.name, "Key": key}
-        more.setdefault("Body", os.urandom(1000))
-        answer = self.s3.put_object(**where, **more)
-        return where | {"VersionId": answer.get("VersionId", "null")}
-
-    def put_parts(self, key: str, sizes: list[int], **more: Any) -> None:
-        upload: dict[str, Any] = {"Bucket": self.name, "Key": key}
-        upload["UploadId"] = self.s3.create_multipart_upload(**upload, **more)["UploadId"]
-        parts: Any = [
-            {
-                "PartNumber": n,
-                "ETag": self.s3.upload_part(**upload, PartNumber=n, Body=os.urandom(size))["ETag"],
-            }
-            for n, size in enumerate(sizes, 1)
-        ]
-        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
-
-    def delete(self, key: str) -> None:
-        self.s3.delete_object(Bucket=self.name, Key=key)
-
-    def assert_same_in(self, tenant: Tenant) -> None:
-        assert contents(tenant.client(), self.name) == contents(self.s3, self.name)
-
-
-def contents(s3: S3Client, bucket: str) -> list[Any]:
-    def describe(entry: Any) -> list[Any]:
-        facts = [entry["LastModified"].replace(microsecond=0), *map(entry.get, LISTED)]
-        if "ETag" not in entry:
-            return facts
-        where = {"Bucket": bucket, "Key": entry["Key"], "VersionId": entry["VersionId"]}
-        got: Any = {"VersionId": "null"} | s3.get_object(**where)
-        tags = {tag["Key"]: tag["Value"] for tag in s3.get_object_tagging(**where)["TagSet"]}
-        return [*facts, *map(got.get, READ), tags, hash(got["Body"].read())]
-
-    pages: Any = list(s3.get_paginator("list_object_versions").paginate(Bucket=bucket))
-    kinds = ("Versions", "DeleteMarkers")
-    with ThreadPoolExecutor(8) as pool:
-        return list(
-            pool.map(
-                describe, (it for kind in kinds for page in pages for it in page.get(kind, []))
-            )
-        )
-
-
-def after(seconds: int) -> datetime:
-    return datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=seconds)
-
-
-def retained(mode: str, seconds: int) -> dict[str, Any]:
-    return {"ObjectLockMode": mode, "ObjectLockRetainUntilDate": after(seconds)}
 
 
 def test_a_bucket_arrives_with_its_history_locks_and_settings(minio: Minio, tenant: Tenant) -> None:
@@ -146,7 +69,7 @@ def test_a_bucket_arrives_with_its_history_locks_and_settings(minio: Minio, tena
     )
     time.sleep(3)
 
-    counts, problems = minio.run_import(tenant, source.option, "--verify")
+    counts, problems = minio.run_import(tenant, source.option, "--verify", "--final")
 
     assert (problems, counts["versions_copied"], counts["versions_verified"]) == ([], 8, 8)
     source.assert_same_in(tenant)
@@ -219,6 +142,11 @@ def test_null_versions_follow_the_source_but_replace_no_clients_write(
             config: Any = {"Status": status}
             source.s3.put_bucket_versioning(Bucket=source.name, VersioningConfiguration=config)
         source.put("a b+c")
+        if status == "Suspended":
+            [differs] = minio.run_import(tenant, source.option)[1]
+            assert "--without versioning" in differs["problem"]
+            source.assert_same_in(tenant)
+            s3.put_bucket_versioning(Bucket=source.name, VersioningConfiguration=config)
         assert minio.run_import(tenant, source.option)[1] == []
         source.assert_same_in(tenant)
 

@@ -58,7 +58,6 @@ impl Append<'_> {
                 .map_err(Target)?;
             return Ok(None);
         }
-        self.bucket.check_rights(self.version).await?;
         let parts = etag_of(self.version).split_once('-').and_then(|(_, count)| count.parse().ok());
         let description = match parts.is_some() || self.version.size > MAX_PUT_BYTES {
             true if self.version.size > 0 => Box::pin(self.in_parts(parts.unwrap_or(0))).await?,
@@ -79,9 +78,18 @@ impl Append<'_> {
             .header(headers::AFTER, self.after.unwrap_or_default())
     }
 
-    /// The null version may be overwritten at any time.
     fn to_source(&self, method: Method) -> Request {
-        self.bucket.source().request(method, self.version).header("if-match", &self.version.etag)
+        self.bucket.source().request(method, self.version)
+    }
+
+    /// The null version may be overwritten at any time. `If-Match` would not do, since some stores
+    /// compare it with the key's latest version.
+    fn check_unchanged(&self, answer: &HeaderMap) -> Result<(), Failure> {
+        let etag = text(answer, "etag").map(|it| it.trim_matches('"'));
+        match id_of(self.version) != "null" || etag == Some(etag_of(self.version)) {
+            true => Ok(()),
+            false => Err(Failure::not_carried("the source has overwritten it since it was listed")),
+        }
     }
 
     async fn describe(&self, headers: &HeaderMap) -> Result<Description, Failure> {
@@ -91,6 +99,7 @@ impl Append<'_> {
     async fn download(&self, request: Request, bytes: u64) -> Result<Download, Failure> {
         let download =
             for_body(&self.bucket.import.source, bytes).download(request).await.map_err(Source)?;
+        self.check_unchanged(&download.headers)?;
         match text(&download.headers, "content-length") {
             Some(sent) if sent.parse() == Ok(bytes) => Ok(download),
             sent => {
@@ -123,6 +132,7 @@ impl Append<'_> {
     async fn in_parts(&self, count: u16) -> Result<Description, Failure> {
         let head =
             self.bucket.import.source.send(self.to_source(Method::HEAD)).await.map_err(Source)?;
+        self.check_unchanged(&head.headers)?;
         let description = self.describe(&head.headers).await?;
         let original = self.original_parts(count).await?;
         let checks_etag = original.is_some() && has_md5_etag(&head.headers);

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use http::HeaderMap;
-use jiff::Timestamp;
+use jiff::fmt::temporal::Pieces;
+use jiff::{RoundMode, Unit, civil};
 use keyfall_proto::metadata::{is_metadata, kept_value};
-use keyfall_s3_client::{Entry, Error, Method, Request};
+use keyfall_s3_client::{Entry, Error, Method, Request, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::Side;
@@ -16,6 +17,12 @@ const UNTIL: &str = "x-amz-object-lock-retain-until-date";
 /// Each shows that the version has something that Keyfall cannot keep.
 const NOT_CARRIED: [&str; 3] =
     ["x-amz-missing-meta", "x-amz-object-lock-event-hold", "x-amz-website-redirect-location"];
+/// How stores say that a version has no hold, or no retention.
+const NO_LOCK: [&str; 3] = [
+    "NoSuchObjectLockConfiguration",
+    "ObjectLockConfigurationNotFoundError",
+    "NoSuchObjectLegalHold",
+];
 
 #[derive(PartialEq, Eq)]
 pub(crate) struct Description {
@@ -29,7 +36,8 @@ pub(crate) struct Description {
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Retention {
     pub mode: String,
-    pub until: Timestamp,
+    /// In UTC, and written in one way only.
+    pub until: String,
 }
 
 pub(crate) fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
@@ -42,23 +50,23 @@ impl Description {
         Self::of_answer(side, version, &head.headers).await
     }
 
-    /// `headers` are those of a GET or a HEAD, which only count the tags.
+    /// `headers` are those of a GET or a HEAD. A store leaves tags and locks out of those, and says
+    /// nothing, if the reader may not see them. So whatever is missing is asked for outright.
     pub async fn of_answer(
         side: Side<'_>,
         version: &Entry,
         headers: &HeaderMap,
     ) -> Result<Self, Error> {
-        let mut tags = BTreeMap::new();
-        if text(headers, "x-amz-tagging-count").is_some_and(|count| count != "0") {
-            let answer =
-                side.store.send(side.request(Method::GET, version).query("tagging", "")).await?;
-            tags.extend(answer.texts("Key")?.into_iter().zip(answer.texts("Value")?));
-        }
+        let (tags, [hold], [mode, until]) = tokio::try_join!(
+            tags(side, version, headers),
+            lock(side, version, headers, "legal-hold", [(HOLD, "Status")]),
+            lock(side, version, headers, "retention", [(MODE, "Mode"), (UNTIL, "RetainUntilDate")]),
+        )?;
         Ok(Self {
             metadata: metadata(headers)?,
             tags,
-            is_held: text(headers, HOLD).is_some_and(|hold| hold.eq_ignore_ascii_case("ON")),
-            retention: retention(headers)?,
+            is_held: hold.is_some_and(|hold| hold.eq_ignore_ascii_case("ON")),
+            retention: retention(mode.as_deref(), until.as_deref())?,
             not_carried: NOT_CARRIED
                 .into_iter()
                 .find(|name| text(headers, name).is_some_and(|it| it != "OFF")),
@@ -77,7 +85,7 @@ impl Description {
         headers.extend((!tags.is_empty()).then(|| ("x-amz-tagging".into(), tags.join("&"))));
         headers.extend(self.is_held.then(|| (HOLD.into(), "ON".into())));
         if let Some(Retention { mode, until }) = &self.retention {
-            headers.extend([(MODE.into(), mode.clone()), (UNTIL.into(), until.to_string())]);
+            headers.extend([(MODE.into(), mode.clone()), (UNTIL.into(), until.clone())]);
         }
         headers.into_iter().fold(request, |request, (name, value)| request.header(name, value))
     }
@@ -96,14 +104,70 @@ fn metadata(headers: &HeaderMap) -> Result<BTreeMap<String, String>, Error> {
     Ok(kept)
 }
 
-fn retention(headers: &HeaderMap) -> Result<Option<Retention>, Error> {
-    let (mode, until) = (text(headers, MODE), text(headers, UNTIL));
-    // Keyfall keeps milliseconds, and no retention may become shorter.
-    let rounding =
-        jiff::TimestampRound::new().smallest(jiff::Unit::Millisecond).mode(jiff::RoundMode::Ceil);
-    match (mode, until.map(|date| date.parse::<Timestamp>()?.round(rounding))) {
+/// A refusal says what was asked for.
+async fn ask(side: Side<'_>, version: &Entry, kind: &'static str) -> Result<Response, Error> {
+    let mut answer = side.store.send(side.request(Method::GET, version).query(kind, "")).await;
+    if let Err(Error::Refused { message, .. }) = &mut answer {
+        *message = format!("cannot read its {kind}: {message}");
+    }
+    answer
+}
+
+async fn tags(
+    side: Side<'_>,
+    version: &Entry,
+    headers: &HeaderMap,
+) -> Result<BTreeMap<String, String>, Error> {
+    let count = text(headers, "x-amz-tagging-count");
+    if !count.map_or(side.may_hide_tags, |count| count != "0") {
+        return Ok(BTreeMap::new());
+    }
+    match ask(side, version, "tagging").await {
+        // This store has no tags at all.
+        Err(error) if count.is_none() && error.code() == "NotImplemented" => Ok(BTreeMap::new()),
+        Err(error) => Err(error),
+        Ok(answer) => Ok(answer.texts("Key")?.into_iter().zip(answer.texts("Value")?).collect()),
+    }
+}
+
+/// The fields of a hold or a retention, each of which has a header and an element.
+async fn lock<const N: usize>(
+    side: Side<'_>,
+    version: &Entry,
+    headers: &HeaderMap,
+    kind: &'static str,
+    fields: [(&str, &str); N],
+) -> Result<[Option<String>; N], Error> {
+    let mut values = fields.map(|(header, _)| text(headers, header).map(str::to_owned));
+    if !side.may_hide_locks || values.iter().any(Option::is_some) {
+        return Ok(values);
+    }
+    let answer = match ask(side, version, kind).await {
+        Err(error) if NO_LOCK.contains(&error.code()) => return Ok(values),
+        answer => answer?,
+    };
+    for (value, (_, element)) in values.iter_mut().zip(fields) {
+        *value = answer.texts(element)?.pop().filter(|text| !text.is_empty());
+    }
+    Ok(values)
+}
+
+fn retention(mode: Option<&str>, until: Option<&str>) -> Result<Option<Retention>, Error> {
+    match (mode, until.map(in_utc)) {
         (None, None) => Ok(None),
-        (Some(mode), Some(Ok(until))) => Ok(Some(Retention { mode: mode.to_uppercase(), until })),
+        (Some(mode), Some(Some(until))) => Ok(Some(Retention { mode: mode.to_uppercase(), until })),
         _ => Err(Error::BadAnswer(format!("the retention is {mode:?} until {until:?}"))),
     }
+}
+
+/// It uses no `jiff::Timestamp`, which ends a day before the last date that S3 takes.
+fn in_utc(date: &str) -> Option<String> {
+    let pieces = Pieces::parse(date).ok()?;
+    let offset = pieces.to_numeric_offset()?.duration_since(jiff::tz::Offset::UTC);
+    let utc = pieces.date().to_datetime(pieces.time()?).checked_sub(offset).ok()?;
+    // Keyfall keeps milliseconds, and no retention may become shorter.
+    let rounded =
+        |mode| utc.round(civil::DateTimeRound::new().smallest(Unit::Millisecond).mode(mode));
+    let utc = rounded(RoundMode::Ceil).or_else(|_| rounded(RoundMode::Floor)).ok()?;
+    Some(format!("{utc}Z"))
 }

@@ -20,9 +20,11 @@ pub(crate) fn etag_of(version: &Entry) -> &str {
     if version.delete_marker { "" } else { version.etag.trim_matches('"') }
 }
 
-/// The id `null` passes to whatever overwrites its version. Keyfall lists whole seconds.
+/// The id `null` passes to whatever overwrites its version, so its date counts too, in the whole
+/// seconds that Keyfall lists. Another version's does not: some stores change it along with a hold.
 pub(crate) fn is_same(a: &Entry, b: &Entry) -> bool {
-    let facts = |it: &Entry| (it.modified_ms / 1000, it.size, it.delete_marker);
+    let date = |it: &Entry| (id_of(it) == "null").then_some(it.modified_ms / 1000);
+    let facts = |it: &Entry| (date(it), it.size, it.delete_marker);
     (id_of(a), etag_of(a), facts(a)) == (id_of(b), etag_of(b), facts(b))
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_s3_client::{Client, Entry, Error, Method, element};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::{Bucket, Side};
 use crate::copy::{Append, for_body};
@@ -32,17 +33,26 @@ enum State {
     Failed(Failure),
 }
 
+/// Does nothing if this run has dealt with all of `versions` already.
 pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow::Result<()> {
+    let is_surely_new = (bucket.was_empty && !bucket.seen.has_key_of(&versions[0])).into();
+    if !bucket.seen.add(&versions) {
+        return Ok(());
+    }
     let states = Mutex::new(versions.iter().map(|_| State::Unknown).collect());
-    let key = Key { is_surely_new: bucket.was_empty.into(), bucket, versions, states };
-    let (import, name) = (&key.bucket.import, &*key.bucket.name);
+    let key = Key { is_surely_new, bucket, versions, states };
+    AbortOnDropHandle::new(tokio::spawn(copy_and_compare(key))).await?
+}
+
+async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
+    let import = &key.bucket.import;
     let appended = import.patiently(|target| key.append_new(target)).await;
     let states = std::mem::take(&mut *key.states.lock());
     import.counts.lock().versions_seen += states.len() as u64;
     let mut is_whole = true;
     for (version, state) in key.versions.iter().zip(states) {
         let outcome = match state {
-            State::Copied(None) if !import.verifies => Ok(()),
+            State::Copied(None) if !import.options.verifies => Ok(()),
             State::Present | State::Copied(_) => {
                 import.patiently(|target| key.reconcile(target, version)).await
             }
@@ -51,7 +61,7 @@ pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow:
                 Err(Failure::not_carried("it was not copied, since its key's import failed"))
             }
         };
-        is_whole &= import.note((name, Some(version)), outcome)?.is_some();
+        is_whole &= key.bucket.note(Some(version), outcome)?.is_some();
     }
     let outcome = match appended {
         Ok(false) if is_whole => Err(Failure::not_carried(
@@ -59,7 +69,7 @@ pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow:
         )),
         appended => appended.map(drop),
     };
-    import.note((name, key.versions.last()), outcome).map(drop)
+    key.bucket.note(key.versions.last(), outcome).map(drop)
 }
 
 impl Key {
@@ -111,7 +121,6 @@ impl Key {
     async fn reconcile(&self, target: Client, version: &Entry) -> Result<(), Failure> {
         let (bucket, import) = (&*self.bucket, &self.bucket.import);
         if !version.delete_marker {
-            bucket.check_rights(version).await?;
             let (wanted, held) = tokio::join!(
                 self.read(bucket.source(), version),
                 self.read(bucket.target(&target), version)
@@ -127,7 +136,7 @@ impl Key {
                 return Err(Failure::not_carried(format!("it was copied without its {header}")));
             }
         }
-        import.counts.lock().versions_verified += u64::from(import.verifies);
+        import.counts.lock().versions_verified += u64::from(import.options.verifies);
         Ok(())
     }
 
@@ -137,7 +146,7 @@ impl Key {
         side: Side<'_>,
         version: &Entry,
     ) -> Result<(Description, Option<blake3::Hash>), Error> {
-        if !self.bucket.import.verifies {
+        if !self.bucket.import.options.verifies {
             return Ok((Description::read(side, version).await?, None));
         }
         let request = side.request(Method::GET, version);
@@ -171,7 +180,7 @@ impl Key {
         if let Some(Retention { mode, until }) =
             wanted.retention.as_ref().filter(|_| wanted.retention != held.retention)
         {
-            let date = element("RetainUntilDate", &until.to_string());
+            let date = element("RetainUntilDate", until);
             changes.push((
                 "retention",
                 format!("<Retention>{}{date}</Retention>", element("Mode", mode)),

@@ -5,29 +5,31 @@
 
 mod bucket;
 mod copy;
+mod cross_check;
 mod description;
 mod history;
 mod key;
-mod leftovers;
 mod listing;
 mod profile;
 mod retry;
+mod seen;
+mod settings;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_s3_client::{Client, Error, Method, Request};
+use keyfall_s3_client::Client;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Bucket;
-pub use crate::bucket::setting_names;
 use crate::listing::Store;
 pub use crate::profile::{public_roots, source_client};
+pub use crate::settings::setting_names;
 
 const BUCKETS_AT_ONCE: usize = 4;
 
@@ -38,18 +40,24 @@ pub struct Import {
     next_target: AtomicUsize,
     /// Tasks that were given up since the last success.
     given_up: AtomicUsize,
-    verifies: bool,
-    /// The buckets' settings that the operator can do without.
-    left_out: Vec<String>,
-    parallel: usize,
+    options: Options,
     /// One permit for each body that is on its way.
     transfers: Semaphore,
     counts: Mutex<Counts>,
     on_problem: Box<dyn Fn(Problem) + Send + Sync>,
 }
 
+pub struct Options {
+    pub verifies: bool,
+    /// The source is no longer in use, so its lifecycle rules may act in Keyfall.
+    pub is_final: bool,
+    /// The buckets' settings that the operator can do without.
+    pub left_out: Vec<String>,
+    pub parallel: usize,
+}
+
 /// Versions include delete markers.
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Counts {
     pub buckets: u64,
     pub versions_seen: u64,
@@ -59,6 +67,8 @@ pub struct Counts {
     pub versions_updated: u64,
     pub versions_verified: u64,
     pub problems: u64,
+    /// The buckets whose lifecycle rules wait for a final run.
+    pub rules_waiting: BTreeSet<String>,
 }
 
 /// Something that is not in Keyfall as it is in the source.
@@ -75,21 +85,17 @@ impl Import {
     pub fn new(
         source: Client,
         targets: Vec<Client>,
-        verifies: bool,
-        left_out: Vec<String>,
-        parallel: usize,
+        options: Options,
         on_problem: impl Fn(Problem) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (next_target, given_up, counts) = Default::default();
-        let (transfers, on_problem) = (Semaphore::new(parallel), Box::new(on_problem));
+        let (transfers, on_problem) = (Semaphore::new(options.parallel), Box::new(on_problem));
         Arc::new(Self {
             source,
             targets,
             next_target,
             given_up,
-            verifies,
-            left_out,
-            parallel,
+            options,
             transfers,
             counts,
             on_problem,
@@ -97,7 +103,7 @@ impl Import {
     }
 
     pub fn counts(&self) -> Counts {
-        *self.counts.lock()
+        self.counts.lock().clone()
     }
 
     /// Imports these buckets, or with none all of the source's. Fails only if it cannot go on.
@@ -105,12 +111,12 @@ impl Import {
         let takes_all = buckets.is_empty();
         if takes_all {
             buckets =
-                bucket_names(&self.source).await.context("cannot list the source's buckets")?;
+                self.source.bucket_names().await.context("cannot list the source's buckets")?;
         }
         buckets.sort();
         buckets.dedup();
         if takes_all {
-            leftovers::name_buckets(self, &buckets).await?;
+            cross_check::buckets(self, &buckets).await?;
         }
         let import = |name: String| async move {
             self.import_bucket(&name).await.with_context(|| format!("in the bucket {name:?}"))
@@ -121,21 +127,12 @@ impl Import {
     async fn import_bucket(self: &Arc<Self>, name: &str) -> Result<()> {
         let prepared = self.patiently(|target| Bucket::prepare(self.clone(), target, name)).await;
         let Some(bucket) = self.note((name, None), prepared)?.map(Arc::new) else { return Ok(()) };
-        let import_key = |versions| {
-            let task = AbortOnDropHandle::new(tokio::spawn(key::import(bucket.clone(), versions)));
-            async { task.await? }
-        };
+        let import_key = |versions| key::import(bucket.clone(), versions);
         let keys = listing::keys(&bucket, Store::Source, "");
-        keys.try_for_each_concurrent(self.parallel, import_key).await?;
-        if self.verifies || !bucket.was_empty {
-            leftovers::name_versions(&bucket).await?;
-        }
-        bucket.carry_settings().await?;
+        keys.try_for_each_concurrent(self.options.parallel, import_key).await?;
+        cross_check::versions(&bucket).await?;
+        settings::carry_all(&bucket).await?;
         self.counts.lock().buckets += 1;
         Ok(())
     }
-}
-
-async fn bucket_names(store: &Client) -> Result<Vec<String>, Error> {
-    store.send(Request::new(Method::GET, "", "")).await?.texts("Name")
 }

@@ -1,13 +1,18 @@
 //! Reads listings of versions, a key at a time.
 
 use std::cmp::Reverse;
+use std::future::ready;
+use std::pin::pin;
 
 use anyhow::{Context, Result};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use keyfall_s3_client::{Client, Entry, Error, Marker};
 
 use crate::bucket::Bucket;
 use crate::retry::Failure::{Source, Target};
+
+/// How many longer keys a store may list before the one that is the prefix itself.
+const MOST_KEYS_BEFORE: usize = 900;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Store {
@@ -44,6 +49,12 @@ pub(crate) fn keys(
         Ok(Some((stream::iter(keys.into_iter().map(Ok)), state)))
     };
     stream::try_unfold(Some((None, Vec::new())), next_page).try_flatten()
+}
+
+/// The source's versions of one key, oldest first.
+pub(crate) async fn of_key_in_source(bucket: &Bucket, key: &str) -> Result<Option<Vec<Entry>>> {
+    let near = keys(bucket, Store::Source, key).take(MOST_KEYS_BEFORE);
+    pin!(near.try_filter(|versions| ready(versions[0].key == key))).try_next().await
 }
 
 fn place(entry: &Entry) -> (&str, bool, Reverse<i64>) {

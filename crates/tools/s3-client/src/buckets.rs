@@ -20,9 +20,17 @@ pub struct Entry {
     pub delete_marker: bool,
 }
 
+#[derive(Debug, Clone, Copy)]
+pub enum Listed {
+    Objects,
+    Versions,
+}
+
 #[derive(Debug)]
 pub struct Page {
     pub entries: Vec<Entry>,
+    /// The common prefixes, if a delimiter was given.
+    pub folders: Vec<String>,
     /// Where the next page starts, if there is one.
     pub next: Option<Marker>,
 }
@@ -60,6 +68,33 @@ impl Client {
         self.send(Request::new(Method::DELETE, bucket, "")).await.map(drop)
     }
 
+    pub async fn bucket_names(&self) -> Result<Vec<String>, Error> {
+        let (mut names, mut token) = (Vec::new(), None::<String>);
+        loop {
+            let request = Request::new(Method::GET, "", "");
+            let page =
+                self.send(request.optional_query("continuation-token", token.as_deref())).await?;
+            names.extend(page.texts("Name")?);
+            token = page.texts("ContinuationToken")?.pop().filter(|it| !it.is_empty());
+            if token.is_none() {
+                return Ok(names);
+            }
+        }
+    }
+
+    /// One page of either listing.
+    pub async fn page(
+        &self,
+        bucket: &str,
+        listed: Listed,
+        prefix: &str,
+        delimiter: Option<&str>,
+        from: Option<&Marker>,
+    ) -> Result<Page, Error> {
+        let request = listing(bucket, listed, prefix, from).optional_query("delimiter", delimiter);
+        xml::parse(&self.send(request).await?, |root| page(root, listed))
+    }
+
     /// One page of ListObjectsV2.
     pub async fn list_page(
         &self,
@@ -67,12 +102,7 @@ impl Client {
         prefix: &str,
         from: Option<&Marker>,
     ) -> Result<Page, Error> {
-        let request = Request::new(Method::GET, bucket, "")
-            .query("list-type", "2")
-            .query("encoding-type", "url")
-            .query("prefix", prefix)
-            .optional_query("continuation-token", from.map(|marker| marker.position.as_str()));
-        xml::parse(&self.send(request).await?, |root| page(root, "NextContinuationToken"))
+        self.page(bucket, Listed::Objects, prefix, None, from).await
     }
 
     /// One page of ListObjectVersions: keys in order, and each key's newest version first.
@@ -93,17 +123,9 @@ impl Client {
         from: Option<&Marker>,
         most: usize,
     ) -> Result<Page, Error> {
-        let request = Request::new(Method::GET, bucket, "")
-            .query("versions", "")
-            .query("encoding-type", "url")
-            .query("max-keys", &most.to_string())
-            .query("prefix", prefix)
-            .optional_query("key-marker", from.map(|marker| marker.position.as_str()))
-            .optional_query(
-                "version-id-marker",
-                from.and_then(|marker| marker.version_id.as_deref()),
-            );
-        xml::parse(&self.send(request).await?, |root| page(root, "NextKeyMarker"))
+        let request =
+            listing(bucket, Listed::Versions, prefix, from).query("max-keys", &most.to_string());
+        xml::parse(&self.send(request).await?, |root| page(root, Listed::Versions))
     }
 
     /// Every object under `prefix`.
@@ -140,21 +162,41 @@ impl Client {
     }
 }
 
-fn page(root: Node, position_field: &str) -> Result<Page, Error> {
+fn listing(bucket: &str, listed: Listed, prefix: &str, from: Option<&Marker>) -> Request {
+    let request =
+        Request::new(Method::GET, bucket, "").query("encoding-type", "url").query("prefix", prefix);
+    let position = from.map(|marker| marker.position.as_str());
+    match listed {
+        Listed::Objects => {
+            request.query("list-type", "2").optional_query("continuation-token", position)
+        }
+        Listed::Versions => request
+            .query("versions", "")
+            .optional_query("key-marker", position)
+            .optional_query("version-id-marker", from.and_then(|it| it.version_id.as_deref())),
+    }
+}
+
+fn page(root: Node, listed: Listed) -> Result<Page, Error> {
     let is_entry =
         |node: &Node| matches!(node.tag_name().name(), "Contents" | "Version" | "DeleteMarker");
     let is_encoded = xml::optional(root, "EncodingType").is_some_and(|it| it == "url");
     let decoded = |key: String| if is_encoded { url_decoded(&key) } else { Ok(key) };
     let entry = |node| entry(node).and_then(|it| Ok(Entry { key: decoded(it.key)?, ..it }));
     let entries = root.children().filter(is_entry).map(entry).collect::<Result<_, _>>()?;
+    let folders = root.children().filter(|node| node.has_tag_name("CommonPrefixes"));
+    let folders =
+        folders.map(|it| decoded(xml::required(it, "Prefix")?)).collect::<Result<_, _>>()?;
     if !xml::is_true(root, "IsTruncated") {
-        return Ok(Page { entries, next: None });
+        return Ok(Page { entries, folders, next: None });
     }
-    let (position, version_id) = (
-        decoded(xml::required(root, position_field)?)?,
-        xml::optional(root, "NextVersionIdMarker"),
-    );
-    Ok(Page { entries, next: Some(Marker { position, version_id }) })
+    let position = match listed {
+        // A token is opaque, and never encoded as keys are.
+        Listed::Objects => xml::required(root, "NextContinuationToken")?,
+        Listed::Versions => decoded(xml::required(root, "NextKeyMarker")?)?,
+    };
+    let version_id = xml::optional(root, "NextVersionIdMarker");
+    Ok(Page { entries, folders, next: Some(Marker { position, version_id }) })
 }
 
 fn url_decoded(key: &str) -> Result<String, Error> {
@@ -181,7 +223,7 @@ async fn all_pages<F>(page_from: impl Fn(Option<Marker>) -> F) -> Result<Vec<Ent
 where
     F: Future<Output = Result<Page, Error>>,
 {
-    let Page { mut entries, mut next } = page_from(None).await?;
+    let Page { mut entries, mut next, .. } = page_from(None).await?;
     while next.is_some() {
         let page = page_from(next).await?;
         entries.extend(page.entries);

@@ -27,7 +27,7 @@ mod sign;
 mod transcript;
 mod xml;
 
-pub use buckets::{Entry, Marker, Page};
+pub use buckets::{Entry, Listed, Marker, Page};
 pub use client::{Client, Download, Response};
 pub use content::{Content, ContentCheck, WrongContent};
 pub use endpoint::Endpoint;
@@ -38,4 +38,4 @@ pub use objects::{Meta, Object};
 pub use request::{Body, Request};
 pub use sign::Credentials;
 pub use transcript::{Exchange, Reply, Transcript};
-pub use xml::element;
+pub use xml::{Element, element};

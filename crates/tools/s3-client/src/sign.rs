@@ -92,7 +92,7 @@ impl Credentials {
             builder = builder.header("content-length", body_bytes);
         }
         for (name, value) in headers {
-            builder = builder.header(&*name, value);
+            builder = builder.header(&*name, value.into_bytes());
         }
         builder.body(body).map_err(|error| Error::Invalid(format!("malformed request: {error}")))
     }

@@ -4,6 +4,27 @@ use roxmltree::{Document, Node};
 
 use crate::{Error, Response};
 
+/// An XML element, without its attributes.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Element {
+    pub name: String,
+    /// Empty if it has children.
+    pub text: String,
+    pub children: Vec<Self>,
+}
+
+impl Response {
+    pub fn root(&self) -> Result<Element, Error> {
+        parse(self, |root| Ok(tree(root)))
+    }
+}
+
+fn tree(node: Node) -> Element {
+    let children: Vec<_> = node.children().filter(Node::is_element).map(tree).collect();
+    let text = node.text().filter(|_| children.is_empty()).unwrap_or_default();
+    Element { name: node.tag_name().name().into(), text: text.into(), children }
+}
+
 /// Parses a successful answer. Copies and completions may report an error inside a 200.
 pub(crate) fn parse<T>(
     response: &Response,

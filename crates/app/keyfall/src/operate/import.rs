@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 use keyfall_admin::bodies::{Done, NewAccessKey, TenantCredentials};
-use keyfall_import::{Counts, Import, Problem, setting_names};
+use keyfall_import::{Counts, Import, Options, Problem, setting_names};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::KeyTerms;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
@@ -35,7 +35,10 @@ pub struct Args {
     /// Also read every version from both stores, and compare its bytes and locks
     #[arg(long)]
     verify: bool,
-    /// A setting of the source's buckets that you can do without. It is neither copied nor reported
+    /// The source is no longer in use: also copy its lifecycle rules, which then begin to delete
+    #[arg(long = "final")]
+    is_final: bool,
+    /// A setting of the buckets that need not be in Keyfall as it is in the source
     #[arg(long, value_name = "SETTING", value_delimiter = ',', value_parser = PossibleValuesParser::new(setting_names()))]
     without: Vec<String>,
     /// How many keys are copied at once
@@ -47,7 +50,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, session: &Session) -> Result<()> {
-    let Args { tenant, from, buckets, verify, without, parallel, to } = args;
+    let Args { tenant, from, buckets, verify, is_final, without, parallel, to } = args;
     let source =
         keyfall_import::source_client(&from).map_err(|why| exit::usage(format!("{why:#}")))?;
     let (api, out) = (session.api()?, session.out);
@@ -56,8 +59,9 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (access_key, credentials) = add_access_key(&api, &tenant).await?;
     let targets = endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
-    let import =
-        Import::new(source, targets, verify, without, parallel.into(), move |it| name(&it, out));
+    let options =
+        Options { verifies: verify, is_final, left_out: without, parallel: parallel.into() };
+    let import = Import::new(source, targets, options, move |it| name(&it, out));
     let outcome = tokio::select! {
         outcome = import.run(buckets) => outcome,
         never = show_progress(&import) => match never {},
@@ -70,7 +74,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         eprintln!("The import's access key is not revoked ({cause}). Run `{command}`.");
     }
     let counts = import.counts();
-    out.report(&counts, || summary(counts))?;
+    out.report(&counts, || summary(&counts) + &waiting_rules(&counts))?;
     outcome.context("the import is not finished; the same command carries it on")?;
     ensure!(counts.problems == 0, "what is named above is not in Keyfall as it is in the source");
     Ok(())
@@ -106,7 +110,7 @@ fn name(problem: &Problem, out: Output) {
     _ = out.report(problem, || output::plain(&format!("{bucket}{version}: {what}")));
 }
 
-fn summary(counts: Counts) -> String {
+fn summary(counts: &Counts) -> String {
     let Counts {
         buckets,
         versions_seen,
@@ -115,7 +119,8 @@ fn summary(counts: Counts) -> String {
         versions_updated,
         versions_verified,
         problems,
-    } = counts;
+        ..
+    } = *counts;
     format!(
         "Buckets: {buckets}. Versions: {versions_seen} seen, {versions_copied} copied ({}), \
          {versions_updated} updated, {versions_verified} verified. Problems: {problems}.",
@@ -123,11 +128,21 @@ fn summary(counts: Counts) -> String {
     )
 }
 
+fn waiting_rules(counts: &Counts) -> String {
+    let line = |bucket: &String| {
+        format!(
+            "\n{}: its lifecycle rules are waiting. Once the source is no longer in use, copy them with `--final`.",
+            output::plain(bucket)
+        )
+    };
+    counts.rules_waiting.iter().map(line).collect()
+}
+
 /// The source's size is not known until all of it is listed.
 async fn show_progress(import: &Import) -> Infallible {
     let mut display = ProgressDisplay::without_bar();
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        display.show("Importing", (0, 0), &[summary(import.counts())], String::new());
+        display.show("Importing", (0, 0), &[summary(&import.counts())], String::new());
     }
 }

@@ -1,0 +1,192 @@
+//! Copies a bucket's settings where Keyfall has none, and compares them where it has.
+
+use keyfall_s3_client::{Client, Element, Error, Method, Request, Response};
+
+use crate::bucket::Bucket;
+use crate::retry::Failure::{self, Source, Target};
+
+/// Lifecycle rules go last, since they wait until the bucket has no other problem.
+const CARRIED: [&str; 5] = ["versioning", "object-lock", "tagging", "cors", "lifecycle"];
+const NOT_CARRIED: [&str; 6] =
+    ["policy", "acl", "replication", "website", "notification", "logging"];
+/// An element with one of these texts means what its absence does.
+const DEFAULTS: [(&str, &str); 4] = [
+    ("MfaDelete", "Disabled"),
+    ("ExcludeFolders", "false"),
+    ("ExpiredObjectDeleteMarker", "false"),
+    ("NewerNoncurrentVersions", "0"),
+];
+
+pub fn setting_names() -> impl Iterator<Item = &'static str> {
+    NOT_CARRIED.into_iter().chain(CARRIED)
+}
+
+/// `None` if it is not set, or the store has no such thing.
+pub(crate) async fn get(
+    store: &Client,
+    bucket: &str,
+    name: &'static str,
+) -> Result<Option<Response>, Error> {
+    match store.send(Request::new(Method::GET, bucket, "").query(name, "")).await {
+        Err(error)
+            if matches!(error.status(), Some(404 | 405 | 501))
+                && error.code() != "NoSuchBucket" =>
+        {
+            Ok(None)
+        }
+        answer => Ok(Some(answer?).filter(|answer| !answer.body.is_empty() && !is_listing(answer))),
+    }
+}
+
+/// Some stores ignore the name of a setting that they do not have, and so list the bucket.
+fn is_listing(answer: &Response) -> bool {
+    answer.root().is_ok_and(|root| root.name == "ListBucketResult")
+}
+
+pub(crate) async fn set(
+    target: &Client,
+    bucket: &str,
+    name: &'static str,
+    xml: Vec<u8>,
+) -> Result<(), Failure> {
+    let request = Request::new(Method::PUT, bucket, "").query(name, "").digested_body(xml);
+    target.send(request).await.map(drop).map_err(Target)
+}
+
+pub(crate) async fn carry_all(bucket: &Bucket) -> anyhow::Result<()> {
+    let import = &bucket.import;
+    for kind in setting_names().filter(|kind| import.options.left_out.iter().all(|it| it != kind)) {
+        let outcome = match CARRIED.contains(&kind) {
+            true => import.patiently(|target| carry(bucket, target, kind)).await,
+            false => import.patiently(|_| refuse_if_set(bucket, kind)).await,
+        };
+        let named = |failure| {
+            Failure::not_carried(format!(
+                "its {kind} setting is not carried: {failure}. To accept that, give `--without {kind}`"
+            ))
+        };
+        bucket.note(None, outcome.map_err(named))?;
+    }
+    Ok(())
+}
+
+async fn carry(bucket: &Bucket, target: Client, kind: &'static str) -> Result<(), Failure> {
+    let wanted = get(&bucket.import.source, &bucket.name, kind).await.map_err(Source)?;
+    let held = get(&target, &bucket.name, kind).await.map_err(Target)?;
+    let theirs = meaning_of(wanted.as_ref()).map_err(Source)?;
+    let ours = meaning_of(held.as_ref()).map_err(Target)?;
+    match wanted {
+        _ if theirs == ours => Ok(()),
+        Some(rules) if ours.is_empty() && kind == "lifecycle" => {
+            carry_rules(bucket, &target, rules).await
+        }
+        Some(wanted) if ours.is_empty() => {
+            set(&target, &bucket.name, kind, wanted.body.into()).await
+        }
+        _ if theirs.is_empty() => Err(Failure::not_carried("Keyfall has one, and the source none")),
+        _ => Err(Failure::not_carried("Keyfall has another one than the source")),
+    }
+}
+
+/// While the source is in use, Keyfall's locks and tags may be out of date, so no rule may go by them.
+async fn carry_rules(bucket: &Bucket, target: &Client, rules: Response) -> Result<(), Failure> {
+    let root = rules.root().map_err(Source)?;
+    let mut actions = root.children.iter().flat_map(|rule| &rule.children);
+    if actions.any(|it| it.name.ends_with("Transition")) {
+        Err(Failure::not_carried("Keyfall has no transitions"))
+    } else if !bucket.import.options.is_final {
+        bucket.import.counts.lock().rules_waiting.insert(bucket.name.clone());
+        Ok(())
+    } else if bucket.has_problems() {
+        Err(Failure::not_carried(
+            "rules delete, so they wait until the bucket has no other problem",
+        ))
+    } else {
+        set(target, &bucket.name, "lifecycle", rules.body.into()).await
+    }
+}
+
+async fn refuse_if_set(bucket: &Bucket, kind: &'static str) -> Result<(), Failure> {
+    let found = match get(&bucket.import.source, &bucket.name, kind).await {
+        // Credentials for reading objects seldom reach these.
+        Err(error) if error.status() == Some(403) => None,
+        found => found.map_err(Source)?,
+    };
+    let is_set = match (found, kind) {
+        (None, _) => false,
+        (Some(_), "policy") => true,
+        (Some(grants), "acl") => !grants.texts("URI").map_err(Source)?.is_empty(),
+        (Some(found), _) => !found.root().map_err(Source)?.children.is_empty(),
+    };
+    if is_set { Err(Failure::not_carried("Keyfall has none")) } else { Ok(()) }
+}
+
+/// The same for any two ways in which stores write one setting. Empty if nothing is set.
+fn meaning_of(setting: Option<&Response>) -> Result<Vec<Element>, Error> {
+    let Some(setting) = setting else { return Ok(Vec::new()) };
+    Ok(normalized(setting.root()?.children))
+}
+
+fn normalized(elements: Vec<Element>) -> Vec<Element> {
+    let mut kept = Vec::new();
+    for Element { name, mut text, children } in elements {
+        let children = normalized(children);
+        if name == "Date"
+            && let Ok(date) = text.parse::<jiff::Timestamp>()
+        {
+            text = date.to_string();
+        }
+        match &*name {
+            "Filter" | "And" => kept.extend(children),
+            // A store makes one up for a rule that has none.
+            "ID" => {}
+            _ if text.is_empty() && children.is_empty() || DEFAULTS.contains(&(&name, &text)) => {}
+            _ => kept.push(Element { name, text, children }),
+        }
+    }
+    // The first CORS rule that matches is the one that counts.
+    if kept.iter().any(|it| it.name != "CORSRule") {
+        kept.sort();
+    }
+    kept.dedup();
+    kept
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn meaning(xml: &str) -> Vec<Element> {
+        let body = format!("<Configuration>{xml}</Configuration>").into();
+        meaning_of(Some(&Response { status: 200, headers: Default::default(), body })).unwrap()
+    }
+
+    #[test]
+    fn settings_are_compared_by_what_they_mean() {
+        for (a, b) in [
+            (
+                "<Rule><ID>a</ID><Prefix>x</Prefix></Rule>",
+                "<Rule>\n<Filter><And><Prefix>x</Prefix></And></Filter></Rule>",
+            ),
+            (
+                "<Days>1</Days><Filter><Prefix/></Filter><Status>On</Status>",
+                "<Status>On</Status><Days>1</Days>",
+            ),
+            ("<Date>2040-01-01T00:00:00Z</Date>", "<Date>2040-01-01T00:00:00.000Z</Date>"),
+            ("<MfaDelete>Disabled</MfaDelete>", ""),
+        ] {
+            assert_eq!(meaning(a), meaning(b));
+        }
+        for (a, b) in [
+            ("<Rule><Days>30</Days></Rule>", "<Rule><Days>3650</Days></Rule>"),
+            ("<Prefix> </Prefix>", "<Prefix/>"),
+            ("<MfaDelete>Enabled</MfaDelete>", ""),
+            (
+                "<CORSRule>a</CORSRule><CORSRule>b</CORSRule>",
+                "<CORSRule>b</CORSRule><CORSRule>a</CORSRule>",
+            ),
+        ] {
+            assert_ne!(meaning(a), meaning(b));
+        }
+    }
+}

@@ -1,0 +1,262 @@
+"""`keyfall import` calls no move complete that is not, whatever the source leaves unsaid."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import seaweedfs
+from cluster import Cluster, Tenant, refused, run
+from minio import KEYS, PASSWORD, USER, Minio
+from source_buckets import HELD, Source, retained
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster.running(tmp_path_factory.mktemp("import") / "cluster", tls=False) as running:
+        yield running
+    shutil.rmtree(running.directory)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Minio]:
+    with Minio.running(tmp_path_factory.mktemp("minio")) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def weed() -> Iterator[Minio]:
+    with seaweedfs.running() as running:
+        yield running
+
+
+def put_all(source: Source, keys: list[str]) -> list[dict[str, Any]]:
+    # SeaweedFS changes any other type to this one when a version gets a hold.
+    kind = "application/octet-stream"
+    with ThreadPoolExecutor(8) as pool:
+        return list(
+            pool.map(lambda key: source.put(key, Body=key.encode(), ContentType=kind), keys)
+        )
+
+
+def expire_after(source: Source, days: int) -> Any:
+    rule: Any = {"ID": "a", "Status": "Enabled", "Filter": {"Prefix": "x"}}
+    rule["Expiration"] = {"Days": days}
+    source.s3.put_bucket_lifecycle_configuration(
+        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
+    )
+    return rule
+
+
+@contextmanager
+def altered(store: Minio, answer: Callable[[str], bytes | None]) -> Iterator[Minio]:
+    """A proxy that counts no tags. `answer` may give another body for a path."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            if body := answer(self.path):
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body)
+                return
+            link = http.client.HTTPConnection(store.url.removeprefix("http://"))
+            link.request(self.command, self.path, headers=dict(self.headers))
+            reply = link.getresponse()
+            self.send_response_only(reply.status)
+            for name, value in reply.getheaders():
+                if name.lower() != "x-amz-tagging-count":
+                    self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(reply.read())
+            link.close()
+
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield Minio(f"http://127.0.0.1:{server.server_port}", store.s3)
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("name", ["minio", "weed"])
+def test_awkward_names_arrive_past_the_first_page(
+    name: str, request: pytest.FixtureRequest, tenant: Tenant
+) -> None:
+    store: Minio = request.getfixturevalue(name)
+    source = Source(store, locked=False)
+    put_all(source, [f"图片/{n:04} 02%3A00+01.jpg" for n in range(1010)])
+    assert "+" in source.s3.list_objects_v2(Bucket=source.name)["NextContinuationToken"]
+
+    counts, problems = store.run_import(tenant, source.option, "--verify")
+
+    assert (problems, counts["versions_copied"], counts["versions_verified"]) == ([], 1010, 1010)
+
+
+def test_what_a_listing_of_versions_drops_is_found_and_followed(
+    weed: Minio, tenant: Tenant
+) -> None:
+    source, s3 = Source(weed, locked=True), tenant.client()
+    inside = put_all(source, [f"scans/{n}" for n in range(50)])
+    put_all(source, [f"scans-{n}" for n in range(1000)])
+    source.put("scans/7")
+    source.delete("scans/8")
+
+    counts, problems = weed.run_import(tenant, source.option, "--verify")
+
+    assert (problems, counts["versions_copied"], counts["versions_verified"]) == ([], 1052, 1052)
+    for version in inside:
+        assert s3.get_object(**version)["Body"].read().decode() == version["Key"]
+    source.s3.put_object_legal_hold(**inside[9], LegalHold={"Status": "ON"})
+    assert weed.run_import(tenant, source.option)[1] == []
+    assert s3.get_object_legal_hold(**inside[9])["LegalHold"] == {"Status": "ON"}
+
+
+def test_old_versions_come_from_seaweedfs(weed: Minio, tenant: Tenant) -> None:
+    source, bodies = Source(weed, locked=True), [b"first", b"second"]
+    versions = [source.put("contract", Body=body) for body in bodies]
+    assert weed.run_import(tenant, source.option, "--verify")[1] == []
+    assert [tenant.client().get_object(**it)["Body"].read() for it in versions] == bodies
+
+
+def test_no_deletion_is_advised_of_what_the_source_still_serves(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source = Source(minio, locked=False)
+    source.put("reports/1")
+    minio.run_import(tenant, source.option)
+    source.put("reports")
+
+    [problem] = minio.run_import(tenant, source.option, "--verify")[1]
+
+    assert problem["key"] == "reports/1"
+    assert problem["problem"].startswith("the source serves it")
+
+
+def test_settings_that_have_changed_are_named(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=True)
+    expire_after(source, 30)
+    tags: Any = {"TagSet": [{"Key": "b", "Value": ""}, {"Key": "a", "Value": "1"}]}
+    source.s3.put_bucket_tagging(Bucket=source.name, Tagging=tags)
+    for options in (["--final"], []):
+        assert minio.run_import(tenant, source.option, *options)[1] == []
+    expire_after(source, 3650)
+    source.s3.delete_bucket_tagging(Bucket=source.name)
+    default: Any = {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}
+    source.s3.put_object_lock_configuration(
+        Bucket=source.name,
+        ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": default},
+    )
+
+    _, problems = minio.run_import(tenant, source.option)
+
+    kinds = [it["problem"].split()[1] for it in problems]
+    assert kinds == ["object-lock", "tagging", "lifecycle"]
+    assert minio.run_import(tenant, source.option, f"--without={','.join(kinds)}")[1] == []
+
+
+def test_lifecycle_rules_wait_for_a_final_run_with_no_problem(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    rule, gone = expire_after(source, 9), source.put("a")
+
+    counts, problems = minio.run_import(tenant, source.option, "--verify")
+    with refused("NoSuchLifecycleConfiguration"):
+        s3.get_bucket_lifecycle_configuration(Bucket=source.name)
+    assert (problems, counts["rules_waiting"]) == ([], [source.name])
+
+    source.s3.delete_object(**gone)
+    _, problems = minio.run_import(tenant, source.option, "--final")
+    assert [it["key"] for it in problems] == ["a", None]
+    with refused("NoSuchLifecycleConfiguration"):
+        s3.get_bucket_lifecycle_configuration(Bucket=source.name)
+
+    s3.delete_object(**gone)
+    counts, problems = minio.run_import(tenant, source.option, "--final")
+    assert (problems, counts["rules_waiting"]) == ([], [])
+    assert s3.get_bucket_lifecycle_configuration(Bucket=source.name)["Rules"] == [rule]
+
+
+def test_tags_arrive_and_stay_though_no_header_counts_them(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=False)
+    source.put("whole", Tagging="case=1")
+    source.put_parts("parts", [7], Tagging="case=2")
+    with altered(minio, lambda _: None) as proxy:
+        for options in ([], ["--verify"], []):
+            assert proxy.run_import(tenant, source.option, *options)[1] == []
+            source.assert_same_in(tenant)
+
+
+def test_no_version_is_copied_whose_lock_cannot_be_read(
+    minio: Minio, tenant: Tenant, tmp_path: Path
+) -> None:
+    source = Source(minio, locked=True)
+    for key in ("both", "no-hold", "no-retention"):
+        source.put(key, **HELD, **retained("GOVERNANCE", 9999))
+    rights = {
+        "": ["List*", "GetBucket*", "GetLifecycleConfiguration"],
+        "/*": ["GetObject", "GetObjectVersion", "GetObjectTagging", "GetObjectVersionTagging"],
+        "/both": ["GetObjectRetention", "GetObjectLegalHold"],
+        "/no-hold": ["GetObjectRetention"],
+        "/no-retention": ["GetObjectLegalHold"],
+    }
+    statements = [
+        {
+            "Effect": "Allow",
+            "Action": [f"s3:{action}" for action in actions],
+            "Resource": f"arn:aws:s3:::{source.name}{keys}",
+        }
+        for keys, actions in rights.items()
+    ]
+    policy = tmp_path / "policy.json"
+    policy.write_text(json.dumps({"Version": "2012-10-17", "Statement": statements}))
+    mc = ("mc", f"--config-dir={tmp_path}")
+    run(*mc, "alias", "set", "old", minio.url, USER, PASSWORD)
+    run(*mc, "admin", "user", "add", "old", "reader", PASSWORD)
+    run(*mc, "admin", "policy", "create", "old", "narrow", policy)
+    run(*mc, "admin", "policy", "attach", "old", "narrow", "--user=reader")
+    reader = KEYS | {"AWS_ACCESS_KEY_ID": "reader"}
+
+    _, problems = minio.run_import(tenant, source.option, "--parallel=1", env=reader)
+
+    assert [it["key"] for it in problems] == ["no-hold", "no-retention"]
+    arrived = tenant.client().list_objects_v2(Bucket=source.name)["Contents"]
+    assert [it["Key"] for it in arrived] == ["both"]
+
+
+def test_a_name_with_an_umlaut_and_the_last_date_arrive(minio: Minio, tenant: Tenant) -> None:
+    source, last = Source(minio, locked=True), datetime(9999, 12, 31, tzinfo=UTC)
+    named = source.put("named", ContentDisposition='attachment; filename="Müller.pdf"')
+    kept = source.put("kept", ObjectLockMode="GOVERNANCE", ObjectLockRetainUntilDate=last)
+
+    assert minio.run_import(tenant, source.option, "--verify")[1] == []
+
+    ours, theirs = (it.head_object(**named) for it in (tenant.client(), source.s3))
+    assert ours["ContentDisposition"] == theirs["ContentDisposition"]
+    assert tenant.client().head_object(**kept)["ObjectLockRetainUntilDate"] == last
+
+
+def test_unusual_settings_are_named_and_hold_back_no_object(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=True)
+    source.put("a")
+    settings = {
+        "website": b"<C><RedirectAllRequestsTo><HostName>a</HostName></RedirectAllRequestsTo></C>",
+        "notification": b"<C><EventBridgeConfiguration/></C>",
+        "versioning": b"<VersioningConfiguration><Status>Enabled</Status>"
+        b"<ExcludedPrefixes><Prefix>tmp/</Prefix></ExcludedPrefixes></VersioningConfiguration>",
+    }
+    with altered(minio, lambda path: settings.get(path.split("?")[-1].rstrip("="))) as proxy:
+        _, problems = proxy.run_import(tenant, source.option)
+
+    assert [it["problem"].split()[1] for it in problems] == list(settings)
+    source.assert_same_in(tenant)
