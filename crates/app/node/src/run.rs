@@ -99,7 +99,7 @@ pub(crate) async fn serve(
         net.handle(move |_, AskS3Listener| std::future::ready(answer));
     }
     let member = node.member();
-    let backup = crate::backup::keep_current(config, &node)?;
+    let backup = crate::backup::keep_current(config, &node).await?;
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");

@@ -49,19 +49,29 @@ type Seal = Box<dyn Fn(KeyName, &KeyMaterial) -> SealedFile + Send + Sync>;
 
 impl BackupKey<'_> {
     /// Returns the keys that the backup has, and the means to add more.
-    async fn open(self, files: &KeyFiles, dir: &Path) -> io::Result<(BTreeSet<KeyName>, Seal)> {
+    async fn open(
+        self,
+        files: &KeyFiles,
+        dir: &Path,
+        of_node: Option<&RootKeys>,
+    ) -> io::Result<(BTreeSet<KeyName>, Seal)> {
         let listed = files.list().await?;
         match self {
             Self::File(sealing_key) => {
                 let backup = KeyPlace { dir, sealing_key, kms: None };
                 let file = backup.key_file()?;
                 if listed.is_empty() {
-                    file.create()?;
+                    file.create_for_backup()?;
                 }
                 let roots = match file.load() {
                     Err(e) if e.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
                     loaded => Arc::new(loaded?),
                 };
+                if of_node.is_some_and(|it| it.has(roots.current().fingerprint())) {
+                    let why = "that is the node's root key, which a rotation replaces; keep the \
+                               backup key apart";
+                    return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+                }
                 let keys =
                     backup.check_opened(read(files, roots.clone(), Reading::Synced).await?)?;
                 let seal = move |name, key: &_| SealedFile::under(roots.current(), name, key);
@@ -104,12 +114,13 @@ impl KeyPlace<'_> {
     }
 
     /// Changes nothing, so its node may be running.
-    async fn read(self) -> io::Result<Keys> {
+    async fn read(self) -> io::Result<(Keys, Arc<RootKeys>)> {
         let files = KeyFiles::open(Arc::new(RealDisk::read_only(self.dir)?)).await?;
-        let read = read(&files, Arc::new(self.key_file()?.open().await?), Reading::Cached).await;
+        let roots = Arc::new(self.key_file()?.open().await?);
+        let read = read(&files, roots.clone(), Reading::Cached).await;
         let dir = self.dir.join(FOLDER);
         let explain = |e: io::Error| io::Error::new(e.kind(), format!("{}: {e}", dir.display()));
-        self.check_opened(read.map_err(explain)?)
+        Ok((self.check_opened(read.map_err(explain)?)?, roots))
     }
 
     fn check_opened(self, (keys, has_others): (Keys, bool)) -> io::Result<Keys> {
@@ -136,19 +147,12 @@ pub async fn back_up_keys(
     live: &[KeyName],
     may_have_forgotten: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Vec<KeyName>> {
-    let read = match node {
-        KeySource::Files(place) => place.read().await?,
-        KeySource::Ring(_) => Keys::new(),
+    let (read, roots) = match node {
+        KeySource::Files(place) => place.read().await.map(|(keys, roots)| (keys, Some(roots)))?,
+        KeySource::Ring(_) => (Keys::new(), None),
     };
-    if let (KeySource::Files(place), BackupKey::File(path)) = (node, backup_key)
-        && RootKeyFile::at(path)?.path() == place.key_file()?.path()
-    {
-        let why =
-            "that is the node's root key, which a rotation replaces; keep the backup key apart";
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
-    }
     let files = KeyFiles::open(Arc::new(RealDisk::new(dir)?)).await?;
-    let (ours, seal) = backup_key.open(&files, dir).await?;
+    let (ours, seal) = backup_key.open(&files, dir, roots.as_deref()).await?;
     let sealed = async |name| match node {
         KeySource::Files(_) => Some(seal(name, read.get(&name)?)),
         KeySource::Ring(ring) => Some(seal(name, &ring.load(name).await?.material)),
@@ -205,7 +209,7 @@ pub async fn restore_keys(
     committed: Vec<KeyName>,
     is_destroyed: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Restored> {
-    let theirs = backup.read().await?;
+    let (theirs, _) = backup.read().await?;
     let root_key = node.key_file()?;
     root_key.create()?;
     let roots = Arc::new(root_key.open().await?.match_kms().await?);

@@ -193,15 +193,22 @@ fn write(disk: &dyn Disk, name: FileName, bytes: &[u8]) -> io::Result<()> {
     file.sync()
 }
 
+pub(crate) fn write_zeroes(file: &dyn File) -> io::Result<()> {
+    overwrite(file, &vec![0; file.size()? as usize])?;
+    file.sync()
+}
+
 /// Overwrites before it unlinks, so that the key does not linger in free blocks.
+pub(crate) fn erase_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    write_zeroes(&*disk.open(name, Access::Cached)?)?;
+    disk.remove(name)
+}
+
 fn erase(disk: &dyn Disk, name: FileName) -> io::Result<()> {
-    let file = match disk.open(&name.to_string(), Access::Cached) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        opened => opened?,
-    };
-    overwrite(&*file, &vec![0; file.size()? as usize])?;
-    file.sync()?;
-    disk.remove(&name.to_string())
+    match erase_file(disk, &name.to_string()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        erased => erased,
+    }
 }
 
 /// The files on which a change failed. The others are changed durably.

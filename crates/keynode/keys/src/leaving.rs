@@ -169,7 +169,7 @@ impl<'a> Voters<'a> {
             leftovers =
                 Some(Leftovers { roots, spare: list_spare_keys(self.net, &self.ids).await });
         }
-        let root_key = erase_root_key(root_key).await;
+        let root_key = erase_root_key(root_key.map(|it| it.used_by(self.net.me()))).await;
         if leftovers.is_none() {
             self.ask(true).await;
         }

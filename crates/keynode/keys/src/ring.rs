@@ -121,6 +121,9 @@ impl KeyRing {
     /// The ring keeps its files in the data directory's folder `keys`.
     pub async fn open(net: Net, volumes: Volumes, root_key: RootKeyFile) -> io::Result<Self> {
         let files = KeyFiles::of_node(volumes.clone()).await?;
+        let root_key = root_key.used_by(net.me());
+        // Opening the key syncs its folder, and so the marker.
+        root_key.leave_marker().await;
         let roots = root_key.open().await?;
         let (roster, root_at_upgrade) = adopt_volume(&volumes, &files, &roots).await?;
         let (roots, roster) = (Arc::new(roots.match_kms().await?), Arc::new(roster));
@@ -157,6 +160,10 @@ impl KeyRing {
         ring.spawn(ring.clone().keep_tending(roster));
         ring.spawn(ring.clone().keep_files_sound(alone));
         Ok(ring)
+    }
+
+    pub async fn has_root_key(&self, key: keyfall_types::Fingerprint) -> bool {
+        self.0.roots.read().await.has(key)
     }
 
     /// Keeps the files in step with `views`. Of several sources, the newest revision counts.

@@ -2,23 +2,28 @@
 //! rotation is unfinished. Whatever is not `async` here blocks.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use keyfall_crypto::{PublicKey, RootKey, fingerprint, random_material};
-use keyfall_disk::{Access, Disk, Queue, RealDisk};
+use keyfall_disk::{Access, Disk, File, Queue, RealDisk};
 use keyfall_proto::keys::KeyMaterial;
-use keyfall_types::Fingerprint;
+use keyfall_types::{Fingerprint, NodeId};
 use zeroize::Zeroizing;
 
+use crate::files::{erase_file, write_zeroes};
 use crate::kms::Kms;
 
 const PLAIN_PREFIX: &str = "keyfall-root-key-1 ";
+/// A rotation erases a root key, so a backup key must not look like one.
+const BACKUP_PREFIX: &str = "keyfall-backup-key-1 ";
 const WRAPPED_PREFIX: &str = "keyfall-wrapped-root-key-1 ";
 
 #[derive(Clone)]
 enum Line {
     Plain(KeyMaterial),
+    Backup(KeyMaterial),
     Wrapped(Fingerprint, Vec<u8>),
 }
 
@@ -28,16 +33,23 @@ impl Line {
             let (fingerprint, wrapped) = rest.split_once(' ')?;
             return Some(Self::Wrapped(fingerprint.parse().ok()?, hex::decode(wrapped).ok()?));
         }
-        let mut material = KeyMaterial::default();
-        hex::decode_to_slice(text.strip_prefix(PLAIN_PREFIX)?, &mut *material.0).ok()?;
-        Some(Self::Plain(material))
+        let key_after = |prefix| {
+            let mut material = KeyMaterial::default();
+            hex::decode_to_slice(text.strip_prefix(prefix)?, &mut *material.0).ok()?;
+            Some(material)
+        };
+        key_after(PLAIN_PREFIX)
+            .map(Self::Plain)
+            .or_else(|| key_after(BACKUP_PREFIX).map(Self::Backup))
     }
 
     fn text(&self) -> Zeroizing<String> {
+        let plain = |prefix: &str, key: &KeyMaterial| {
+            [prefix, &Zeroizing::new(hex::encode(&key.0[..])), "\n"].concat()
+        };
         Zeroizing::new(match self {
-            Self::Plain(key) => {
-                [PLAIN_PREFIX, &Zeroizing::new(hex::encode(&key.0[..])), "\n"].concat()
-            }
+            Self::Plain(key) => plain(PLAIN_PREFIX, key),
+            Self::Backup(key) => plain(BACKUP_PREFIX, key),
             Self::Wrapped(key, bytes) => format!("{WRAPPED_PREFIX}{key} {}\n", hex::encode(bytes)),
         })
     }
@@ -55,6 +67,21 @@ pub fn create_root_key(path: &Path) -> io::Result<()> {
     RootKeyFile::at(path)?.create()
 }
 
+/// Makes the backup key first, unless the file exists.
+pub fn public_backup_key(path: &Path) -> io::Result<PublicKey> {
+    let file = RootKeyFile::at(path)?;
+    file.create_for_backup()?;
+    match &file.load()?.entries[0].line {
+        Line::Backup(key) => Ok(PublicKey::of(key)),
+        _ => Err(io::Error::other(format!(
+            "{} is marked as a node's root key, which a rotation erases; name a new file. If it is a \
+             backup key that an earlier release made, change its first word to `{}`",
+            path.display(),
+            BACKUP_PREFIX.trim()
+        ))),
+    }
+}
+
 /// Where root keys are kept.
 #[derive(Clone)]
 pub struct RootKeyFile {
@@ -65,11 +92,20 @@ pub struct RootKeyFile {
     /// As it was given, since its links may come to point elsewhere.
     given: Option<PathBuf>,
     kms: Option<Kms>,
+    /// The node that runs on it. `None` for a command.
+    user: Option<NodeId>,
 }
 
 impl RootKeyFile {
     pub fn on(disk: Arc<dyn Disk>, name: &str) -> Self {
-        Self { reader: disk.clone(), writer: disk, name: name.into(), given: None, kms: None }
+        Self {
+            reader: disk.clone(),
+            writer: disk,
+            name: name.into(),
+            given: None,
+            kms: None,
+            user: None,
+        }
     }
 
     /// Follows links, so that a new key replaces the old one on its own volume.
@@ -84,6 +120,7 @@ impl RootKeyFile {
                 name: name.to_string_lossy().into(),
                 given: Some(std::path::absolute(path)?),
                 kms: None,
+                user: None,
             })
         };
         open().map_err(|error| explain(path, "find", error))
@@ -106,17 +143,62 @@ impl RootKeyFile {
         Self { kms, ..self }
     }
 
+    pub(crate) fn used_by(self, node: NodeId) -> Self {
+        Self { user: Some(node), ..self }
+    }
+
+    /// Each node that uses the file leaves an empty one beside it, which has this and then its id as a name.
+    fn marker_prefix(&self) -> String {
+        format!("{}.used-by-", self.name)
+    }
+
+    fn own_marker(&self) -> Option<String> {
+        self.user.map(|node| format!("{}{node}", self.marker_prefix()))
+    }
+
+    /// In a folder that cannot be written, no node can replace or erase the key either.
+    pub(crate) async fn leave_marker(&self) {
+        let (writer, marker) = (self.writer.clone(), self.own_marker());
+        self.run(move || _ = marker.map(|name| writer.create(&name, Access::Cached))).await;
+    }
+
+    /// The key may be all that opens another node's files.
+    fn refuse_if_shared(&self) -> io::Result<()> {
+        let (prefix, own) = (self.marker_prefix(), self.own_marker());
+        let mut users = self.reader.list()?;
+        users.retain(|name| name.starts_with(&prefix) && Some(name) != own.as_ref());
+        // A command does not know which marker is its node's.
+        let sign = if users.len() > usize::from(own.is_none()) {
+            format!("remove {} if that node is gone", users.join(" or "))
+        } else if self.given.is_some() && self.path().metadata().is_ok_and(|it| it.nlink() > 1) {
+            "remove its other hard links".into()
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::other(format!(
+            "another node may use it too; give each node a copy of its own, or {sign}"
+        )))
+    }
+
     /// The file that a start would find now.
     fn present(&self) -> io::Result<Self> {
         let file = self.given.as_deref().map_or_else(|| Ok(self.clone()), Self::at)?;
-        Ok(file.with_kms(self.kms.clone()))
+        Ok(Self { kms: self.kms.clone(), user: self.user, ..file })
     }
 
     /// Makes a plain key, unless the file exists. A node with a KMS replaces it before any use.
     pub fn create(&self) -> io::Result<()> {
+        self.create_as(Line::Plain)
+    }
+
+    pub(crate) fn create_for_backup(&self) -> io::Result<()> {
+        self.create_as(Line::Backup)
+    }
+
+    fn create_as(&self, line: fn(KeyMaterial) -> Line) -> io::Result<()> {
         match self.read_text()? {
             Some(_) => Ok(()),
-            None => self.save([&Line::Plain(random_material())]),
+            None => self.save([&line(random_material())]),
         }
     }
 
@@ -142,7 +224,7 @@ impl RootKeyFile {
     }
 
     fn plain_entry(&self, line: Line) -> io::Result<Entry> {
-        let Line::Plain(material) = &line else {
+        let (Line::Plain(material) | Line::Backup(material)) = &line else {
             let why = "a KMS has wrapped it, so the node's config needs its [kms] table";
             return Err(self.explain("use", io::Error::other(why)));
         };
@@ -207,22 +289,30 @@ impl RootKeyFile {
         self.reader.run(Queue::Writes, job)
     }
 
-    /// Overwrites before it unlinks, so that the key does not linger in free blocks.
     pub(crate) fn erase(&self) -> io::Result<()> {
-        let Self { writer, name, .. } = &self.present()?;
-        let erase = |name: &str| {
-            let file = writer.open(name, Access::Cached)?;
-            file.write_at(&vec![0; file.size()? as usize], 0)?;
-            file.sync()?;
-            writer.remove(name)?;
-            writer.sync_dir()
+        let file = self.present()?;
+        let erase = || {
+            file.own_marker().map_or(Ok(()), |name| file.writer.remove(&name))?;
+            file.refuse_if_shared()?;
+            file.erase_draft()?;
+            // This fails for a file that is mounted by itself, whose other users no marker shows.
+            file.writer.rename(&file.name, &file.draft())?;
+            file.erase_draft()?;
+            file.writer.sync_dir()
         };
-        // A rotation that was cut short leaves a draft, which has the present key too.
-        let erased = match erase(&format!("{name}.draft")) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => erase(name),
-        };
-        erased.map_err(|error| self.explain("erase", error))
+        erase().map_err(|error| self.explain("erase", error))
+    }
+
+    fn draft(&self) -> String {
+        format!("{}.draft", self.name)
+    }
+
+    /// A rotation that was cut short leaves a draft, which has the present key too.
+    fn erase_draft(&self) -> io::Result<()> {
+        match erase_file(&*self.writer, &self.draft()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            erased => erased,
+        }
     }
 
     fn read_text(&self) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
@@ -234,8 +324,23 @@ impl RootKeyFile {
         let lines = Vec::from_iter(lines.into_iter().map(Line::text));
         // Sized once, so that growing leaves no copy behind.
         let text = Zeroizing::new(Vec::from_iter(lines.iter().map(|it| it.as_str())).concat());
-        let saved = self.writer.replace_file(&self.name, text.as_bytes());
-        saved.map_err(|error| self.explain("write", error))
+        let save = || {
+            self.erase_draft()?;
+            let old = self.open_to_overwrite()?;
+            self.writer.replace_file(&self.name, text.as_bytes())?;
+            // Otherwise the old file's blocks would be freed with its keys in them.
+            old.map_or(Ok(()), |old| write_zeroes(&*old))
+        };
+        save().map_err(|error| self.explain("write", error))
+    }
+
+    /// `None` if there is no such file, or if only its directory may be written.
+    fn open_to_overwrite(&self) -> io::Result<Option<Arc<dyn File>>> {
+        use io::ErrorKind::{NotFound, PermissionDenied};
+        match self.writer.open(&self.name, Access::Cached) {
+            Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => Ok(None),
+            opened => opened.map(Some),
+        }
     }
 
     fn explain(&self, verb: &str, error: io::Error) -> io::Error {
@@ -258,8 +363,8 @@ impl RootKeys {
         Self { file, keys: entries.iter().map(|it| RootKey::new(&it.material)).collect(), entries }
     }
 
-    pub fn public_key(&self) -> PublicKey {
-        PublicKey::of(&self.entries[0].material)
+    pub(crate) fn has(&self, key: Fingerprint) -> bool {
+        self.keys.iter().any(|it| it.fingerprint() == key)
     }
 
     pub(crate) fn materials(&self) -> impl Iterator<Item = &KeyMaterial> {
@@ -267,8 +372,12 @@ impl RootKeys {
     }
 
     /// Begins a rotation if the node has adopted a KMS or left it. To wrap the present key would not
-    /// do, since that has been on a disk.
+    /// do, since that has been on a disk. A backup key is refused.
     pub(crate) async fn match_kms(self) -> io::Result<Self> {
+        if self.entries.iter().any(|it| matches!(it.line, Line::Backup(_))) {
+            let why = "it has a backup key, which a rotation would erase";
+            return Err(self.file.explain("use", io::Error::other(why)));
+        }
         let wraps = self.file.kms_for_new_keys().is_some();
         if wraps == matches!(self.entries[0].line, Line::Wrapped(..)) {
             return Ok(self);
@@ -314,6 +423,7 @@ impl RootKeys {
 
     fn replaced_by(&self, entries: Vec<Entry>) -> io::Result<Self> {
         let file = self.file.present()?;
+        file.refuse_if_shared().map_err(|error| file.explain("replace", error))?;
         file.save(entries.iter().map(|entry| &entry.line))?;
         Ok(Self::new(file, entries))
     }
@@ -356,6 +466,43 @@ mod tests {
         draft.write_at(&file.read_text().unwrap().unwrap(), 0).unwrap();
         file.erase().unwrap();
         assert_eq!(Vec::from_iter(volume.synced_image().files().into_keys()), [""; 0]);
+    }
+
+    #[tokio::test]
+    async fn a_rotation_overwrites_each_file_that_it_replaces() {
+        let volume = tempfile::tempdir().unwrap();
+        let [key, draft] = ["root.key", "root.key.draft"].map(|name| volume.path().join(name));
+        create_root_key(&key).unwrap();
+        fs::copy(&key, &draft).unwrap();
+        let mut replaced = vec![fs::File::open(&key).unwrap(), fs::File::open(draft).unwrap()];
+        let keys = RootKeys::load(&key).unwrap();
+        let both = keys.with_new_key(keys.file.draw_key().await.unwrap()).unwrap();
+        replaced.push(fs::File::open(&key).unwrap());
+        both.without_old_keys().unwrap();
+        for file in replaced {
+            assert_eq!(io::read_to_string(file).unwrap().trim_matches('\0'), "");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_file_that_another_node_may_use_is_neither_replaced_nor_erased() {
+        let volume = tempfile::tempdir().unwrap();
+        let [path, link] = ["root.key", "link"].map(|name| volume.path().join(name));
+        create_root_key(&path).unwrap();
+        let [first, second] = [1, 2].map(|id| RootKeyFile::at(&path).unwrap().used_by(NodeId(id)));
+        let text = fs::read(&path).unwrap();
+        let is_left_alone = async |file: &RootKeyFile| {
+            let rotated = file.load().unwrap().with_new_key(file.draw_key().await.unwrap());
+            rotated.is_err() && file.erase().is_err() && fs::read(&path).unwrap() == text
+        };
+        first.leave_marker().await;
+        second.leave_marker().await;
+        assert!(is_left_alone(&first).await);
+        fs::hard_link(&path, &link).unwrap();
+        assert!(is_left_alone(&second).await);
+        fs::remove_file(link).unwrap();
+        second.erase().unwrap();
+        assert_eq!(fs::read_dir(volume.path()).unwrap().count(), 0);
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use keyfall_audit::copy_chains;
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{
-    BackupKey, KeyName, KeyPlace, KeySource, RootKeys, create_root_key, live_keys, restore_keys,
+    BackupKey, KeyName, KeyPlace, KeySource, live_keys, public_backup_key, restore_keys,
 };
 use keyfall_member::{check_volumes, claim_file, read_disk_mark};
 use keyfall_node::backup::{
@@ -148,8 +148,7 @@ async fn noting_new_key(key: &Path, command: impl Future<Output = Result<()>>) -
 }
 
 fn print_public_key(backup_key: &Path, session: &Session) -> Result<()> {
-    create_root_key(backup_key)?;
-    let key = RootKeys::load(backup_key)?.public_key();
+    let key = public_backup_key(backup_key)?;
     session.out.report(&json!({ "public_key": key }), || key.to_string())
 }
 

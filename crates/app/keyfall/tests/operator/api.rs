@@ -261,7 +261,8 @@ async fn answers_match_the_description() {
     check("POST", "/v1/backups", json!({ "place": "key-1:/b" }), 422);
     check("POST", "/v1/audit/close", Value::Null, 200);
     let heads = json!([{ "chain": "gone", "entries": 1, "hash": "00" }]);
-    check("POST", "/v1/audit/archived", json!({ "place": "key-1:/a", "heads": heads }), 200);
+    check("POST", "/v1/audit/archived", json!({ "place": "key-1:/a", "heads": heads }), 400);
+    check("POST", "/v1/audit/archived", json!({ "place": "key-1:/a", "heads": [] }), 200);
     check("GET", "/v1/keys/{fingerprint}", Value::Null, 400);
     let is_plain_get =
         |(method, route): &(String, &String)| method == "GET" && !route.contains("{fing");

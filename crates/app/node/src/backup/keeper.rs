@@ -30,7 +30,7 @@ const BACKUP_DISK: u8 = 1;
 const MAX_CAUSE_CHARS: usize = 1000;
 
 /// `None` unless the node is a voter with a `[backup]` table.
-pub(crate) fn keep_current(
+pub(crate) async fn keep_current(
     config: &NodeConfig,
     node: &Node,
 ) -> Result<Option<AbortOnDropHandle<()>>> {
@@ -38,6 +38,11 @@ pub(crate) fn keep_current(
     else {
         return Ok(None);
     };
+    ensure!(
+        !parts.ring.has_root_key(backup.public_key.fingerprint).await,
+        "`backup.public_key` belongs to this node's root key, which a rotation erases; make a backup \
+         key with `keyfall backup public-key`, and give a new `backup.dir`"
+    );
     // Voters may share a volume whose locks do not reach from one host to another.
     let dir = backup.dir.join(&config.name);
     let keeper = Keeper {

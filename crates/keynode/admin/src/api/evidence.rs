@@ -28,7 +28,7 @@ use crate::printable;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
-const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
+pub(super) const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
 const MAX_NEWEST_ENTRIES: u32 = 500;
 const MAX_PAGE_ENTRIES: u32 = 5000;
 

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
-use keyfall_proto::audit::{ChainHead, CloseChain, OperatorAction, RecordActions};
+use keyfall_proto::audit::{ChainHead, CloseChain, OperatorAction, RecordActions, VerifyAudit};
 use keyfall_proto::keys::{KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
 use keyfall_proto::store::VersionsInUse;
@@ -19,6 +19,7 @@ use super::bodies::{
 };
 use super::caller::Caller;
 use super::error::Answer;
+use super::evidence::VERIFY_TIMEOUT;
 
 const ROTATE_TIMEOUT: Duration = Duration::from_mins(10);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -152,8 +153,26 @@ pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
 
 pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit>) -> Answer<Done> {
     let bodies::ArchiveAudit { place, heads } = body;
+    check_heads(&caller, &heads).await?;
     let Json(()) = caller.control(ArchiveAudit { order: caller.order(), place, heads }).await?;
     Ok(Json(Done {}))
+}
+
+/// The key nodes erase a chain up to its archived head, and then check it against no certificate. So
+/// their copies must bear each head out first.
+async fn check_heads(caller: &Caller, heads: &[ChainHead]) -> Result<(), ApiError> {
+    let verify = VerifyAudit { heads: heads.to_vec(), repair: false };
+    let report = caller.keys(verify, VERIFY_TIMEOUT).await?;
+    let is_named = |chain: &str| heads.iter().any(|head| head.chain == chain);
+    if let Some(problem) = report.problems.iter().find(|it| is_named(&it.chain)) {
+        let why = format!("a head does not match its chain, so nothing was archived: {problem}");
+        Err(ApiError::new(ErrorCode::Invalid, why))
+    } else if report.checked.is_empty() {
+        let why = "no voter could compare the heads with its chains, so nothing was archived";
+        Err(ApiError::new(ErrorCode::Unavailable, why))
+    } else {
+        Ok(())
+    }
 }
 
 /// Through control, so that a full audit disk does not stand in the way.
