@@ -5,6 +5,7 @@
 
 mod applicant;
 mod boot;
+mod common_clock;
 mod confirm;
 mod control_state;
 mod disks;

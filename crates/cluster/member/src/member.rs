@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub acknowledge_now: Notify,
     pub load: Mutex<NodeLoad>,
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
+    /// The time on which most storage nodes last agreed, and when that arrived.
+    pub common_time: Mutex<Option<(Timestamp, Instant)>>,
     pub steady_clock: Mutex<SteadyClock>,
     pub known_downtime: Mutex<Duration>,
     pub boot_time: Mutex<Option<BootTime>>,
@@ -109,6 +111,7 @@ impl Shared {
             acknowledge_now: Notify::new(),
             load: Mutex::default(),
             control_clock: Mutex::default(),
+            common_time: Mutex::default(),
             steady_clock: Mutex::default(),
             known_downtime: Mutex::default(),
             boot_time: Mutex::default(),

@@ -153,6 +153,9 @@ impl Shared {
                 *self.needs_no_curbs.lock() = needs_no_curbs;
                 self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
+                if let Some(time) = common_time {
+                    *self.common_time.lock() = Some((time, Instant::now()));
+                }
                 let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
                 let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
                 let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));

@@ -1,7 +1,8 @@
 //! The record of every S3 request, and the calls that read it.
 //!
 //! Each start of a gateway writes one stream, cut into segments that follow each other with no time in
-//! between. So whatever is lost leaves a stretch of time that no segment covers.
+//! between. So whatever is lost leaves a stretch of time that no segment covers. A clock that goes back
+//! begins a new segment, so only their numbers give the segments' order.
 
 use std::net::IpAddr;
 
@@ -17,7 +18,7 @@ pub const NO_TENANT: TenantId = TenantId(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessRecord {
-    /// When the answer began, by the gateway's clock.
+    /// When the answer began, by the clock that most storage nodes share.
     pub time: Timestamp,
     pub request_id: String,
     /// As the request names it, whether or not its signature holds.
@@ -107,9 +108,9 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// Its place in a listing.
-    pub fn rank(&self) -> (Timestamp, LogSegmentId) {
-        (self.from, self.id)
+    /// Its place in a listing, which has each gateway's segments `in_sequence`, or else all by date.
+    pub fn rank(&self, in_sequence: bool) -> (Timestamp, LogSegmentId) {
+        (if in_sequence { Timestamp(0) } else { self.from }, self.id)
     }
 }
 
@@ -157,12 +158,14 @@ impl AccessFilter {
 pub struct FlushAccessLog;
 
 /// The first of a node's copies after a rank. Beside those in the window, it lists each that begins or
-/// ends a stream, since those show that a gateway was not serving.
+/// ends a stream, since those show that a gateway was not serving, and each at which a clock went back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListLogSegments {
     pub after: Option<(Timestamp, LogSegmentId)>,
     pub window: Window,
     pub limit: u32,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub in_sequence: bool,
 }
 
 /// Replies with what the copy covers, and its records that pass the filter.

@@ -108,14 +108,17 @@ impl Holder {
         offered.iter().filter(is_wanted).map(|extent| extent.id).collect()
     }
 
-    fn list(&self, &ListLogSegments { after, window, limit }: &ListLogSegments) -> Vec<Extent> {
+    fn list(&self, asked: &ListLogSegments) -> Vec<Extent> {
+        let &ListLogSegments { after, window, limit, in_sequence } = asked;
+        let mut reached = Timestamp(0);
         let is_listed = |it: &Extent| {
-            Some(it.rank()) > after
-                && (window.overlaps(it.from, it.to) || it.is_last || it.id.number == 0)
+            let goes_back = it.from < std::mem::replace(&mut reached, it.to);
+            Some(it.rank(in_sequence)) > after
+                && (window.overlaps(it.from, it.to) || it.is_last || it.id.number == 0 || goes_back)
         };
         let mut extents =
             Vec::from_iter(self.entries().iter().map(|it| it.extent).filter(is_listed));
-        extents.sort_by_key(Extent::rank);
+        extents.sort_by_key(|it| it.rank(in_sequence));
         extents.truncate(limit as usize);
         extents
     }

@@ -25,6 +25,8 @@ const FLUSH_EVERY: Duration = Duration::from_secs(2);
 /// An idle gateway says so this often, so that the gap after its crash is no longer.
 pub const HEARTBEAT: Duration = Duration::from_mins(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The clock may go back this far before a new segment begins. Until then, dates wait for it.
+const CLOCK_JITTER: Duration = Duration::from_secs(2);
 const SEGMENT_BYTES: usize = 4 << 20;
 const SEGMENT_AGE: Duration = Duration::from_hours(1);
 /// With a full segment, this still fits in one call.
@@ -51,6 +53,17 @@ struct Pending {
     times: Option<(Timestamp, Timestamp)>,
     /// Every record since then was dropped.
     overflowed_at: Option<Timestamp>,
+    /// The last date that a record or a batch got.
+    last_date: Timestamp,
+}
+
+impl Pending {
+    fn date(&mut self, now: Timestamp) -> Timestamp {
+        if now > self.last_date || self.last_date.since(now) > CLOCK_JITTER {
+            self.last_date = now;
+        }
+        self.last_date
+    }
 }
 
 /// The newest segment. It stays in memory, so that any node can become its holder.
@@ -128,7 +141,7 @@ impl Recorder {
     pub fn record(&self, tenant: TenantId, mut record: AccessRecord) {
         let pending = &mut *self.pending.lock();
         // Under the lock, so that no batch claims a time whose records it lacks.
-        record.time = Timestamp::now();
+        record.time = pending.date(self.member.common_clock());
         self.running.fetch_sub(1, SeqCst);
         if pending.bytes >= MAX_PENDING_BYTES {
             pending.overflowed_at.get_or_insert(record.time);
@@ -148,6 +161,7 @@ impl Recorder {
     }
 
     pub(crate) async fn keep_flushing(self: Arc<Self>) {
+        _ = timeout(FLUSH_EVERY, self.member.wait_for_lease()).await;
         loop {
             self.flush(false).await;
             _ = timeout(FLUSH_EVERY, self.is_much_pending.notified()).await;
@@ -157,9 +171,12 @@ impl Recorder {
     /// Returns how far the stream goes, whether or not any node has stored that.
     pub(crate) async fn flush(&self, ends_stream: bool) -> Option<Extent> {
         let mut stream = self.stream.lock().await;
+        let has_lease = self.member.has_lease();
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
-            (std::mem::take(&mut *pending), Timestamp::now(), self.running.load(SeqCst) == 0)
+            let now = pending.date(self.member.common_clock());
+            let next = Pending { last_date: now, ..Pending::default() };
+            (std::mem::replace(&mut *pending, next), now, self.running.load(SeqCst) == 0)
         };
         let segment = stream.as_mut()?;
         if self.member.view().format < FormatVersion::V5 {
@@ -167,8 +184,18 @@ impl Recorder {
             *segment = Segment::new(LogSegmentId { number: 1, ..segment.extent.id }, now);
             return None;
         }
-        // A reader looks for a record only in the segments that cover its time.
-        if let Some((earliest, _)) = pending.times.filter(|it| it.0 < segment.extent.from) {
+        if (segment.extent.id.number, segment.extent.batches) == (0, 0) {
+            // Only the first lease tells whether this node's own clock is right.
+            if !has_lease && pending.records == 0 && !ends_stream {
+                return None;
+            }
+            segment.extent.from = now.minus(segment.began.elapsed());
+        }
+        // A reader looks for a record only in the segments that cover its time. And a segment that
+        // reaches into the future would hide the gap of a crash.
+        let earliest = pending.times.map_or(now, |(earliest, _)| earliest.min(now));
+        let is_uncovered = pending.records > 0 && earliest < segment.extent.from;
+        if is_uncovered || segment.extent.to.since(earliest) > CLOCK_JITTER {
             self.begin_next(segment, earliest);
         }
         let is_due = segment.extent.batches == 0 || segment.extended.elapsed() >= HEARTBEAT;
@@ -201,8 +228,10 @@ impl Recorder {
             self.lost_records.inc_by(segment.unstored_records);
         }
         let Extent { id, batches, .. } = segment.extent;
-        *segment =
-            Segment::new(LogSegmentId { number: id.number + u32::from(batches > 0), ..id }, from);
+        // Where dates repeat, only a missing number shows that records were lost.
+        let hides_loss = segment.unstored_records > 0 && from < segment.extent.to;
+        let number = id.number + u32::from(batches > 0) + u32::from(hides_loss);
+        *segment = Segment::new(LogSegmentId { number, ..id }, from);
     }
 
     /// Returns how many nodes have all of the segment.

@@ -82,7 +82,7 @@ impl Rig {
     }
 
     async fn extents(&self, node: NodeId) -> Vec<Extent> {
-        let list = ListLogSegments { after: None, window: ALWAYS, limit: 1000 };
+        let list = ListLogSegments { after: None, window: ALWAYS, limit: 1000, in_sequence: true };
         let extents = self.reader.call(node, list, LONG).await.unwrap_or_default();
         extents.into_iter().filter(|extent| extent.id.gateway == GATEWAY).collect()
     }

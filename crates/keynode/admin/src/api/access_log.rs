@@ -103,10 +103,10 @@ async fn page<T: Send + 'static>(
     /// Each may hold some tens of MB.
     static PAGES: Semaphore = Semaphore::const_new(4);
     let Search { since, until, access_key, bucket, prefix, cursor } = search;
-    let asked =
+    let window =
         Window { since: since.unwrap_or_default(), until: until.unwrap_or(Timestamp(u64::MAX)) };
     let invalid = |why| ApiError::new(ErrorCode::Invalid, why);
-    if asked.since > asked.until {
+    if window.since > window.until {
         return Err(invalid("`since` is after `until`"));
     }
     caller.refuse_before(FormatVersion::V5)?;
@@ -119,7 +119,6 @@ async fn page<T: Send + 'static>(
             Cursor::decode(&cursor).ok_or_else(|| invalid("that is no cursor; start again"))?
         }
     };
-    let window = cursor.bound(asked);
     let filter = AccessFilter { tenant, former_keys, window, access_key, bucket, prefix };
     let segments = next_segments(net, &view, &cursor, window).await;
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
@@ -128,10 +127,11 @@ async fn page<T: Send + 'static>(
         // Segments that do not fit would be read again for the next page.
         let at_once = ((enough - items.len()) / fullest).clamp(1, SEGMENTS_AT_ONCE);
         let reads = segments[taken..].iter().take(at_once);
+        let reads = reads.map(|it| if cursor.is_past_goal(it[0].0.id) { &[][..] } else { it });
         let found = join_all(Vec::from_iter(reads.map(|it| decode(net, it, &filter, pick)))).await;
         fullest = found.iter().flatten().map(|(_, items)| items.len()).fold(1, usize::max);
         for segment in found {
-            cursor.after = Some(segments[taken][0].0.rank());
+            cursor.after = Some(segments[taken][0].0.rank(cursor.in_sequence));
             taken += 1;
             if let Some((extent, more)) = segment {
                 items.extend(more);
@@ -144,7 +144,7 @@ async fn page<T: Send + 'static>(
     }
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
-    gaps.retain(|&Gap(_, from, to)| asked.overlaps(from, to));
+    gaps.retain(|&Gap(_, from, to)| window.overlaps(from, to));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
     let gaps =
         gaps.into_iter().map(|Gap(id, from, to)| LogGap { node: name(id), from, to }).collect();
@@ -159,7 +159,7 @@ async fn begin(net: &Net, view: &ClusterView, gateways: Vec<GatewayLife>) -> Cur
             if is_up { net.call(life.id, FlushAccessLog, ASK_TIMEOUT).await.ok() } else { None };
         (life, flushed.flatten())
     };
-    let mut cursor = Cursor::default();
+    let mut cursor = Cursor::new(view.format >= FormatVersion::V6);
     for (life, flushed) in join_all(Vec::from_iter(gateways.into_iter().map(flush))).await {
         cursor.add(life, flushed, Timestamp::now());
     }
@@ -173,14 +173,15 @@ async fn next_segments(
     cursor: &Cursor,
     window: Window,
 ) -> Vec<Vec<(Extent, NodeId)>> {
-    let list = ListLogSegments { after: cursor.after, window, limit: SEGMENTS_PER_PAGE as u32 };
+    let &Cursor { after, in_sequence, .. } = cursor;
+    let list = ListLogSegments { after, window, limit: SEGMENTS_PER_PAGE as u32, in_sequence };
     let up = view.gateways().filter(|(id, it)| it.up && !view.is_evicted(**id));
     let nodes = Vec::from_iter(up.map(|(id, _)| *id));
     let calls = Vec::from_iter(nodes.iter().map(|id| net.call(*id, list.clone(), ASK_TIMEOUT)));
     let mut segments = BTreeMap::<_, Vec<_>>::new();
     for (node, listed) in nodes.iter().zip(join_all(calls).await) {
         for extent in listed.unwrap_or_default() {
-            let copies = segments.entry(extent.rank()).or_default();
+            let copies = segments.entry(extent.rank(in_sequence)).or_default();
             copies.push((extent, *node));
             copies.sort_by_key(|(extent, _)| Reverse(extent.batches));
         }

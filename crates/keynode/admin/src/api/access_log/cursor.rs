@@ -4,29 +4,38 @@
 //! reading can add a gap, but never hide one.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use keyfall_proto::access_log::{Extent, GatewayLife, LogSegmentId, Window};
+use keyfall_proto::access_log::{Extent, GatewayLife, LogSegmentId};
 use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+/// A gateway's lost records are no further from its last stored batch, since an idle one stores
+/// a batch each minute. It bounds a gap whose other end is by a clock that went back.
+const UNSTORED_AT_MOST: Duration = Duration::from_secs(70);
+/// No base64 begins with it, so releases whose cursors differ refuse each other's.
+const PREFIX: &str = "6.";
+
+#[derive(Serialize, Deserialize)]
 pub struct Cursor {
     pub after: Option<(Timestamp, LogSegmentId)>,
+    /// Holders list by date until format 6. A clock that went back then adds needless gaps.
+    pub in_sequence: bool,
     streams: BTreeMap<NodeId, Progress>,
 }
 
 /// Through one gateway's streams.
 #[derive(Serialize, Deserialize)]
 struct Progress {
-    start: Start,
+    /// The start and the number of the last segment that was read.
+    place: (Start, u32),
     covered_to: Timestamp,
     /// It served nothing from then until its next start.
     has_stopped: bool,
     /// Where the reading must come to, as of when it began.
-    goal: (Start, Timestamp),
-    /// The gateway has named that time itself, so it is by the same clock as its segments.
-    has_flushed: bool,
+    goal: (Start, u32),
+    goal_time: Timestamp,
 }
 
 /// The log may lack requests that this gateway answered between these times.
@@ -34,53 +43,70 @@ struct Progress {
 pub struct Gap(pub NodeId, pub Timestamp, pub Timestamp);
 
 impl Cursor {
+    pub fn new(in_sequence: bool) -> Self {
+        Self { after: None, in_sequence, streams: BTreeMap::new() }
+    }
+
     pub fn add(&mut self, life: GatewayLife, flushed: Option<Extent>, now: Timestamp) {
         let (first, joined_at) = life.joined.unwrap_or_default();
-        let unheard = (life.latest_start, life.down_since.unwrap_or(now));
+        let unheard = ((life.latest_start, u32::MAX), life.down_since.unwrap_or(now));
+        let (goal, goal_time) = flushed.map_or(unheard, |Extent { id, batches, to, .. }| {
+            // No node has a segment without batches.
+            ((id.start, id.number.saturating_sub((batches == 0).into())), to)
+        });
         let progress = Progress {
-            start: Start(first.0.saturating_sub(1)),
+            place: (Start(first.0.saturating_sub(1)), 0),
             covered_to: joined_at,
             has_stopped: life.joined.is_some(),
-            goal: flushed.map_or(unheard, |extent| (extent.id.start, extent.to)),
-            has_flushed: flushed.is_some(),
+            goal,
+            goal_time,
         };
         self.streams.insert(life.id, progress);
     }
 
-    /// Ends `asked` where the reading began, or a busy cluster's would never end.
-    pub fn bound(&self, asked: Window) -> Window {
-        let began = self.streams.values().map(|it| it.goal.1).max().unwrap_or_default();
-        Window { until: asked.until.min(began), ..asked }
+    /// Whether the segment began after the reading did. A busy cluster's would otherwise never end.
+    pub fn is_past_goal(&self, id: LogSegmentId) -> bool {
+        self.streams.get(&id.gateway).is_some_and(|it| (id.start, id.number) > it.goal)
     }
 
     /// Takes the next segment that was read. Returns the gap before it.
     pub fn cover(&mut self, Extent { id, from, to, is_last, .. }: Extent) -> Option<Gap> {
         let stream = self.streams.get_mut(&id.gateway)?;
-        let follows = match id.start == stream.start {
-            true => from <= stream.covered_to,
-            false => stream.has_stopped && id.start == stream.start.next() && id.number == 0,
+        let Progress { place: (start, number), covered_to, has_stopped, .. } = *stream;
+        let follows = match id.start == start {
+            true => id.number.checked_sub(1) == Some(number) && from <= covered_to,
+            false => has_stopped && id.start == start.next() && id.number == 0,
         };
-        let gap = Gap(id.gateway, stream.covered_to.min(from), stream.covered_to.max(from));
-        let covered_to = if id.start == stream.start { stream.covered_to.max(to) } else { to };
-        (stream.start, stream.covered_to, stream.has_stopped) = (id.start, covered_to, is_last);
-        (!follows).then_some(gap)
+        stream.place = (id.start, id.number);
+        (stream.covered_to, stream.has_stopped) = (to, is_last);
+        (!follows).then(|| match covered_to <= from {
+            true => Gap(id.gateway, covered_to, from),
+            false => {
+                Gap(id.gateway, from.minus(UNSTORED_AT_MOST), covered_to.plus(UNSTORED_AT_MOST))
+            }
+        })
     }
 
     /// The gaps after each gateway's last segment.
     pub fn finish(&self) -> impl Iterator<Item = Gap> {
         self.streams.iter().filter_map(|(id, it)| {
-            let is_whole = it.has_stopped && it.start >= it.goal.0
-                || it.has_flushed && (it.start, it.covered_to) >= it.goal;
-            (!is_whole).then_some(Gap(*id, it.covered_to, it.covered_to.max(it.goal.1)))
+            let is_whole = it.has_stopped && it.place.0 >= it.goal.0
+                || it.place == it.goal && it.covered_to >= it.goal_time;
+            let to = match it.covered_to <= it.goal_time {
+                true => it.goal_time,
+                false => it.covered_to.plus(UNSTORED_AT_MOST),
+            };
+            (!is_whole).then_some(Gap(*id, it.covered_to, to))
         })
     }
 
     pub fn encode(&self) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(postcard::to_stdvec(self).expect("it has only numbers"))
+        let bytes = postcard::to_stdvec(self).expect("it has only numbers");
+        format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     pub fn decode(text: &str) -> Option<Self> {
-        postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
+        postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?).ok()
     }
 }
 
@@ -105,7 +131,7 @@ mod tests {
     }
 
     fn gaps(segments: &[Segment], down_since: Option<u64>) -> Vec<(u64, u64)> {
-        let (mut cursor, down_since) = (Cursor::default(), down_since.map(Timestamp));
+        let (mut cursor, down_since) = (Cursor::new(true), down_since.map(Timestamp));
         let life = GatewayLife {
             id: ID,
             joined: Some((Start(1), Timestamp(5))),
@@ -134,6 +160,16 @@ mod tests {
                 assert_eq!(is_named, is_missing(place), "{read:?}: {gaps:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_clock_that_went_back_hides_no_gap_and_makes_none() {
+        let ahead = [(1, 0, 10, 900, false), (1, 1, 20, 25, false), (1, 2, 25, 30, true)];
+        assert_eq!(gaps(&[&ahead, &WHOLE[2..]].concat(), None), []);
+        let lacking_one = gaps(&[&[ahead[0], ahead[2]], &WHOLE[2..]].concat(), None);
+        assert!(matches!(lacking_one[..], [(..=20, 25..)]), "{lacking_one:?}");
+        let crashed_at_45 = gaps(&[&[(1, 0, 10, 45, false)], &WHOLE[2..]].concat(), None);
+        assert!(matches!(crashed_at_45[..], [(..=45, 60_045..)]), "{crashed_at_45:?}");
     }
 
     #[test]

@@ -1,0 +1,46 @@
+//! The clock that dates evidence. It follows most nodes, so that dates from several can be compared.
+
+use std::time::Duration;
+
+use keyfall_types::Timestamp;
+
+use crate::Member;
+
+/// The common time is old when it arrives, and usually by less than this.
+const USUAL_LAG: Duration = Duration::from_secs(1);
+/// A stall of control's leader makes it older, so a clock that is less far ahead may be right.
+const MOST_LAG: Duration = Duration::from_secs(30);
+/// A new leader of control knows no common time at first, so the last one bridges that.
+const READING_LASTS: Duration = Duration::from_secs(15);
+
+impl Member {
+    /// This node's wall clock, unless most storage nodes contradict it. In doubt it errs towards
+    /// later, since an early date would hide a read from a search since a leak.
+    pub fn common_clock(&self) -> Timestamp {
+        let reading = self.shared.common_time.lock().map(|(time, at)| (time, at.elapsed()));
+        match reading {
+            Some((time, age)) if age < READING_LASTS => corrected(Timestamp::now(), time.plus(age)),
+            _ => Timestamp::now().max(self.control_clock().unwrap_or_default()),
+        }
+    }
+}
+
+fn corrected(wall: Timestamp, common: Timestamp) -> Timestamp {
+    let is_wrong = common.since(wall) > USUAL_LAG || wall.since(common) > MOST_LAG;
+    if is_wrong { common.plus(USUAL_LAG) } else { wall.max(common) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_right_clock_is_kept_and_a_wrong_one_dates_nothing_early() {
+        let (now, common) = (1_000_000, Timestamp(999_800));
+        assert_eq!(corrected(Timestamp(now), common), Timestamp(now));
+        assert_eq!(corrected(Timestamp(now), Timestamp(now - 5000)), Timestamp(now));
+        for wrong in [0, now - 300_000, now - 2000, now + 600_000] {
+            assert!((now..=now + 1000).contains(&corrected(Timestamp(wrong), common).0));
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# An upgrade from format 4 beside a dead key voter stops all service
+
+Script: `repro/open/restore-upgrade_beside_dead_voter_stops_cluster`. **Open, with no safe fix.**
+
+**Found by** a model-run test of upgrades.
+
+**How it showed.** With one of three key voters dead, the clean restart of a second one on the new release left control without a majority, until `node skip-recovery`.
+
+**Cause.** 8b37ca8 leaves no restart proof, so nothing shows that the restarted voter's log is whole. The script fails in the same way when the "new" binary is 8b37ca8 itself: the stop comes from the restart, not from the upgrade.
+
+**Why it has no fix.** Let A restart, B run and C be dead. Suppose that C led a later term, committed a revocation with A while B was cut off, and that A's disk then went back to before that term.
+A and B now have the same bytes as after an honest restart. Any rule that lets A vote in one case lets it vote in the other, and undoes the revocation. Storage nodes cannot tell the two apart, since an order can be acknowledged before any has stored it.
+The proof would have to be written by the process that stops, which is the released one.
+
+**What was done.** The upgrade steps now begin with starting or evicting each node that is down. With b3f03b15 as the old release, which does leave a proof, the script holds.

@@ -1,0 +1,20 @@
+# One slow clock made reads after a leak `read: false`
+
+Script: `repro/open/history-slow_clock_hides_reads_after_a_leak`.
+
+**Found by** a model-run check of a recorded load.
+
+**How it showed.** Objects that were downloaded through a node whose clock was five minutes behind were marked as unread, and `access-log --since` had neither them nor a gap.
+
+**Cause.** Each gateway dated its records by its own wall clock, and a search compared those dates with the time of the leak.
+
+**Fix.** Leases already carried the time on which most storage nodes agree, for the check of `wrong-clock`. `Member::common_clock` follows it wherever the node's own clock contradicts it, and dates every record and batch.
+That time is a little old when it arrives, so a corrected date gets a second more, and a clock counts as fast only from 30 s. A stream's first batch waits for the first lease.
+
+**Rejected.** The highest of all clocks would let one fast leader date every record in the future. The steady clock stays ahead for good after a founding under fast clocks. A margin of 15 minutes in the search would turn many true answers into null.
+
+**Left open.** If most storage nodes' clocks are behind together, the dates are too. Records from before the upgrade keep their dates.
+
+**Cost.** One more lock and one more reading of a clock for each request.
+
+**Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.

@@ -1,0 +1,116 @@
+"""No wrong clock hides a read from the access log or from the exposure list."""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import time
+from datetime import UTC, datetime
+from typing import Any
+
+import pytest
+
+from .faults import WallClock
+from .lab import STORAGE, VOTERS, Bucket, Lab
+from .verdicts import expect
+
+# A node sees a shift within a second, and the others hear of it with their next leases.
+SPREADS_S = 5
+ONE_OR_ALL = pytest.mark.parametrize(
+    "nodes", [STORAGE[:1], [*STORAGE, *VOTERS]], ids=["one-clock", "all-clocks"]
+)
+
+
+def now() -> str:
+    return datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def lines(lab: Lab, *arguments: str) -> list[Any]:
+    return [json.loads(line) for line in lab.order(*arguments, "--json").splitlines()]
+
+
+def found_with_clock(lab: Lab, nodes: list[str]) -> tuple[Bucket, WallClock]:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env if len(nodes) > 1 else None)
+    lab.restart_with(STORAGE[0], clock.env)
+    lab.settle()
+    bucket = lab.bucket("acme")
+    bucket.store(2, prefix="scan-")
+    return bucket, clock
+
+
+def shift(clock: WallClock, seconds: int) -> None:
+    clock.shift(seconds)
+    time.sleep(SPREADS_S)
+
+
+def read_and_crash(lab: Lab, bucket: Bucket) -> str:
+    """Returns a time just before the read, whose record is nearly always lost."""
+    process, before = lab.process(STORAGE[0])["pid"], now()
+    bucket.must("GET", "scan-0")
+    os.kill(process, signal.SIGSTOP)
+    lab.kill(STORAGE[0])
+    return before
+
+
+def marks(lab: Lab) -> list[bool | None]:
+    return [row["read"] for row in lines(lab, "exposure", "acme")]
+
+
+@pytest.mark.parametrize("offset_s", [-300, 600])
+def test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date(
+    lab: Lab, offset_s: int
+) -> None:
+    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+    shift(clock, offset_s)
+    leaked_at = now()
+    bucket.must("GET", "scan-0")
+    time.sleep(2)
+
+    log = lines(lab, "access-log", "acme", "--since", leaked_at, "--until", now())
+    expect("GetObject" in [line.get("operation") for line in log], f"the log has only {log}")
+    lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
+    expect(marks(lab)[0], "a version that was read is not marked")
+
+
+@ONE_OR_ALL
+def test_a_read_stays_listed_once_a_fast_clock_is_corrected(lab: Lab, nodes: list[str]) -> None:
+    bucket, clock = found_with_clock(lab, nodes)
+    shift(clock, 600)
+    bucket.must("GET", "scan-0")
+    shift(clock, 0)
+    lab.restart_with(STORAGE[0], clock.env)
+    lab.settle()
+
+    log = lines(lab, "access-log", "acme")
+    expect("GetObject" in [line.get("operation") for line in log], f"the log has only {log}")
+
+
+@ONE_OR_ALL
+def test_a_crash_after_a_clock_went_back_leaves_a_gap(lab: Lab, nodes: list[str]) -> None:
+    bucket, clock = found_with_clock(lab, nodes)
+    shift(clock, 600)
+    bucket.must("HEAD", "scan-1")
+    lines(lab, "access-log", "acme")
+    shift(clock, 0)
+    leaked_at = read_and_crash(lab, bucket)
+    time.sleep(2)
+
+    log = lines(lab, "access-log", "acme", "--since", leaked_at, "--until", now())
+    expect(log, "the log has neither the read nor a gap")
+
+
+def test_a_start_under_a_slow_clock_hides_no_gap_of_a_crash(lab: Lab) -> None:
+    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+    lines(lab, "access-log", "acme")
+    time.sleep(1)
+    leaked_at = read_and_crash(lab, bucket)
+    clock.shift(-120)
+    lab.start(STORAGE[0], clock.env)
+    lab.settle()
+    shift(clock, 0)
+
+    lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
+    expect(marks(lab)[0] is not False, "a version that was read is marked as unread")
