@@ -59,3 +59,14 @@ def test_a_node_that_leaves_keeps_a_root_key_file_that_others_use(lab: Lab) -> N
     assert within(60, lambda: not lab.process("key-3")["pid"])
 
     assert "5c" * 32 in shared.read_text()
+
+
+def test_tenant_create_never_shows_an_imports_key(lab: Lab) -> None:
+    lab.found()
+    first = lab.admin("tenant", "create", "acme")
+    rights = {"write": True, "release_locks": False, "terms": {"imports": True}}
+    assert lab.api("/tenants/acme/access-keys", rights).status == 200
+    added = lab.admin("access-key", "add", "acme")
+    lab.order("access-key", "revoke", "acme", first["access_key"], "--yes")
+
+    assert lab.admin("tenant", "create", "acme")["access_key"] == added["access_key"]
