@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use configparser::ini::Ini;
+use keyfall_disk::read_text;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
 
 /// Where Debian, Red Hat and the others keep the certificates of public CAs.
@@ -31,7 +32,9 @@ fn read_file(path_variable: &str, usual_name: &str) -> Result<Ini> {
     if let Some(path) =
         variable(path_variable).map(PathBuf::from).or_else(usual).filter(|it| it.exists())
     {
-        file.load(&path).map_err(|cause| anyhow!("cannot read {}: {cause}", path.display()))?;
+        let text = read_text(&path).map_err(|cause| cause.to_string());
+        text.and_then(|text| file.read(text))
+            .map_err(|cause| anyhow!("cannot read {}: {cause}", path.display()))?;
     }
     Ok(file)
 }
@@ -59,9 +62,9 @@ pub fn source_client(url: &str) -> Result<Client> {
     let region = variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION"));
     let region = region.or_else(|| in_profile("region")).unwrap_or("us-east-1".into());
     let roots = match variable("AWS_CA_BUNDLE").or_else(|| in_profile("ca_bundle")) {
-        Some(path) => {
-            fs::read(&path).with_context(|| format!("cannot read the CA bundle {path}"))?
-        }
+        Some(path) => read_text(path.as_ref())
+            .with_context(|| format!("cannot read the CA bundle {path}"))?
+            .into(),
         None => public_roots(),
     };
     Ok(Client::new(Endpoint::with_ca(url, Some(&roots))?, keys.in_region(&region)))

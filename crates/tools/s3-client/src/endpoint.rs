@@ -8,8 +8,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -136,18 +135,8 @@ impl Endpoint {
 }
 
 fn tls_connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
-    let mut roots = rustls::RootCertStore::empty();
-    let (added, _) =
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).flatten());
-    if added == 0 {
-        return Err(Error::Invalid("the CA file holds no PEM certificate".into()));
-    }
-    let config = rustls::ClientConfig::builder_with_provider(Arc::new(
-        rustls::crypto::aws_lc_rs::default_provider(),
-    ))
-    .with_safe_default_protocol_versions()
-    .map_err(|error| Error::Invalid(error.to_string()))?
-    .with_root_certificates(roots)
-    .with_no_client_auth();
+    let config = keyfall_trust::client_config(ca_pem);
+    let config =
+        config.ok_or_else(|| Error::Invalid("the CA file holds no PEM certificate".into()))?;
     Ok(TlsConnector::from(Arc::new(config)))
 }

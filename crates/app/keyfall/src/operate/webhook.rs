@@ -39,7 +39,7 @@ async fn obey(command: Command, session: &Session) -> Result<()> {
     match command {
         Command::Set { url, ca } => {
             let read = |path: PathBuf| {
-                std::fs::read_to_string(&path)
+                keyfall_disk::read_text(&path)
                     .with_context(|| format!("cannot read {}", path.display()))
             };
             let webhook = NewWebhook { url, ca_pem: ca.map(read).transpose()? };

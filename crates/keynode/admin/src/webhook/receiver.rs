@@ -13,8 +13,6 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use keyfall_proto::operator::Webhook;
 use tokio::time::{Instant, timeout_at};
-use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -85,28 +83,20 @@ fn parse_url(url: &str) -> Result<Uri, String> {
 
 /// Blocks, while it reads the machine's CAs.
 fn tls_config(ca_pem: Option<&str>) -> Result<ClientConfig, String> {
+    if let Some(pem) = ca_pem {
+        let is_fit = pem.len() <= MAX_CA_BYTES && !pem.contains("PRIVATE KEY");
+        return keyfall_trust::client_config(pem.as_bytes()).filter(|_| is_fit).ok_or_else(|| {
+            format!(
+                "the CA must be certificates in PEM, with no key, of {MAX_CA_BYTES} bytes at most"
+            )
+        });
+    }
     let builder =
         ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
     let builder = builder.with_safe_default_protocol_versions().map_err(|e| e.to_string())?;
-    let mut roots = RootCertStore::empty();
-    let builder = match ca_pem {
-        Some(pem) => {
-            roots.add_parsable_certificates(
-                CertificateDer::pem_slice_iter(pem.as_bytes()).flatten(),
-            );
-            if roots.is_empty() || pem.len() > MAX_CA_BYTES || pem.contains("PRIVATE KEY") {
-                return Err(format!(
-                    "the CA must be certificates in PEM, with no key, of {MAX_CA_BYTES} bytes at most"
-                ));
-            }
-            builder.with_root_certificates(roots)
-        }
-        // A machine that has no CAs can still reach a receiver on loopback.
-        None => builder
-            .clone()
-            .with_native_roots()
-            .unwrap_or_else(|_| builder.with_root_certificates(roots)),
-    };
+    // A machine that has no CAs can still reach a receiver on loopback.
+    let native = builder.clone().with_native_roots();
+    let builder = native.unwrap_or_else(|_| builder.with_root_certificates(RootCertStore::empty()));
     Ok(builder.with_no_client_auth())
 }
 
