@@ -36,8 +36,8 @@ static bool spoils_path(const char *call, const char *path) {
     if (access(getenv("FAULT_SWITCH"), F_OK) != 0) return false;
     if (is_set_to("FAULT_EFFECT", "kill")) raise(SIGKILL);
     while (is_set_to("FAULT_EFFECT", "hang")) pause();
-    if (is_set_to("FAULT_EFFECT", "stall")) {
-        sleep(1);
+    if (is_set_to("FAULT_EFFECT", "lag") || is_set_to("FAULT_EFFECT", "stall")) {
+        usleep(is_set_to("FAULT_EFFECT", "lag") ? 60000 : 1000000);
         return false;
     }
     if (is_set_to("FAULT_EFFECT", "hold")) {

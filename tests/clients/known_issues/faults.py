@@ -81,7 +81,7 @@ def failing(
     lab: Lab,
     call: Literal["read", "sync", "unlink", "rename", "lookup"],
     files: str | Path,
-    effect: Literal["error", "stall", "hold", "hang", "kill"],
+    effect: Literal["error", "lag", "stall", "hold", "hang", "kill"],
     offset: int = 0,
 ) -> FileFault:
     """`files` is a pattern for whole paths. A read fails only if it covers `offset`.

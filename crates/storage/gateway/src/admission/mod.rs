@@ -296,7 +296,7 @@ impl Gate {
 }
 
 impl Pass {
-    /// A request that waits for its client is no load.
+    /// A request that waits for its client, or for the audit, is no load.
     pub fn set_working(&mut self, is_working: bool) {
         if is_working != self.working_since.is_some() {
             let since = self.stop_working();

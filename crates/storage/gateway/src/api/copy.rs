@@ -304,7 +304,8 @@ impl Caller {
         let for_reads = data::download_bytes(&source.selected);
         let mut buffers = self.buffers(data::window_bytes(size) + for_reads).await?;
         let memory = buffers.split_off(for_reads);
-        let bytes = data::download(&self.backend, source.name, source.selected, memory).await?;
+        let oldest_key = source.object.key_versions.first().copied();
+        let bytes = self.download(source.name, oldest_key, source.selected, memory).await?;
         let bytes = bytes.map(|chunk| self.check_key().and(chunk));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;

@@ -1,6 +1,6 @@
 //! `GetObject`, `HeadObject` and `GetObjectAttributes`.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::metadata::CONTENT_HEADERS;
+use keyfall_types::KeyVersion;
 use parking_lot::Mutex;
 use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
@@ -20,6 +21,7 @@ use super::amend::Amendment;
 use super::conditions::{self, ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
 use super::{Caller, Reply, attributes, lock};
+use crate::budget::Share;
 use crate::config::MAX_OBJECT_BYTES;
 use crate::error::refused;
 use crate::{checksum, data};
@@ -51,10 +53,11 @@ impl Caller {
         let read = read_of!(self, request);
         let (name, version) = (read.name.clone(), read.version.as_deref());
         let found = self.find(name, version, Wanted::Chunks(read.selection)).await?;
+        let oldest_key = found.0.key_versions.first().copied();
         let (headers, selected) =
             self.describe(&read, found, &request.headers, Wanted::Chunks).await?;
         let memory = self.buffers(data::download_bytes(&selected)).await?;
-        let bytes = data::download(&self.backend, read.name, selected, memory).await?;
+        let bytes = self.download(read.name, oldest_key, selected, memory).await?;
         let bytes = Box::pin(stream::try_unfold((self, bytes), |(caller, mut bytes)| async move {
             let Some(chunk) = bytes.try_next().await? else { return Ok(None) };
             caller.confirm_access_within(data::DOWNLOAD_LEASE_PATIENCE).await?;
@@ -62,6 +65,26 @@ impl Caller {
         }));
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
         Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
+    }
+
+    /// `oldest_key` is the oldest key version that the object was written under, if that is known.
+    ///
+    /// Under a revoked key a read waits for the audit's syncs. That is no queue, and must not get
+    /// others refused (P3). Its lookup still counts as load, and so shows a cluster that is overloaded.
+    pub(super) async fn download(
+        &self,
+        name: ObjectName,
+        oldest_key: Option<KeyVersion>,
+        selected: Selected,
+        memory: Share,
+    ) -> S3Result<impl Stream<Item = S3Result<Bytes>> + Send + Unpin + use<>> {
+        let newest_revoked = (self.backend.member.view().tenants.get(&self.tenant))
+            .and_then(|tenant| tenant.revoked_versions().last());
+        let download = pin!(data::download(&self.backend, name, selected, memory));
+        match newest_revoked.is_some() && oldest_key <= newest_revoked {
+            true => self.exchange.idle_during(download).await,
+            false => download.await,
+        }
     }
 
     pub(super) async fn head_object(

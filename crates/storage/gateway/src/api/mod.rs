@@ -44,7 +44,7 @@ pub(crate) use self::touched::Touched;
 use crate::budget::Share;
 use crate::data::{Backend, Failure};
 use crate::error::{lacking, unknown_key};
-use crate::front::{LEASE_PATIENCE, await_lease};
+use crate::front::{Exchange, LEASE_PATIENCE, await_lease};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -71,10 +71,17 @@ pub(crate) struct Caller {
     pub withheld: HeaderMap,
     pub trailers: Trailers,
     pub touched: Touched,
+    exchange: Exchange,
 }
 
 impl Caller {
-    pub fn new(backend: Arc<Backend>, id: &str, key: AccessKey, signed_at: Timestamp) -> Self {
+    pub fn new(
+        backend: Arc<Backend>,
+        id: &str,
+        key: AccessKey,
+        signed_at: Timestamp,
+        exchange: Exchange,
+    ) -> Self {
         let (tenant, rights, (withheld, trailers)) =
             (key.tenant, key.rights.clone(), Default::default());
         Self {
@@ -86,6 +93,7 @@ impl Caller {
             withheld,
             trailers,
             touched: Touched::default(),
+            exchange,
         }
     }
 

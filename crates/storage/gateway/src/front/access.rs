@@ -39,6 +39,7 @@ pub(super) async fn authenticate(
     keys: &KeyClient,
     head: &Parts,
     parameters: &Parameters<'_>,
+    exchange: &Exchange,
 ) -> S3Result<(Caller, Chain)> {
     let claim = Claim::of(head, parameters, Timestamp::now())?;
     let (member, id) = (&backend.member, claim.access_key);
@@ -47,7 +48,7 @@ pub(super) async fn authenticate(
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;
-    let caller = Caller::new(backend.clone(), id, key, claim.signed_at);
+    let caller = Caller::new(backend.clone(), id, key, claim.signed_at, exchange.clone());
     // Before the request can use any of its tenant's rate, turns or buffers.
     caller.check_key()?;
     backend.key_uses.note(member, id);

@@ -28,7 +28,7 @@ use crate::rates::{Pace, Throttle};
 
 /// What the layers on either side of s3s tell each other about one request.
 #[derive(Clone)]
-pub(super) struct Exchange(Arc<Mutex<ExchangeState>>);
+pub(crate) struct Exchange(Arc<Mutex<ExchangeState>>);
 
 #[derive(Default)]
 pub(super) struct ExchangeState {
@@ -62,7 +62,15 @@ impl Exchange {
         Self(Arc::new(Mutex::new(ExchangeState { body_unread, ..ExchangeState::default() })))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, ExchangeState> {
+    /// Admission does not count the request as load meanwhile.
+    pub async fn idle_during<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.lock().pass.iter_mut().for_each(|pass| pass.set_working(false));
+        let outcome = wait.await;
+        self.lock().pass.iter_mut().for_each(|pass| pass.set_working(true));
+        outcome
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, ExchangeState> {
         self.0.lock()
     }
 }

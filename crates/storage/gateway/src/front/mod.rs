@@ -36,9 +36,10 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::time::Instant;
 
+pub(crate) use self::body::Exchange;
 pub(crate) use self::connections::{Stop, serve};
 
-use self::body::{Exchange, Payload, RequestBody};
+use self::body::{Payload, RequestBody};
 use self::documents::Document;
 use crate::admission::Gate;
 use crate::api::{self, Late, Operations};
@@ -220,7 +221,7 @@ impl Front {
             return cors::answer_preflight(&head, &parameters, is_allowed);
         }
         let (mut caller, chain) =
-            access::authenticate(&self.backend, &self.keys, &head, &parameters).await?;
+            access::authenticate(&self.backend, &self.keys, &head, &parameters, exchange).await?;
         exchange.lock().access_key = Some(caller.access_key.0.clone());
         exchange.lock().tenant = Some(caller.tenant);
         exchange.lock().touched = Some(caller.touched.clone());
