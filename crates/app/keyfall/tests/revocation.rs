@@ -215,7 +215,8 @@ async fn an_evicted_node_gets_no_key_and_no_data_until_it_is_a_member_again() {
         assert_eq!(custodian.call(node, asked, CALL_TIMEOUT).await.err(), refused);
     }
     gateway.set_address(holder_id, &holder.advertise);
-    let read = ReadChunk { tenant: copy.owner.object.tenant, chunk: copy.chunk };
+    let read =
+        ReadChunk { tenant: copy.owner.object.tenant, chunk: copy.chunk, fenced_versions: 1 };
     assert_eq!(gateway.call(holder_id, read, CALL_TIMEOUT).await.err(), refused);
     let drop = DropCopies { chunks: vec![(copy.chunk.group, copy.chunk.id)] };
     assert_eq!(gateway.call(holder_id, drop, CALL_TIMEOUT).await.err(), refused);

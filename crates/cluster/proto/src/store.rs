@@ -55,6 +55,20 @@ pub struct PutCopy {
 pub struct ReadChunk {
     pub tenant: TenantId,
     pub chunk: ChunkRef,
+    /// The caller caches the content as audited under so many of the tenant's fences. So a node that
+    /// knows of fewer catches up first.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub fenced_versions: u32,
+}
+
+impl crate::view::ClusterView {
+    /// Grows with each revocation, whether or not the version has been destroyed since.
+    pub fn fenced_versions(&self, tenant: TenantId) -> u32 {
+        self.tenants.get(&tenant).map_or(0, |tenant| {
+            let usable = tenant.live_keys.values().filter(|key| !key.revoked).count();
+            tenant.active.0.saturating_sub(usable as u32)
+        })
+    }
 }
 
 /// The copy as it is stored, from a node that is being evicted and so has no key to open it with.

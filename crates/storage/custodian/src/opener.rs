@@ -85,10 +85,11 @@ impl Opener {
             std::future::ready(crate::sweep::holdings(&store, tenant, free_bytes))
         });
         let (opener, own_net) = (self.clone(), net.clone());
-        net.handle(move |caller, ReadChunk { tenant, chunk }| {
+        net.handle(move |caller, ReadChunk { tenant, chunk, fenced_versions }| {
             let (opener, net) = (opener.clone(), own_net.clone());
             async move {
                 opener.check_caller(caller.node)?;
+                opener.learn_fences(tenant, fenced_versions).await?;
                 let has_unread_segments = opener.store.has_unread_segments();
                 let read = match opener.read(tenant, &chunk).await {
                     Err(lack @ (StoreError::NotHere | StoreError::Damaged))
@@ -123,6 +124,14 @@ impl Opener {
             true => Err(StoreError::Key("the calling node is being evicted".into())),
             false => Ok(()),
         }
+    }
+
+    /// Otherwise this node could open a copy with a kept key, and no audit, for a caller that knows
+    /// the key to be revoked.
+    async fn learn_fences(&self, tenant: TenantId, count: u32) -> Result<(), StoreError> {
+        let view =
+            self.member.view_showing_or_current(|view| view.fenced_versions(tenant) >= count);
+        view.await.map(drop).map_err(|error| StoreError::Key(error.to_string()))
     }
 
     /// Opens the copy of a holder that is being evicted. `None` if no such holder gives a sound one.
@@ -216,7 +225,11 @@ impl Opener {
     }
 
     async fn unwrap(&self, envelope: Envelope, place: Place) -> Result<DataKey, KeyError> {
-        if let Some(key) = self.store.data_key(place) {
+        // The store raises a fence only a moment after the view shows it.
+        let state = self.member.view().key_state(envelope.tenant, envelope.version);
+        if state < Some(KeyState::Revoked)
+            && let Some(key) = self.store.data_key(place)
+        {
             return Ok(key);
         }
         match self.keys.unwrap(envelope).await {

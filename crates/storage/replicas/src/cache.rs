@@ -36,7 +36,7 @@ pub enum Demand {
 
 /// A chunk, and how many of its tenant's key versions were fenced when its read began. A read that
 /// is under way at a revocation thus leaves nothing that a later one finds.
-type Key = (ChunkId, usize);
+type Key = (ChunkId, u32);
 
 #[derive(Clone)]
 struct ByLength;
@@ -86,7 +86,7 @@ impl ChunkCache {
     pub async fn get_or_fetch<E>(
         &self,
         chunk: &ChunkRef,
-        fenced_versions: usize,
+        fenced_versions: u32,
         demand: Demand,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {

@@ -15,7 +15,7 @@ use keyfall_member::{Member, SquareCache};
 use keyfall_net::{Lane, Net, Rank, Score, Stages};
 use keyfall_proto::chunk::{ChunkRef, Owner, RecordHeader};
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{NodeId, TenantId};
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -93,14 +93,6 @@ impl Replicas {
 }
 
 impl Inner {
-    /// Grows with each revocation, whether or not the version has been destroyed since.
-    fn fenced_versions(&self, tenant: TenantId) -> usize {
-        self.member.view().tenants.get(&tenant).map_or(0, |tenant| {
-            let usable = tenant.live_keys.values().filter(|key| !key.revoked).count();
-            (tenant.active.0 as usize).saturating_sub(usable)
-        })
-    }
-
     fn score(&self, view: &ClusterView, node: NodeId) -> Score {
         self.rank(view, node).score
     }

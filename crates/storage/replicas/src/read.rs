@@ -62,18 +62,21 @@ impl Replicas {
         chunk: &ChunkRef,
         demand: Demand,
     ) -> Result<Bytes, ReplicaError> {
+        let fenced_versions = self.0.member.view().fenced_versions(tenant);
+        let read = ReadChunk { tenant, chunk: *chunk, fenced_versions };
         let fetch = async {
             match (demand == Demand::Repeated).then(|| self.0.relay_for(chunk)).flatten() {
-                Some(relay) => Box::pin(self.0.fetch_through(relay, tenant, chunk)).await,
-                None => self.0.fetch(tenant, chunk).await,
+                Some(relay) => Box::pin(self.0.fetch_through(relay, &read)).await,
+                None => self.0.fetch(&read).await,
             }
         };
-        self.0.cache.get_or_fetch(chunk, self.0.fenced_versions(tenant), demand, fetch).await
+        self.0.cache.get_or_fetch(chunk, fenced_versions, demand, fetch).await
     }
 }
 
 impl Inner {
-    pub async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
+    pub async fn fetch(&self, read: &ReadChunk) -> Result<Bytes, ReplicaError> {
+        let chunk = &read.chunk;
         let (began, lacking) = (Instant::now(), Mutex::new(Lacking::new(None)));
         let holders = || {
             let view = self.member.view();
@@ -108,8 +111,7 @@ impl Inner {
         let ask = async |node, left: Duration| {
             let asked_in = lacking.lock().epoch;
             lacking.lock().nodes.retain(|other| *other != node);
-            let request = ReadChunk { tenant, chunk: *chunk };
-            match self.net.call(node, request, left.min(CALL_TIMEOUT)).await {
+            match self.net.call(node, read.clone(), left.min(CALL_TIMEOUT)).await {
                 Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => {
                     return Ok(content);
                 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
-use keyfall_types::{NodeId, TenantId};
+use keyfall_types::NodeId;
 
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
 
@@ -35,13 +35,19 @@ const RELAY: Ask = Ask {
 
 pub fn serve(inner: &Arc<Inner>) {
     let weak = Arc::downgrade(inner);
-    inner.net.handle(move |caller, RelayChunk(ReadChunk { tenant, chunk })| {
+    inner.net.handle(move |caller, RelayChunk(mut read)| {
         let inner = weak.upgrade();
         async move {
             let inner = inner.filter(|inner| !inner.member.view().is_denied_keys(caller.node))?;
-            let fetch = inner.fetch(tenant, &chunk);
-            let fenced_versions = inner.fenced_versions(tenant);
-            inner.cache.get_or_fetch(&chunk, fenced_versions, Demand::Repeated, fetch).await.ok()
+            let fenced_versions =
+                inner.member.view().fenced_versions(read.tenant).max(read.fenced_versions);
+            read.fenced_versions = fenced_versions;
+            let fetch = inner.fetch(&read);
+            inner
+                .cache
+                .get_or_fetch(&read.chunk, fenced_versions, Demand::Repeated, fetch)
+                .await
+                .ok()
         }
     });
 }
@@ -68,14 +74,14 @@ impl Inner {
     pub async fn fetch_through(
         &self,
         relay: NodeId,
-        tenant: TenantId,
-        chunk: &ChunkRef,
+        read: &ReadChunk,
     ) -> Result<Bytes, ReplicaError> {
+        let chunk = &read.chunk;
         let attempt = async |nth: usize, _| {
             if nth > 0 {
-                return Ok(self.fetch(tenant, chunk).await);
+                return Ok(self.fetch(read).await);
             }
-            let request = RelayChunk(ReadChunk { tenant, chunk: *chunk });
+            let request = RelayChunk(read.clone());
             let content = self.net.call(relay, request, CALL_TIMEOUT).await.ok().flatten();
             let content = content.filter(|content| keyfall_crypto::digest(content) == chunk.digest);
             content.map(Ok).ok_or(Miss::Elsewhere(()))

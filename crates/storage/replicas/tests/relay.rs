@@ -12,7 +12,7 @@ use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
-use keyfall_proto::view::{Group, GroupMember, Node, NodeKind};
+use keyfall_proto::view::{ClusterView, Group, GroupMember, Node, NodeKind};
 use keyfall_replicas::{Demand, Replicas};
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, TenantId};
 use tokio::sync::watch;
@@ -28,6 +28,18 @@ enum Relays {
     Busy,
     Wrong,
     Frozen,
+}
+
+fn view_of(gateways: u32) -> ClusterView {
+    let mut view = FakeKeyService::view(&[NodeId(2000)], TENANT, 1);
+    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(2000)].clone() };
+    view.nodes.extend((1..=gateways).map(|id| (NodeId(id), storage.clone())));
+    // These stand-ins cannot relay, so they are of a kind that has no place in the square.
+    let holder = view.nodes[&NodeId(2000)].clone();
+    view.nodes.extend(HOLDERS.map(|id| (NodeId(id), holder.clone())));
+    let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
+    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    view
 }
 
 async fn sent_by_holders(demand: Demand, relays: Relays) -> [u32; 3] {
@@ -47,14 +59,7 @@ async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) ->
             })
         });
     }
-    let mut view = FakeKeyService::view(&[NodeId(2000)], TENANT, 1);
-    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(2000)].clone() };
-    view.nodes.extend((1..=gateways).map(|id| (NodeId(id), storage.clone())));
-    // These stand-ins cannot relay, so they are of a kind that has no place in the square.
-    let holder = view.nodes[&NodeId(2000)].clone();
-    view.nodes.extend(HOLDERS.map(|id| (NodeId(id), holder.clone())));
-    let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
-    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    let view = view_of(gateways);
     let holders = HOLDERS.map(|id| {
         let (net, sent) = (network.join(NodeId(id), Role::Storage), Arc::new(AtomicU32::new(0)));
         let (content, counted) = (content.clone(), sent.clone());
@@ -116,5 +121,28 @@ async fn a_small_popular_chunk_has_relays_among_a_thousand_gateways_but_not_amon
     for (gateways, expected) in [(1000, 31), (100, 100)] {
         let sent = sent_to(gateways, 1000, Demand::Repeated, Relays::Sound).await;
         assert_eq!(sent.iter().sum::<u32>(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_lacks_a_revocation_answers_nothing_from_before_it() {
+    let (network, content) = (Network::new(1), Bytes::from("content"));
+    let [relay, gateway, holder] =
+        [1, 2, HOLDERS[0]].map(|id| network.join(NodeId(id), Role::Storage));
+    let (heard, mut asked_of_holder) = tokio::sync::mpsc::unbounded_channel();
+    let (digest, len) = (keyfall_crypto::digest(&content), content.len() as u32);
+    holder.handle(move |_, read: ReadChunk| {
+        heard.send(read.fenced_versions).unwrap();
+        std::future::ready(Ok(content.clone()))
+    });
+    let (member, _control) = Member::fake(relay.me(), view_of(2));
+    let keys = KeyClient::new(relay.clone(), member.clone());
+    let _replicas = Replicas::new(relay.clone(), member, keys, watch::channel(0).1);
+    let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
+
+    for (fenced_versions, passed_on) in [(0, Some(0)), (1, Some(1)), (1, None)] {
+        let read = RelayChunk(ReadChunk { tenant: TENANT, chunk, fenced_versions });
+        assert!(gateway.call(relay.me(), read, Duration::from_secs(10)).await.unwrap().is_some());
+        assert_eq!(asked_of_holder.try_recv().ok(), passed_on);
     }
 }

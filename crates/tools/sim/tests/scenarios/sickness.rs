@@ -303,7 +303,8 @@ fn a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data() {
         assert!(!chunks.iter().any(|chunk| has(barred, chunk)));
 
         let (started, relay) = (barred.started().unwrap(), members[1].id);
-        let (net, read) = (started.net.clone(), ReadChunk { tenant: tenant(), chunk: old });
+        let (net, read) =
+            (started.net.clone(), ReadChunk { tenant: tenant(), chunk: old, fenced_versions: 0 });
         let relayed = async move { net.call(relay, RelayChunk(read), LONG).await };
         assert_eq!(started.process.run(relayed).await, Some(Ok(None)));
     });
