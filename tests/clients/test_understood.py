@@ -365,6 +365,44 @@ def test_a_download_ends_with_its_access_key(tenant: Tenant, s3: S3Client) -> No
             response.read()
 
 
+def test_conditions_bind_a_read_of_attributes(tenant: Tenant, s3: S3Client) -> None:
+    etag = s3.put_object(Bucket="data", Key="key")["ETag"]
+
+    def status(condition: raw.Headers) -> int:
+        headers = {"x-amz-object-attributes": "ObjectSize"} | condition
+        return raw.send_signed(tenant, "GET", f"{KEY}?attributes", headers).status
+
+    conditions = [WRONG_ETAG, {"If-None-Match": etag}, {"If-Match": etag}]
+    assert list(map(status, conditions)) == [412, 304, 200]
+
+
+def test_a_weak_etag_in_a_list_of_deletes_matches_nothing(s3: S3Client) -> None:
+    weak = "W/" + s3.put_object(Bucket="data", Key="key")["ETag"]
+    answer = s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": "key", "ETag": weak}]})
+    assert [error["Code"] for error in answer.get("Errors", [])] == ["PreconditionFailed"]
+
+
+def test_a_tag_that_is_not_utf_8_is_refused(s3: S3Client) -> None:
+    for tags in ("name=M%FCller", "rate=50%de"):
+        with refused("InvalidTag"):
+            s3.put_object(Bucket="data", Key="key", Tagging=tags)
+
+
+def test_a_write_takes_every_header_that_a_head_gives(tenant: Tenant, s3: S3Client) -> None:
+    rule: Any = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 9}}
+    s3.put_bucket_lifecycle_configuration(Bucket="data", LifecycleConfiguration={"Rules": [rule]})
+    s3.put_object(Bucket="data", Key="key", Tagging="a=b", ObjectLockLegalHoldStatus="ON")
+    given = raw.send_signed(tenant, "HEAD", KEY).headers
+    echo = {name: value for name, value in given.items() if name.startswith("x-amz-")}
+    assert "x-amz-expiration" in echo
+    for method, target, source in [
+        ("PUT", "/data/put", {}),
+        ("PUT", "/data/copy", {"x-amz-copy-source": KEY}),
+        ("POST", "/data/parts?uploads", {}),
+    ]:
+        assert raw.send_signed(tenant, method, target, echo | source).status == 200
+
+
 def test_too_many_headers_are_refused_under_a_request_id(tenant: Tenant) -> None:
     answer = raw.send_signed(tenant, "GET", "/", {f"x-{n}": "v" for n in range(101)})
     assert (answer.status, answer.code) == (431, "RequestHeaderSectionTooLarge")

@@ -107,8 +107,13 @@ impl Caller {
         let action =
             if target.version_id.is_some() { Action::DeleteVersion } else { Action::Delete };
         self.authorize(action, Resource::Keys(bucket, &target.key))?;
+        // With its mark a weak ETag matches nothing, as in a header.
+        let spelled = |etag| match etag {
+            dto::ETag::Strong(etag) => etag,
+            dto::ETag::Weak(etag) => format!("W/{etag}"),
+        };
         let conditions = [
-            target.e_tag.clone().map(dto::ETag::into_value).map(conditions::must_match),
+            target.e_tag.clone().map(spelled).map(conditions::must_match),
             target.last_modified_time.clone().map(convert::timestamp).map(Condition::Modified),
             target.size.map(|size| Condition::Size(size as u64)),
         ];

@@ -114,12 +114,8 @@ impl Caller {
             selection = Selection::All;
             (object, found) = self.find(read.name.clone(), version, wanted(Selection::All)).await?;
         }
+        check_conditions(request, &object, &found)?;
         let mut headers = object_headers(&object, &found);
-        match ReadConditions::of_read(request).judge(object.etag, found.version.modified) {
-            Verdict::Proceed => {}
-            Verdict::Failed => return Err(refused(Refusal::PreconditionFailed)),
-            Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
-        }
         let selected = found.selected.ok_or_else(|| unsatisfiable(selection, object.size))?;
         describe_selection(&mut headers, &object, selection, &selected, read.with_checksum);
         let current = (object.size, &object.attributes.tags, found.version.modified);
@@ -151,6 +147,7 @@ impl Caller {
         let wanted = if asks("ObjectParts") { Wanted::Manifest } else { Wanted::Nothing };
         let name = self.object(&input.bucket, &input.key);
         let (object, found) = self.find(name, input.version_id.as_deref(), wanted).await?;
+        check_conditions(&request.headers, &object, &found)?;
         let checksum = object.checksum.as_ref().filter(|_| asks("Checksum")).map(|sum| {
             let checksum_type = Some(convert::checksum_type(sum.kind));
             with_checksum!(
@@ -173,6 +170,16 @@ impl Caller {
         });
         response.extensions.insert(Amendment::BareEtag);
         Ok(response)
+    }
+}
+
+fn check_conditions(request: &HeaderMap, object: &Object, found: &Found) -> S3Result {
+    match ReadConditions::of_read(request).judge(object.etag, found.version.modified) {
+        Verdict::Proceed => Ok(()),
+        Verdict::Failed => Err(refused(Refusal::PreconditionFailed)),
+        Verdict::NotModified => {
+            Err(with_headers(s3_error!(NotModified), object_headers(object, found)))
+        }
     }
 }
 

@@ -84,6 +84,10 @@ impl Caller {
 }
 
 pub(super) fn from_header(query: &str) -> S3Result<Pairs> {
+    // The parser would put a replacement character in place of what it cannot decode.
+    if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
+        return Err(s3_error!(InvalidTag, "Escape tags as UTF-8, and a percent sign as %25."));
+    }
     checked(form_urlencoded::parse(query.as_bytes()).into_owned().collect(), MAX_OBJECT_TAGS)
 }
 

@@ -18,8 +18,8 @@ const DESCRIPTION: &str = "x-amz-acl x-amz-meta- x-amz-metadata-directive \
     x-amz-server-side-encryption-aws-kms-key-id x-amz-server-side-encryption-bucket-key-enabled \
     x-amz-server-side-encryption-context x-amz-storage-class x-amz-tagging x-amz-tagging-directive";
 /// To copy an object, s3cmd and others send back the headers of its `HEAD`.
-const ECHOED: &str = "x-amz-id-2 x-amz-mp-parts-count x-amz-request-id x-amz-tagging-count \
-    x-amz-version-id";
+const ECHOED: &str = "x-amz-expiration x-amz-id-2 x-amz-mp-parts-count x-amz-request-id \
+    x-amz-tagging-count x-amz-version-id";
 const LOCK: &str =
     "x-amz-object-lock-legal-hold x-amz-object-lock-mode x-amz-object-lock-retain-until-date";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match \
