@@ -180,7 +180,8 @@ impl<'a> Writer<'a> {
             return Ok(());
         };
         let Some(origin) = &commit.origin else {
-            return (versioning == Versioning::Enabled)
+            // Only from format 6 is the null id chosen, for a client that was told of no id.
+            return ((versioning == Versioning::Enabled) == (id != VersionId::NULL))
                 .then_some(())
                 .ok_or(Refusal::VersioningChanged);
         };

@@ -9,7 +9,7 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{Action, Resource};
-use keyfall_types::VersionId;
+use keyfall_types::{FormatVersion, VersionId};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -144,7 +144,8 @@ impl Caller {
             Ok(Some((changed.version, result)))
         };
         if is_late {
-            let mut response = S3Response::with_headers(output(chosen_id, None), answer);
+            let shown_id = chosen_id.filter(|id| *id != VersionId::NULL);
+            let mut response = S3Response::with_headers(output(shown_id, None), answer);
             let result = async { Ok(finish.await?.ok_or_else(raced)?.1) };
             response.extensions.insert(Late::new(result));
             return Ok(Some(response));
@@ -167,8 +168,10 @@ impl Caller {
     /// The version's id is a header, so an early answer needs it before the commit.
     async fn choose_id(&self, name: &ObjectName) -> S3Result<Option<VersionId>> {
         let home = self.backend.home(&self.bucket(&name.bucket)).await?;
-        let has_ids = home.state.config.versioning == Versioning::Enabled;
-        Ok(has_ids.then(|| VersionId(rand::random())))
+        if home.state.config.versioning == Versioning::Enabled {
+            return Ok(Some(VersionId(rand::random())));
+        }
+        Ok((self.backend.member.view().format >= FormatVersion::V6).then_some(VersionId::NULL))
     }
 
     pub(super) async fn upload_part_copy(

@@ -302,3 +302,18 @@ fn deleting_versions_and_markers_newest_first_takes_linear_work() {
     assert!(rows.stepped_over.get() <= 600, "{} steps", rows.stepped_over.get());
     assert_eq!(rows.rows.scan(Table::Tops, &[], None).count(), 0);
 }
+
+#[test]
+fn a_write_that_was_announced_with_no_id_never_gets_one() {
+    let mut ranges = Ranges::with_bucket(false);
+    let mut put_after = |enabled: Option<bool>| {
+        if let Some(enabled) = enabled {
+            ranges.change_bucket(HomeChange::SetVersioning { enabled }).unwrap();
+        }
+        let (body, attributes) = (ranges.body(&[10]), Attributes::default());
+        let commit = Commit { chosen_id: Some(VersionId::NULL), ..ranges.commit() };
+        ranges.change("a", ObjectChange::Put { body, attributes, commit }).map(|it| it.version)
+    };
+    let outcomes = [None, Some(true), Some(false)].map(&mut put_after);
+    assert_eq!(outcomes, [Ok(None), Err(Refusal::VersioningChanged), Ok(None)]);
+}
