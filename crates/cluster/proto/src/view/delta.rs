@@ -48,6 +48,10 @@ pub struct ViewDelta {
     restoration: Option<super::Restoration>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pins: Changes<NodeId, keyfall_net::pki::Pin>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    clocks: Option<super::ClockHistory>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    credential_leads: Changes<super::Credential, std::time::Duration>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -101,6 +105,8 @@ impl ClusterView {
             pairing,
             restoration,
             pins,
+            clocks,
+            credential_leads,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -120,6 +126,8 @@ impl ClusterView {
             pairing: (pairing.since != old.pairing.since).then(|| pairing.clone()),
             restoration: (*restoration != old.restoration).then(|| restoration.clone()),
             pins: collect_changes(&old.pins, pins),
+            clocks: (*clocks != old.clocks).then(|| clocks.clone()),
+            credential_leads: collect_changes(&old.credential_leads, credential_leads),
         }
     }
 
@@ -140,6 +148,8 @@ impl ClusterView {
                 apply_changes(&mut view.archived_chains, &delta.archived_chains);
                 apply_changes(&mut view.admins, &delta.admins);
                 apply_changes(&mut view.pins, &delta.pins);
+                apply_changes(&mut view.credential_leads, &delta.credential_leads);
+                view.clocks = delta.clocks.clone().unwrap_or(view.clocks);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);
                 view.restoration = delta.restoration.clone().unwrap_or(view.restoration);

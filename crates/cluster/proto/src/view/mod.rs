@@ -1,5 +1,6 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
+mod clocks;
 mod delta;
 mod disks;
 mod pairing;
@@ -11,6 +12,7 @@ mod splits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
+pub use clocks::{ClockHistory, Credential};
 pub use delta::{ViewDelta, ViewUpdate, changes};
 pub use disks::{MOST_DISKS, count_nodes, disk_name};
 use imbl::{OrdMap, OrdSet};
@@ -72,6 +74,11 @@ pub struct ClusterView {
     /// Each node's host. Apart from `nodes`, so that a node's starts and stops do not resend it.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub pins: OrdMap<NodeId, keyfall_net::pki::Pin>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub clocks: ClockHistory,
+    /// For a credential that expires, how far the least time was ahead when it was made, if at all.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub credential_leads: OrdMap<Credential, std::time::Duration>,
 }
 
 /// What follows from a restore of control (rule 14).

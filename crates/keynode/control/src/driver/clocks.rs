@@ -29,6 +29,11 @@ impl Clocks {
         (voters_times.len() * 2 > voters.len() && !is_disputed).then_some(common)
     }
 
+    /// In order. `None` until each of `nodes` has been heard.
+    pub fn all_of(&self, nodes: &[NodeId]) -> Option<Vec<Timestamp>> {
+        Some(self.times_of(nodes)).filter(|times| times.len() == nodes.len())
+    }
+
     /// In order.
     fn times_of(&self, nodes: &[NodeId]) -> Vec<Timestamp> {
         let now = Instant::now();

@@ -255,6 +255,18 @@ impl Service {
                     Err(error) => Err(error.clone()),
                 });
             }
+            self.note_clock_lead(&clocks).await;
+        }
+    }
+
+    async fn note_clock_lead(&self, clocks: &Clocks) {
+        let lead = self.replica.with(|state| {
+            let up = state.view.nodes.iter().filter(|(_, node)| node.up);
+            state.new_clock_lead(&clocks.all_of(&Vec::from_iter(up.map(|(id, _)| *id)))?)
+        });
+        if let Some(lead) = lead {
+            // After a failure, the next renewals bring it up again.
+            _ = self.propose(Command::ClockLead(lead)).await;
         }
     }
 

@@ -133,6 +133,9 @@ pub enum Command {
     /// An order without `again` meant these tenants, and has left out those that had an open job.
     #[serde(with = "keyfall_types::only_v6")]
     RefuseReprotection((Order, Vec<TenantId>)),
+    /// How far the least time is ahead of the wall clocks.
+    #[serde(with = "keyfall_types::only_v6")]
+    ClockLead(std::time::Duration),
 }
 
 /// For a shared or a mutable reference alike.

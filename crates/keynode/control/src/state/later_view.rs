@@ -37,6 +37,8 @@ impl State {
             first_ranges: _,
             surveys: _,
             pairing: _,
+            clocks: _,
+            credential_leads: _,
         } = later;
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);

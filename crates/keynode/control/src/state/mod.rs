@@ -7,6 +7,7 @@ mod abandonment;
 mod addenda;
 mod administration;
 mod backups;
+mod clocks;
 mod command;
 mod deletion;
 mod departures;
@@ -179,6 +180,7 @@ impl State {
         if outcome.is_ok() {
             self.forget_lost_orders(decided);
         }
+        self.time_credentials_since(&before);
         self.note_changes_since(&before);
         let view = &mut self.view;
         // Founding sets the settings, which is no order.
@@ -279,6 +281,7 @@ impl State {
             Command::KeysUsed(ids) => self.note_key_uses(ids),
             Command::Samples(samples) => self.add_samples(samples),
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
+            Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_objects::{
-    BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle, ObjectChange, Query,
-    buckets_with_lifecycle,
+    Aging, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle, ObjectChange,
+    Query, buckets_with_lifecycle,
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::Quota;
 use keyfall_sched::{Class, Scheduler};
-use keyfall_types::{RangeId, Timestamp};
+use keyfall_types::{FormatVersion, RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep_until};
 
@@ -160,6 +160,7 @@ impl Expirer {
             steady.ok_or("the steady clock is not known")?.plus(member.known_downtime());
         let clock =
             Clock { now: Timestamp::now(), retention_now: member.retention_clock(), steady };
+        let upgraded_at = member.view().clocks.upgraded_at;
         let due = {
             let hosted = self.server.hosted(pass.scope.range);
             let reader = hosted.and_then(|hosted| hosted.replica.reader());
@@ -168,7 +169,7 @@ impl Expirer {
                 reader.filter(|reader| reader.span().intersect(span).as_ref() == Some(span));
             let Some(reader) = reader else { return Ok(PERIOD) };
             let page = reader.scan_in_background(move |rows| {
-                (search.next_page(rows, clock, least_time, ROWS_PER_PAGE), search)
+                (search.next_page(rows, clock, least_time, upgraded_at, ROWS_PER_PAGE), search)
             });
             let (due, rest) = page.await?;
             search = rest;
@@ -193,7 +194,10 @@ impl Expirer {
             keeps_steady_time: true,
             ..Commit::default()
         };
-        let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));
+        // Before format 6, only the search is as strict.
+        let aging =
+            if member.view().format >= FormatVersion::V6 { expiry.aging } else { Aging::WholeDays };
+        let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
         if self.catalog.write(Command::Object(name, change)).await?.is_ok() {
             self.expired.inc();
             if member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {

@@ -12,7 +12,8 @@ use keyfall_types::Timestamp;
 
 pub use self::search::ExpirySearch;
 use crate::{
-    Clock, Expiration, Expiring, Expiry, Object, Rows, Rule, Upload, Version, history, uploads,
+    Aging, Clock, Expiration, Expiring, Expiry, Object, Rows, Rule, Upload, Version, history,
+    uploads,
 };
 
 /// How far down a key's history one command counts newer objects.
@@ -23,6 +24,23 @@ struct Calendar {
     clock: Clock,
     least_time: Timestamp,
     day: Duration,
+    aging: Aging,
+}
+
+/// What is known of when a version was written, or an upload begun.
+#[derive(Clone, Copy)]
+struct Birth {
+    date: Timestamp,
+    steady_time: Option<Timestamp>,
+    /// Its date is another store's, and an operator has vouched for that.
+    is_imported: bool,
+}
+
+impl Birth {
+    fn of(version: &Version) -> Self {
+        let is_imported = version.imported_id.is_some();
+        Self { date: version.modified, steady_time: version.steady_time, is_imported }
+    }
 }
 
 /// Where a version stands among its key's.
@@ -33,19 +51,34 @@ enum Place<'a> {
 
 impl Calendar {
     /// The wall clocks and the steady clock must agree, so that no jump brings it on early.
-    fn has_come(self, when: Expiration, date: Timestamp, steady_time: Option<Timestamp>) -> bool {
-        let surely = match (when, steady_time) {
-            (Expiration::Date(date), _) => self.least_time >= date,
-            (Expiration::Days(days), None) => self.least_time.since(date) >= self.day * days,
-            (Expiration::Days(days), Some(then)) => {
-                self.clock.steady.is_some_and(|now| now.since(then) >= self.day * days)
+    fn has_come(self, when: Expiration, birth: Birth) -> bool {
+        let due = when.date(birth.date, self.day);
+        let has_run = |since: Option<Timestamp>, period| {
+            self.clock.steady.zip(since).is_some_and(|(now, then)| now.since(then) >= period)
+        };
+        let surely = match (when, self.aging) {
+            (Expiration::Date(_), _) => self.least_time >= due,
+            // Its date came from one wall clock, which may have been behind. The further day stands
+            // for the time to a midnight that is not known.
+            (Expiration::Days(days), Aging::ToMidnight { upgraded_at })
+                if birth.steady_time.is_none() && !birth.is_imported =>
+            {
+                has_run(upgraded_at, self.day * days + self.day)
+            }
+            (Expiration::Days(days), aging) => {
+                let period =
+                    if aging == Aging::WholeDays { self.day * days } else { due.since(birth.date) };
+                match birth.steady_time {
+                    None => self.least_time.since(birth.date) >= period,
+                    then => has_run(then, period),
+                }
             }
         };
-        surely && self.clock.retention_now >= when.date(date, self.day)
+        surely && self.clock.retention_now >= due
     }
 
     fn is_version_due(self, rule: &Rule, key: &str, version: &Version, place: &Place) -> bool {
-        let has_come = |when, of: &Version| self.has_come(when, of.modified, of.steady_time);
+        let has_come = |when, of: &Version| self.has_come(when, Birth::of(of));
         let object = version.object.as_ref();
         let matches = match object {
             Some(object) => rule.filter.matches(key, object.size, &object.attributes.tags),
@@ -76,15 +109,17 @@ impl Calendar {
     }
 
     fn is_upload_due(self, rule: &Rule, key: &str, upload: &Upload) -> bool {
-        let has_come =
-            |days| self.has_come(Expiration::Days(days), upload.started, upload.steady_time);
+        let birth =
+            Birth { date: upload.started, steady_time: upload.steady_time, is_imported: false };
+        let has_come = |days| self.has_come(Expiration::Days(days), birth);
         key.starts_with(&rule.filter.prefix) && rule.upload_days.is_some_and(has_come)
     }
 }
 
 pub(crate) fn is_due(rows: &dyn Rows, clock: Clock, name: &ObjectName, expiry: &Expiry) -> bool {
     let (at, rule) = (&name.position(), &expiry.rule);
-    let calendar = Calendar { clock, least_time: expiry.least_time, day: expiry.day };
+    let calendar =
+        Calendar { clock, least_time: expiry.least_time, day: expiry.day, aging: expiry.aging };
     let (id, modified, successor) = match expiry.target {
         Expiring::Version { id, modified, successor } => (id, modified, successor),
         Expiring::Upload(id) => {

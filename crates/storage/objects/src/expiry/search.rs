@@ -8,8 +8,8 @@ use keyfall_types::Timestamp;
 use super::{Calendar, Place};
 use crate::rows::{decode, name_of, scan_span};
 use crate::{
-    BucketName, Clock, Commit, Expiring, Expiry, Lifecycle, Rows, Rule, Table, Version, history,
-    uploads,
+    Aging, BucketName, Clock, Commit, Expiring, Expiry, Lifecycle, Rows, Rule, Table, Version,
+    history, uploads,
 };
 
 /// One pass over a bucket's part of a range.
@@ -82,11 +82,13 @@ impl ExpirySearch {
         rows: &dyn Rows,
         clock: Clock,
         least_time: Timestamp,
+        upgraded_at: Option<Timestamp>,
         most_rows: usize,
     ) -> Vec<(ObjectName, Expiry)> {
         let (day, epoch) = (self.day, self.epoch);
         let Some(mut walk) = self.walks.pop() else { return Vec::new() };
-        let calendar = Calendar { clock, least_time, day };
+        let aging = Aging::ToMidnight { upgraded_at };
+        let calendar = Calendar { clock, least_time, day, aging };
         let (due, next) = match walk.is_of_uploads {
             true => walk.uploads(rows, calendar, most_rows),
             false => walk.versions(rows, calendar, most_rows),
@@ -102,6 +104,7 @@ impl ExpirySearch {
             epoch,
             least_time,
             commit: Commit::default(),
+            aging,
         };
         due.into_iter().map(|(name, target, rule)| (name, expiry(target, rule))).collect()
     }

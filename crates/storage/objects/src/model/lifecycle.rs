@@ -65,6 +65,19 @@ pub struct Expiry {
     /// A time that has surely come, whatever any wall clock says.
     pub least_time: Timestamp,
     pub commit: Commit,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub aging: Aging,
+}
+
+/// How the steady clock checks a period of days.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aging {
+    /// As before format 6: it counts whole days, from the date if no reading was kept.
+    #[default]
+    WholeDays,
+    /// It also waits for the midnight that ends the period. What was written here with no reading
+    /// counts from `upgraded_at`, and until that is known is never due.
+    ToMidnight { upgraded_at: Option<Timestamp> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ const FIRST: &str = "3f8e2c1a-0000-4000-8000-000000000001";
 const SECOND: &str = "000000000000000100000000000000ff";
 
 impl Ranges {
-    fn import(&mut self, id: &str, after: &str) -> Result<Changed, Refusal> {
+    pub fn import(&mut self, id: &str, after: &str) -> Result<Changed, Refusal> {
         let (etag, after) = (Some(Etag { md5: [7; 16], parts: 2 }), version_named(after));
         let origin = Some(Box::new(Origin { id: id.into(), modified: Timestamp(5), etag, after }));
         let commit = Commit { chosen_id: version_named(id), origin, ..self.commit() };

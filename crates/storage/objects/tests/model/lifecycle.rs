@@ -9,6 +9,7 @@ use keyfall_types::{Timestamp, UploadId, VersionId};
 use crate::ranges::{Ranges, answer, bucket};
 
 const DAY: u64 = 86_400_000;
+const UPGRADE: Timestamp = Timestamp(400 * DAY);
 
 type Due = Vec<(ObjectName, Expiry)>;
 
@@ -52,7 +53,13 @@ impl Ranges {
         for (span, rows) in &self.all {
             let mut search = ExpirySearch::new(&bucket(), span, rules.clone());
             while !search.is_done() {
-                due.extend(search.next_page(rows, self.clock, self.clock.steady.unwrap(), 1));
+                due.extend(search.next_page(
+                    rows,
+                    self.clock,
+                    self.clock.steady.unwrap(),
+                    Some(UPGRADE),
+                    1,
+                ));
             }
         }
         due
@@ -60,8 +67,10 @@ impl Ranges {
 
     /// Returns how many were applied.
     fn carry_out(&mut self, due: Due) -> usize {
+        let commit = self.commit();
         let commands = due
             .into_iter()
+            .map(|(name, it)| (name, Expiry { commit: commit.clone(), ..it }))
             .map(|(name, it)| Command::Object(name, ObjectChange::Expire(it.into())));
         commands.filter_map(|command| self.write(command).ok()).count()
     }
@@ -206,6 +215,51 @@ fn no_wall_clock_brings_an_expiry_on_early() {
     assert_eq!((ranges.search().len(), ranges.carry_out(due)), (0, 0));
     assert_eq!(ranges.expire_at(130 * DAY), 3);
     assert!(ranges.keys(Listed::Uploads).is_empty());
+}
+
+/// Leaves a current version, a noncurrent one and an upload, under a rule of 30 days for each.
+fn written_at(now: u64, steady: u64, keeps_steady_time: bool) -> Ranges {
+    let rule =
+        Rule { upload_days: Some(30), current: Some(Expiration::Days(30)), ..noncurrent(30, 0) };
+    let mut ranges = Ranges::with_rules(true, &[rule]);
+    ranges.set_time(now);
+    ranges.clock.steady = Some(Timestamp(steady));
+    for _ in 0..2 {
+        let (body, attributes) = (ranges.body(&[10]), Attributes::default());
+        let commit = Commit { keeps_steady_time, ..ranges.commit() };
+        ranges.change("a", ObjectChange::Put { body, attributes, commit }).unwrap();
+    }
+    let (upload, attributes) = (UploadId([1; 16]), Attributes::default());
+    let start = ObjectChange::StartUpload { upload, checksum: None, attributes, keeps_steady_time };
+    ranges.change("a", start).unwrap();
+    ranges
+}
+
+#[test]
+fn clocks_that_are_ahead_do_not_skip_the_wait_for_midnight() {
+    let mut ranges = written_at(DAY / 24, DAY / 24, true);
+    ranges.set_time(31 * DAY);
+    let due = ranges.search();
+    ranges.clock.steady = Some(Timestamp(31 * DAY - 1));
+    assert_eq!((ranges.search().len(), ranges.carry_out(due.clone())), (0, 0));
+
+    let as_in_format_5 = |(name, it)| (name, Expiry { aging: Aging::default(), ..it });
+    assert_eq!(ranges.carry_out(due.into_iter().map(as_in_format_5).collect()), 3);
+}
+
+#[test]
+fn what_has_only_a_wall_clocks_date_is_aged_from_the_upgrade() {
+    let mut ranges = written_at(0, UPGRADE.0 - 1, false);
+    let expired = [0, 30, 31].map(|days| ranges.expire_at(UPGRADE.0 + days * DAY));
+    assert_eq!(expired, [0, 0, 3]);
+}
+
+#[test]
+fn an_imported_version_is_aged_from_its_own_date() {
+    let mut ranges = Ranges::with_rules(false, &[after_days(30)]);
+    ranges.set_time(20 * DAY);
+    ranges.import("null", "").unwrap();
+    assert_eq!([31 * DAY - 1, 31 * DAY].map(|time| ranges.expire_at(time)), [0, 1]);
 }
 
 #[test]

@@ -1,0 +1,178 @@
+//! How the wall clocks stand to the least time, which the steady clock gives.
+//!
+//! The least time starts from a wall clock. So if all wall clocks later fall behind it, either they
+//! have gone wrong, or they were wrong at the founding and have been corrected. Nothing can tell
+//! which. So each credential is judged as the clocks stood when it was made: no step back revives an
+//! old one, and no old error shortens a new one.
+
+use std::time::Duration;
+
+use keyfall_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// A smaller change of the lead may be only the delay of a message.
+const LEAST_STEP: Duration = Duration::from_secs(1);
+/// A step back that has lasted this long is taken for a correction.
+const SETTLES_AFTER: Duration = Duration::from_mins(15);
+/// Control notes a lap a moment after it has begun, and a client's clock may be a little behind.
+const LAP_MARGIN: Duration = Duration::from_secs(10);
+const MOST_LAPS: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockHistory {
+    /// The steady clock, soon after the cluster got format 6.
+    pub upgraded_at: Option<Timestamp>,
+    /// Oldest first, and each with a greater lead than the one before. The last is running.
+    laps: Vec<Lap>,
+}
+
+/// What the wall clocks showed between two of their steps back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Lap {
+    from: Timestamp,
+    until: Option<Timestamp>,
+    /// How far the least time was ahead of them.
+    lead: Duration,
+}
+
+/// What can expire, as a key of [`super::ClusterView::credential_leads`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Credential(String);
+
+impl Credential {
+    pub fn access_key(id: &str) -> Self {
+        Self(format!("key {id}"))
+    }
+
+    pub fn token(holder: &str) -> Self {
+        Self(format!("token {holder}"))
+    }
+}
+
+impl ClockHistory {
+    /// How far the least time is ahead of the wall clocks. `None` until control has compared them.
+    pub fn lead(&self) -> Option<Duration> {
+        self.laps.last().map(|lap| lap.lead)
+    }
+
+    /// The lead when the wall clocks first showed `time`, or the present one if they never did.
+    fn lead_at(&self, time: Timestamp) -> Option<Duration> {
+        let shows_it = |lap: &&Lap| {
+            lap.from <= time.plus(LAP_MARGIN) && lap.until.is_some_and(|until| time <= until)
+        };
+        self.laps.iter().find(shows_it).map(|lap| lap.lead).or(self.lead())
+    }
+
+    /// The time that has surely come for a URL, on the clock of the client that signed it.
+    pub fn least_time_for_url(
+        &self,
+        signed_at: Timestamp,
+        least_time: Option<Timestamp>,
+    ) -> Timestamp {
+        least_time
+            .zip(self.lead_at(signed_at))
+            .map(|(time, lead)| behind(time, lead))
+            .unwrap_or_default()
+    }
+
+    /// The lead for a credential that is made now, and ends at `end`.
+    pub fn lead_for(&self, end: Timestamp, least_time: Timestamp) -> Duration {
+        // Nobody asks for a date in the past, so such a one shows that the wall clocks are right.
+        let counts =
+            |lap: &&Lap| end <= least_time || end >= lap.from.plus(lap.lead + SETTLES_AFTER);
+        self.laps.iter().rfind(counts).map_or(Duration::ZERO, |lap| lap.lead)
+    }
+
+    /// The lead to note, if it has changed. It grows only as far as all of `wall_clocks` are behind,
+    /// and shrinks once most are not. They must be in order.
+    pub fn new_lead(&self, least_time: Timestamp, wall_clocks: &[Timestamp]) -> Option<Duration> {
+        let lead_over = |time: &Timestamp| {
+            Some(least_time.since(*time)).filter(|lead| *lead > LEAST_STEP).unwrap_or_default()
+        };
+        let over_all = lead_over(wall_clocks.last()?);
+        let over_most = lead_over(&wall_clocks[wall_clocks.len() / 2]);
+        match self.lead() {
+            Some(lead) if over_most + LEAST_STEP < lead => Some(over_most),
+            Some(lead) if over_all <= lead + LEAST_STEP => None,
+            _ => Some(over_all),
+        }
+    }
+
+    pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
+        let mut lap = Lap { from: behind(least_time, lead), until: None, lead };
+        if let Some(undone) = self.laps.iter().position(|earlier| earlier.lead >= lead) {
+            lap.from = lap.from.min(self.laps[undone].from);
+            self.laps.truncate(undone);
+        } else if self.laps.len() == MOST_LAPS {
+            self.laps.remove(0);
+        }
+        if let Some(last) = self.laps.last_mut() {
+            last.until.get_or_insert(behind(least_time, last.lead));
+        }
+        self.laps.push(lap);
+    }
+}
+
+impl super::ClusterView {
+    /// The higher of a node's two clocks, so that no jump revives `credential`.
+    pub fn expiry_clock(
+        &self,
+        credential: &Credential,
+        wall: Timestamp,
+        least_time: Option<Timestamp>,
+    ) -> Timestamp {
+        let lead = self.credential_leads.get(credential).copied().unwrap_or_default();
+        wall.max(behind(least_time.unwrap_or_default(), lead))
+    }
+}
+
+fn behind(time: Timestamp, lead: Duration) -> Timestamp {
+    Timestamp(0).plus(time.since(Timestamp(0).plus(lead)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_hours(1);
+
+    fn at(hour: u32) -> Timestamp {
+        Timestamp(0).plus(HOUR * hour)
+    }
+
+    /// Founded at 100 o'clock. At 102 all clocks went back by eight hours.
+    fn stepped_back() -> ClockHistory {
+        let mut history = ClockHistory::default();
+        for (least, wall) in [(100, 100), (102, 94)] {
+            history.note_lead(history.new_lead(at(least), &[at(wall); 3]).unwrap(), at(least));
+        }
+        history
+    }
+
+    #[test]
+    fn a_time_that_comes_twice_is_judged_as_at_its_first_coming() {
+        let leads = [95, 101, 103].map(|hour| stepped_back().lead_at(at(hour)).unwrap());
+        assert_eq!(leads, [HOUR * 8, Duration::ZERO, HOUR * 8]);
+    }
+
+    #[test]
+    fn the_lead_grows_with_all_clocks_and_shrinks_with_most() {
+        let after = |hours: [u32; 3]| stepped_back().new_lead(at(103), &hours.map(at));
+        assert_eq!([[95, 95, 95], [1, 1, 95], [95, 95, 200]].map(after), [None; 3]);
+        assert_eq!([[90, 90, 93], [95, 200, 200]].map(after), [10, 0].map(|it| Some(HOUR * it)));
+    }
+
+    #[test]
+    fn a_step_that_is_undone_leaves_no_lead() {
+        let mut history = stepped_back();
+        history.note_lead(Duration::ZERO, at(103));
+        assert!((90..110).all(|hour| history.lead_at(at(hour)) == Some(Duration::ZERO)));
+    }
+
+    #[test]
+    fn a_fresh_step_back_lengthens_no_credential_that_was_dated_by_a_right_clock() {
+        let soon = at(102).plus(Duration::from_mins(1));
+        let leads = [at(95), soon, at(200)].map(|end| stepped_back().lead_for(end, at(102)));
+        assert_eq!(leads, [HOUR * 8, Duration::ZERO, HOUR * 8]);
+    }
+}

@@ -1,0 +1,52 @@
+//! Keeps the view's record of how the wall clocks stand to the steady clock.
+
+use std::time::Duration;
+
+use keyfall_proto::grant::Grant;
+use keyfall_proto::view::{ClusterView, Credential, changes};
+use keyfall_types::{FormatVersion, Timestamp};
+
+use super::State;
+
+impl State {
+    /// The lead to note, if any. `wall_clocks` has the reading of every node that is up, in order.
+    pub fn new_clock_lead(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
+        // A restored control's steady clock may still leap, as disks bring their readings.
+        let is_ready = self.format() >= FormatVersion::V6 && !self.awaits_disks();
+        self.view.clocks.new_lead(self.least_time().filter(|_| is_ready)?, wall_clocks)
+    }
+
+    pub(super) fn note_clock_lead(&mut self, lead: Duration) {
+        let Some(least_time) = self.least_time() else { return };
+        let steady = self.steady_now();
+        self.view.clocks.upgraded_at.get_or_insert(steady);
+        self.view.clocks.note_lead(lead, least_time);
+        // Clocks that have come forward again were behind, and must not be followed back.
+        for (credential, own) in self.view.credential_leads.clone() {
+            self.set_lead(credential, own.min(lead));
+        }
+    }
+
+    pub(super) fn time_credentials_since(&mut self, before: &ClusterView) {
+        let has_lead = self.view.clocks.lead().is_some_and(|lead| !lead.is_zero());
+        let Some(least_time) = self.least_time().filter(|_| has_lead) else { return };
+        let keys = changes(&before.access_keys, &self.view.access_keys).map(|(id, key)| {
+            (Credential::access_key(id), key.and_then(|it| it.rights.expires_at()))
+        });
+        let tokens = changes(&before.admins, &self.view.admins).map(|(name, entry)| {
+            let end = entry.and_then(|it| Grant::of_entry(it.as_ref()?)?.1.expires_at);
+            (Credential::token(name), end)
+        });
+        for (credential, end) in Vec::from_iter(keys.chain(tokens)) {
+            let lead = end.map(|end| self.view.clocks.lead_for(end, least_time));
+            self.set_lead(credential, lead.unwrap_or_default());
+        }
+    }
+
+    fn set_lead(&mut self, credential: Credential, lead: Duration) {
+        match lead {
+            Duration::ZERO => self.view.credential_leads.remove(&credential),
+            _ => self.view.credential_leads.insert(credential, lead),
+        };
+    }
+}
