@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import select
+import time
 from contextlib import closing
 
 import pytest
+from botocore.config import Config
 
 import raw
 from cluster import MIB
 
+from .faults import WallClock
 from .lab import Bucket, Lab, in_parallel
 from .verdicts import expect, require, within
 
@@ -49,3 +52,57 @@ def test_an_expired_key_uses_none_of_its_tenants_rate(lab: Lab) -> None:
     codes = set(in_parallel(lambda _: expired.send("GET").code, range(200), threads=50))
 
     expect(codes == {"AccessDenied"}, f"its requests got {codes}")
+
+
+def presign(bucket: Bucket, seconds: int) -> str:
+    signer = bucket.tenant.client(config=Config(signature_version="s3v4"))
+    return signer.generate_presigned_url("put_object", {"Bucket": "data", "Key": "key"}, seconds)
+
+
+@pytest.mark.parametrize("all_clocks", [False, True])
+def test_clocks_that_step_back_revive_no_url_or_key(lab: Lab, all_clocks: bool) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env if all_clocks else None)
+    lab.restart_with("storage-1", clock.env)
+    bucket = lab.bucket("acme")
+    url, lasting_url = presign(bucket, 5), presign(bucket, 300)
+    key = Bucket(lab, bucket.tenant.with_new_key("--expires", "5s"))
+
+    def works(url: str) -> bool:
+        return raw.send(bucket.tenant, "PUT", url).status == 200
+
+    def either_works() -> bool:
+        return works(url) or key.send("GET").status == 200
+
+    time.sleep(6)
+    require(not either_works(), "they did not expire")
+    clock.shift(-600)
+    expect(not within(6, either_works), "one works again")
+    lab.restart_with("storage-1", clock.env)
+    assert within(30, lambda: works(lasting_url))
+    expect(not either_works(), "one works again after a restart")
+
+
+def test_a_founding_under_fast_clocks_ends_no_later_credential_early(lab: Lab) -> None:
+    clock = WallClock(lab)
+    clock.shift(8 * 3600)
+    lab.plan()
+    lab.up(clock.env)
+    lab.dev("down")
+    lab.up()
+    bucket = lab.bucket("acme", locked=True)
+    hourly, brief = (
+        Bucket(lab, bucket.tenant.with_new_key("--expires", it)) for it in ("1h", "5s")
+    )
+    lab.order("admin-token", "add", "dana", "--dir", lab.directory, "--expires", "1h")
+    as_dana = {"KEYFALL_CONFIG": str(lab.directory / "admin-dana.toml")}
+    until = time.strftime("%FT%TZ", time.gmtime(time.time() + 3600))
+    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": until}
+    version = bucket.must("PUT", "kept", headers=lock).headers["x-amz-version-id"]
+
+    expect(hourly.send("GET").status == 200, "a new access key is refused")
+    expect(lab.attempt("node", "list", env=as_dana).returncode == 0, "a new token is refused")
+    assert raw.send(bucket.tenant, "PUT", presign(bucket, 60)).status == 200
+    assert bucket.send("DELETE", f"kept?versionId={version}").code == "AccessDenied"
+    assert within(30, lambda: brief.send("GET").code == "AccessDenied")

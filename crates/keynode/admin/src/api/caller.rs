@@ -62,7 +62,7 @@ pub(super) async fn authenticate(
         let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
         node.check_confirmer(admins.hash_of(&actor))?;
         let grant = admins.grant_of(&actor).ok_or_else(unknown_token)?;
-        node.check_expiry(grant)?;
+        node.check_expiry(&actor, grant)?;
         let token_hash = admins.hash_of(&actor).map(String::from);
         let taken_at = node.member.get().map(|member| member.view().revision);
         let order = Order { token_hash, taken_at, ..Order::by(&actor) };
@@ -202,8 +202,12 @@ impl Node {
         Ok(())
     }
 
-    fn check_expiry(&self, grant: Grant) -> Result<(), ApiError> {
-        let now = self.member.get().map_or_else(Timestamp::now, Member::expiry_clock);
+    fn check_expiry(&self, holder: &str, grant: Grant) -> Result<(), ApiError> {
+        let (token, wall) = (keyfall_proto::view::Credential::token(holder), Timestamp::now());
+        let now = self
+            .member
+            .get()
+            .map_or(wall, |it| it.view().expiry_clock(&token, wall, it.least_time()));
         let Some(end) = grant.expires_at.filter(|end| *end <= now) else { return Ok(()) };
         let why = format!("the token expired at {end}; get another with `keyfall admin-token add`");
         Err(ApiError::new(ErrorCode::Unauthorized, why))

@@ -5,7 +5,7 @@ use std::pin::pin;
 use keyfall_objects::{Changed, Clock, Lock, ObjectChange, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockRelease;
-use keyfall_types::VersionId;
+use keyfall_types::{Timestamp, VersionId};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::{Caller, convert, is_no_object, object_in};
@@ -69,7 +69,18 @@ impl Caller {
     /// have come, a denial would be a wrong answer, so the client is told to wait (P6).
     fn refusal_by(&self, lock: Lock, heeds_hold: bool) -> S3Error {
         let member = &self.backend.member;
-        let Some(retention) = lock.overdue_at(member.latest_time(), heeds_hold) else {
+        let mut latest = member.latest_time();
+        // Wall clocks that are all behind the least time may be right, unless the period too has run out.
+        if member.view().clocks.lead().is_some_and(|lead| !lead.is_zero())
+            && lock
+                .retention
+                .and_then(|it| it.steady_until)
+                .zip(member.least_time())
+                .is_some_and(|(end, now)| now < end)
+        {
+            latest = latest.min(Timestamp::now().max(member.control_clock().unwrap_or_default()));
+        }
+        let Some(retention) = lock.overdue_at(latest, heeds_hold) else {
             return refused(Refusal::Locked);
         };
         let (now, steady) = (member.retention_clock(), member.steady_clock());

@@ -1,7 +1,7 @@
 //! Which action each S3 operation is, and on what.
 
 use http::Method;
-use keyfall_proto::view::{Action, Resource};
+use keyfall_proto::view::{Action, Credential, Resource};
 use keyfall_types::Timestamp;
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
@@ -75,7 +75,10 @@ impl Caller {
     }
 
     pub(super) fn check_expiry(&self) -> S3Result {
-        let has_come = |end: &Timestamp| *end <= self.backend.member.expiry_clock();
+        let has_come = |end: &Timestamp| {
+            let (member, key) = (&self.backend.member, Credential::access_key(&self.access_key.0));
+            *end <= member.view().expiry_clock(&key, Timestamp::now(), member.least_time())
+        };
         match self.rights.expires_at().filter(has_come) {
             Some(end) => Err(s3_error!(AccessDenied, "This access key expired at {end}.")),
             None => Ok(()),

@@ -33,6 +33,8 @@ pub(super) struct Claim<'a> {
     pub signed_at: Timestamp,
     /// The same, as it is signed.
     time: String,
+    /// Of a presigned URL.
+    pub expires_at: Option<Timestamp>,
     signed_headers: Vec<&'a str>,
     payload: &'a str,
     signature: &'a str,
@@ -54,35 +56,47 @@ impl<'a> Claim<'a> {
             return Err(version_2());
         }
         let authorization = header(AUTHORIZATION.as_str()).filter(|text| !text.is_empty());
-        let (fields, signed_at, payload) = match (authorization, parameter(SIGNATURE_PARAMETER)) {
-            (None, None) => return Err(s3_error!(AccessDenied, "Requests must be signed.")),
-            (Some(_), Some(_)) => {
-                return Err(s3_error!(InvalidArgument, "Sign a request only once."));
-            }
-            (None, Some(_)) if parameter("X-Amz-Algorithm") != Some(ALGORITHM) => {
-                return Err(version_2());
-            }
-            (None, signature) => {
-                let time = signing_time(parameter("X-Amz-Date"))?;
-                check_lifetime(time, parameter("X-Amz-Expires"), now)?;
-                let fields =
-                    [parameter("X-Amz-Credential"), parameter("X-Amz-SignedHeaders"), signature];
-                (fields, time, UNSIGNED_PAYLOAD)
-            }
-            (Some(authorization), None) => {
-                let fields = authorization.strip_prefix(ALGORITHM).ok_or_else(version_2)?;
-                let field =
-                    |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
-                let time = signing_time(header("x-amz-date").or(header("date")))?;
-                if now.since(time).max(time.since(now)) > MAX_CLOCK_SKEW {
-                    return Err(s3_error!(RequestTimeTooSkewed, "This node's clock says {now}."));
+        let (fields, signed_at, expires_at, payload) =
+            match (authorization, parameter(SIGNATURE_PARAMETER)) {
+                (None, None) => return Err(s3_error!(AccessDenied, "Requests must be signed.")),
+                (Some(_), Some(_)) => {
+                    return Err(s3_error!(InvalidArgument, "Sign a request only once."));
                 }
-                let payload = header(PAYLOAD_HEADER).ok_or_else(|| {
-                    s3_error!(InvalidRequest, "The {PAYLOAD_HEADER} header is missing.")
-                })?;
-                (["Credential=", "SignedHeaders=", "Signature="].map(field), time, payload)
-            }
-        };
+                (None, Some(_)) if parameter("X-Amz-Algorithm") != Some(ALGORITHM) => {
+                    return Err(version_2());
+                }
+                (None, signature) => {
+                    let time = signing_time(parameter("X-Amz-Date"))?;
+                    let end = check_lifetime(time, parameter("X-Amz-Expires"), now)?;
+                    let fields = [
+                        parameter("X-Amz-Credential"),
+                        parameter("X-Amz-SignedHeaders"),
+                        signature,
+                    ];
+                    (fields, time, Some(end), UNSIGNED_PAYLOAD)
+                }
+                (Some(authorization), None) => {
+                    let fields = authorization.strip_prefix(ALGORITHM).ok_or_else(version_2)?;
+                    let field =
+                        |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
+                    let time = signing_time(header("x-amz-date").or(header("date")))?;
+                    if now.since(time).max(time.since(now)) > MAX_CLOCK_SKEW {
+                        return Err(s3_error!(
+                            RequestTimeTooSkewed,
+                            "This node's clock says {now}."
+                        ));
+                    }
+                    let payload = header(PAYLOAD_HEADER).ok_or_else(|| {
+                        s3_error!(InvalidRequest, "The {PAYLOAD_HEADER} header is missing.")
+                    })?;
+                    (
+                        ["Credential=", "SignedHeaders=", "Signature="].map(field),
+                        time,
+                        None,
+                        payload,
+                    )
+                }
+            };
         let malformed = || {
             s3_error!(AuthorizationHeaderMalformed, "The signature is not one for S3 on its date.")
         };
@@ -99,7 +113,16 @@ impl<'a> Claim<'a> {
         signed_headers.sort_unstable();
         signed_headers.dedup();
         check_coverage(head, &signed_headers)?;
-        Ok(Self { access_key, scope, signed_at, time, signed_headers, payload, signature })
+        Ok(Self {
+            access_key,
+            scope,
+            signed_at,
+            time,
+            expires_at,
+            signed_headers,
+            payload,
+            signature,
+        })
     }
 
     pub fn verify(&self, head: &Parts, parameters: &Parameters, secret: &str) -> S3Result<Chain> {
@@ -199,7 +222,12 @@ fn signing_time(text: Option<&str>) -> S3Result<Timestamp> {
     })
 }
 
-fn check_lifetime(signed_at: Timestamp, seconds: Option<&str>, now: Timestamp) -> S3Result {
+/// Returns the URL's end.
+fn check_lifetime(
+    signed_at: Timestamp,
+    seconds: Option<&str>,
+    now: Timestamp,
+) -> S3Result<Timestamp> {
     let seconds = seconds.and_then(|text| text.parse().ok());
     let Some(seconds @ 1..=MAX_PRESIGNED_SECONDS) = seconds else {
         return Err(s3_error!(
@@ -207,14 +235,14 @@ fn check_lifetime(signed_at: Timestamp, seconds: Option<&str>, now: Timestamp) -
             "A presigned URL lasts from one second to seven days."
         ));
     };
-    if signed_at.since(now) > MAX_CLOCK_SKEW || now.since(signed_at) > Duration::from_secs(seconds)
-    {
+    let end = signed_at.plus(Duration::from_secs(seconds));
+    if signed_at.since(now) > MAX_CLOCK_SKEW || now > end {
         return Err(s3_error!(
             AccessDenied,
             "The URL has expired, or is not valid yet. This node's clock says {now}."
         ));
     }
-    Ok(())
+    Ok(end)
 }
 
 /// Otherwise whoever holds a presigned URL could add a copy source or a legal hold to it.
