@@ -23,6 +23,8 @@ const STALLED_LOG_TICKS: u32 = 30;
 const STALLED_COMMIT_TICKS: u32 = 30;
 /// How much later than the others a replica campaigns if it would make a poor leader.
 pub const RELUCTANCE_TICKS: u32 = 20;
+/// How long a leader may be unfit. After an outage, nodes become fit one after another.
+const UNFIT_LEADER_TICKS: u32 = 20;
 /// How many turns an election has before the first rank begins another.
 const ELECTION_TURNS: u32 = 5;
 const APPLY_BATCH_ENTRIES: u64 = 32;
@@ -46,6 +48,8 @@ pub struct FollowerTick {
     /// How long it waits beyond its turn.
     pub reluctance_ticks: u32,
     pub random: u32,
+    /// This replica is fit to lead, and its leader is not.
+    pub is_fitter_than_leader: bool,
 }
 
 /// The timers of a replica that does not lead.
@@ -56,6 +60,7 @@ pub struct Follower {
     is_off_watch: bool,
     /// Since it last applied what an append announced.
     unapplied_ticks: u32,
+    unfit_leader_ticks: u32,
     leader: Leader,
 }
 
@@ -79,6 +84,7 @@ impl Follower {
             unused_ticks: 0,
             is_off_watch: false,
             unapplied_ticks: 0,
+            unfit_leader_ticks: 0,
             leader,
         }
     }
@@ -149,7 +155,13 @@ impl Follower {
             let due = self.unused_ticks < IN_USE_TICKS || tick.idle_probe_due;
             let silence = if self.is_off_watch { OFF_WATCH_PROBE_TICKS } else { QUICK_PROBE_TICKS };
             let probe_leader = due && self.silent_ticks >= silence;
-            return FollowerActions { probe_leader, ..FollowerActions::default() };
+            // It goes on following, so an unfit leader stays unless a quorum will have another.
+            let campaign = tick.is_fitter_than_leader
+                && self.unfit_leader_ticks
+                    >= UNFIT_LEADER_TICKS + tick.rank * ELECTION_TURNS + tick.reluctance_ticks;
+            self.unfit_leader_ticks =
+                (self.unfit_leader_ticks + 1) * u32::from(tick.is_fitter_than_leader && !campaign);
+            return FollowerActions { probe_leader, search: false, campaign };
         };
         let search = *ticks % SEARCH_TICKS == 0;
         *ticks += 1;
@@ -245,7 +257,13 @@ mod tests {
     use super::*;
 
     fn tick(rank: u32) -> FollowerTick {
-        FollowerTick { idle_probe_due: false, rank, reluctance_ticks: 0, random: 0 }
+        FollowerTick {
+            idle_probe_due: false,
+            rank,
+            reluctance_ticks: 0,
+            random: 0,
+            is_fitter_than_leader: false,
+        }
     }
 
     fn ticks_to_campaign(mut follower: Follower, rank: u32) -> u32 {

@@ -32,6 +32,15 @@ impl Replica {
         self.may_vote_for(last.map(engine::position)) && !self.status.borrow().removed
     }
 
+    pub(super) fn is_fit_to_lead(&self, replica: ReplicaId) -> bool {
+        (self.context.config.is_fit_to_lead)(replica.node)
+    }
+
+    /// Whether `candidate` may depose `leader` though that lives.
+    pub(super) fn is_fitter(&self, candidate: ReplicaId, leader: ReplicaId) -> bool {
+        !self.is_fit_to_lead(leader) && self.is_fit_to_lead(candidate)
+    }
+
     /// A group's first election. A founder that comes late must not depose anyone.
     pub fn campaign_first(self: &Arc<Self>) {
         self.spawn(|replica| async move {
@@ -71,8 +80,9 @@ impl Replica {
                 None => return,
             }
         }
-        let has_leader = self.status.borrow().leader.is_some();
-        if self.vote() == vote && !has_leader && self.may_campaign() {
+        let leader = self.status.borrow().leader;
+        let is_needed = leader.is_none_or(|leader| self.is_fitter(self.id, leader));
+        if self.vote() == vote && is_needed && self.may_campaign() {
             _ = self.raft.trigger().elect(false).await;
         }
     }
@@ -84,7 +94,8 @@ impl Replica {
     ) -> Answer {
         yes_if(self.may_vote_for(request.last_log_id.map(engine::position)))?;
         let leader = self.status.borrow().leader;
-        let leader_lives = match leader {
+        let leader_stays = match leader {
+            Some(leader) if self.is_fitter(from, leader) => false,
             Some(leader) if leader == self.id => {
                 self.heartbeat();
                 self.read_index_as_leader().await.is_ok()
@@ -96,7 +107,7 @@ impl Replica {
             _ => false,
         };
         let electing = self.current_timers().follower().is_some_and(|f| f.is_in_young_election());
-        yes_if(!leader_lives && !electing)?;
+        yes_if(!leader_stays && !electing)?;
         let log = self.log.read();
         let grants = request.last_log_id >= log.last()
             && request.vote.leader_id.term > log.vote.leader_id.term;

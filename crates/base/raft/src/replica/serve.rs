@@ -93,7 +93,7 @@ impl Replica {
             }
             Message::PreVote(request) => self.answer_pre_vote(from, request).await,
             Message::Vote(request) => self.answer_vote(request).await,
-            Message::CanLead => yes_if(self.can_lead()),
+            Message::CanLead => yes_if(self.can_lead() && self.is_fit_to_lead(self.id)),
             Message::AwaitsEntries(commit) => {
                 let has_no_more = self.log.read().last() <= commit;
                 yes_if(has_no_more && self.has_space() && self.can_lead())

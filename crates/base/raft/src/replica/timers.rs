@@ -279,18 +279,25 @@ impl Replica {
     fn reluctance_ticks(&self, timers: &Timers) -> u32 {
         let has_just_failed = timers.undelivered_term.is_some_and(|term| timers.term <= term + 2);
         let limps = self.context.net.score(self.id.node) == Score::Limping;
-        RELUCTANCE_TICKS * u32::from(has_just_failed || limps)
+        RELUCTANCE_TICKS * u32::from(has_just_failed || limps || !self.is_fit_to_lead(self.id))
     }
 
     fn tick_as_follower(self: &Arc<Self>, timers: &mut Timers, idle_probe_due: bool) {
         let trusts_leader = timers.follower().is_some_and(|follower| follower.trusts_leader());
-        let (rank, reluctance_ticks) = if trusts_leader {
+        let is_fitter_than_leader = timers.leader.is_some_and(|it| self.is_fitter(self.id, it));
+        let (rank, reluctance_ticks) = if trusts_leader && !is_fitter_than_leader {
             (0, 0)
         } else {
             (timers.rank(self.id, self.key.0), self.reluctance_ticks(timers))
         };
         let Some(follower) = timers.follower() else { return };
-        let tick = FollowerTick { idle_probe_due, rank, reluctance_ticks, random: rand::random() };
+        let tick = FollowerTick {
+            idle_probe_due,
+            rank,
+            reluctance_ticks,
+            random: rand::random(),
+            is_fitter_than_leader,
+        };
         let actions = follower.handle_tick(tick);
         // A leader that can call out but takes no calls is heard all the time.
         let is_unreachable = |leader: ReplicaId| self.context.net.is_silent(leader.node);

@@ -1,7 +1,7 @@
 //! Spreads leaders. A node compares what it leads with what its ranges' other voters lead, and hands
 //! over one range at a time: busy ones to even out requests, the others to even out their number.
 //! A restless node's load counts several times, so calm voters lead most ranges but never all of
-//! them. A node that limps or is sick hands over all.
+//! them. A node that limps, is sick or has no lease hands over all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use keyfall_member::Member;
 use keyfall_net::Score;
 use keyfall_raft::RaftError;
 use keyfall_types::NodeId;
@@ -47,6 +48,13 @@ fn is_avoided(server: &Server, node: NodeId) -> bool {
     server.net.score(node) >= Score::Avoided
 }
 
+/// A node with no lease takes no write and hears of no survey, and a barred one must see no names.
+pub fn is_fit_to_lead(member: &Member, node: NodeId) -> bool {
+    let view = member.view();
+    let has_lease = if node == member.me() { member.has_lease() } else { view.is_up(node) };
+    has_lease && !view.condition(node).barred
+}
+
 /// The other voters that could lead the range.
 fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
     let view = server.member.view();
@@ -68,7 +76,7 @@ fn limps(server: &Server, node: NodeId) -> bool {
 async fn hand_over_all(server: &Server) {
     let hand_over = |hosted: Arc<Hosted>| async move {
         let mut others = successors(server, &hosted);
-        others.retain(|node| !limps(server, *node));
+        others.retain(|node| !limps(server, *node) || !server.member.has_lease());
         if others.is_empty() {
             // An idle leader that cannot call its followers steps down only once it needs them.
             _ = hosted.group.read_barrier().await;
@@ -113,8 +121,10 @@ pub async fn outweighs_peers(server: &Server, hosted: &Hosted) -> bool {
 pub async fn keep_leaders_even(server: &Server) {
     let (mut ticks, mut ticks_to_wait, mut before) = (0, 1, LeaderLoad::default());
     loop {
+        let had_lease = server.member.has_lease();
         sleep(jittered(TICK)).await;
-        if limps(server, server.net.me()) {
+        // A lease that is only being renewed late is not worth a change of leaders.
+        if limps(server, server.net.me()) || !(had_lease || server.member.has_lease()) {
             hand_over_all(server).await;
         }
         let mine = leader_load(server);

@@ -20,7 +20,7 @@ use super::voters::is_only_on;
 use crate::jittered;
 use crate::machine::RangeOrder;
 use crate::machine::merge::MAX_MERGED_BYTES;
-use crate::server::{Hosted, Server};
+use crate::server::{Hosted, Server, leader_for_names};
 use crate::wire::{Absorb, AskToMerge, Declined, Hint, Outcome, RangeReply, Target};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -218,8 +218,8 @@ pub async fn absorb(
 ) -> Result<Vec<Outcome>, Declined> {
     // Only this range's answer can thaw the other, whose leader may not reach this one's.
     let relayed = Target { generation: u64::MAX, ..left };
-    let leader = hosted.group.status().leader.filter(|leader| *leader != hosted.group.id());
-    if let Some(leader) = leader.filter(|_| left != relayed) {
+    if left != relayed && !hosted.group.is_leader() {
+        let leader = leader_for_names(server, hosted)?;
         let reply = server.net.call(leader.node, Absorb { left: relayed, offer }, CALL_TIMEOUT);
         return reply.await.map_err(|_| RaftError::Uncertain)?.result;
     }

@@ -3,13 +3,20 @@
 use std::time::Duration;
 
 use keyfall_net::Request;
-use keyfall_raft::RaftError;
+use keyfall_raft::{RaftError, ReplicaId};
 
 use super::{Hosted, Server};
 use crate::wire::{Declined, RangeReply, Target};
 
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const JUDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The leader, if a call with names may be passed on to it. One that is denied them is soon replaced.
+pub fn leader_for_names(server: &Server, hosted: &Hosted) -> Result<ReplicaId, RaftError> {
+    let leader = hosted.group.status().leader;
+    let allowed = leader.filter(|leader| !server.member.view().is_denied_names(leader.node));
+    allowed.ok_or(RaftError::NotLeader { leader: None })
+}
 
 pub async fn forward<T, R: Request<Reply = RangeReply<T>>>(
     server: &Server,
@@ -18,7 +25,7 @@ pub async fn forward<T, R: Request<Reply = RangeReply<T>>>(
     call: impl FnOnce(Target) -> R,
 ) -> Result<T, Declined> {
     let mut status = hosted.group.watch();
-    let leader = status.borrow_and_update().leader.ok_or(RaftError::NotLeader { leader: None })?;
+    let leader = leader_for_names(server, hosted)?;
     // The caller gets its hints from this replica.
     let call = call(Target { range: hosted.replica.id(), generation: u64::MAX });
     let reply = tokio::select! {

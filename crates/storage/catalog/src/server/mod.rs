@@ -36,6 +36,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
+pub use self::forward::leader_for_names;
 use self::load::Meter;
 pub use self::space::can_take_entries;
 use crate::disk::{self, Database, FOLDER, LOG_FOLDER, LocalReplicas, Reader, Replica};
@@ -129,6 +130,8 @@ impl Ranges {
         let viewer = member.clone();
         config.memory = memory;
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
+        let viewer = member.clone();
+        config.is_fit_to_lead = Arc::new(move |id| leader::is_fit_to_lead(&viewer, id));
         config.clean_stop = member.stopped_cleanly();
         config.is_first_start = absences::is_first_start(&member.view(), member.start());
         config.log_must_exist = !replicas.is_empty();
