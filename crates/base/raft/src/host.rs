@@ -116,7 +116,6 @@ impl Host {
                 queues,
                 wal,
                 failure,
-                started: Instant::now(),
                 stopped,
             }),
             factory,
@@ -188,7 +187,7 @@ impl Host {
         let is_first_life =
             parent.as_ref().is_some_and(|(parent, at)| parent.recovery_since_loss().is_new(*at));
         // The other founders must hear of the split's commit now.
-        parent.inspect(|(parent, _)| parent.announce_commit());
+        parent.inspect(|(parent, _)| parent.heartbeat());
         let past = match is_first_life {
             true => Past::Intact { uncleared: BTreeSet::new(), floor: None },
             false => Past::Unknown { contact: None },

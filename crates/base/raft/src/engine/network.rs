@@ -2,10 +2,9 @@
 
 use std::future::ready;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -14,7 +13,6 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use tokio::time::Instant;
 
 use super::{Followers, MachineIndexes, Snapshot, Types, Vote};
 use crate::core::liveness::QUORUM_TIMEOUT_TICKS;
@@ -24,8 +22,6 @@ use crate::{Machine, ReplicaId, SnapshotStream, Timing};
 
 /// Enough to keep a follower's disk busy. More would only make the batches smaller.
 const APPENDS_IN_FLIGHT: usize = 2;
-/// An append this large may have left entries behind, so the next follows at once.
-const LARGE_APPEND_BYTES: u64 = 256 << 10;
 /// For calls that wait for the peer's disk.
 const SYNC_TIMEOUT_TICKS: u32 = 100;
 
@@ -38,20 +34,10 @@ pub struct Network {
     pub announce_commits: bool,
     pub followers: Arc<Followers>,
     pub indexes: Arc<MachineIndexes>,
-    pub host_started: Instant,
     /// openraft's tasks may outlive the replica, and must not keep its files open.
     pub machine: Weak<dyn Machine>,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
-}
-
-impl Network {
-    /// The same moments for all of a host's groups, so that they share calls and their followers' syncs.
-    fn spare_turn_after(&self, last_append: Instant) -> Instant {
-        let turn = self.followers.spare_turn();
-        let passed = (last_append - self.host_started).as_nanos() % turn.as_nanos();
-        last_append + turn - Duration::from_nanos(passed as u64)
-    }
 }
 
 pub struct Client {
@@ -138,19 +124,7 @@ impl RaftNetworkV2<Types> for Client {
         let wanted = requests.enumerate().filter(|(nth, request)| {
             ready(*nth == 0 || !request.entries.is_empty() || client.network.announce_commits)
         });
-        // openraft fills a request when it is asked for one, so asking late makes it a batch.
-        let start = (wanted, client.network.followers.turns(client.to), None);
-        let paced = stream::unfold(start, move |(mut wanted, mut turns, last_append)| async move {
-            if let Some(last_append) = last_append
-                && !client.network.announce_commits
-            {
-                turns.next(client.network.spare_turn_after(last_append)).await;
-            }
-            let (nth, request) = wanted.next().await?;
-            let bytes: u64 = request.entries.iter().map(super::entry_bytes).sum();
-            Some(((nth, request), (wanted, turns, (bytes < LARGE_APPEND_BYTES).then(Instant::now))))
-        });
-        let appends = paced.map(|(nth, request)| client.append(request, nth > 0));
+        let appends = wanted.map(|(nth, request)| client.append(request, nth > 0));
         Box::pin(ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))
     }
 

@@ -47,8 +47,7 @@ impl Replica {
             let ready = self.within_quorum_timeout(self.await_commit_as_leader()).await;
             ready.map_err(|_| self.not_leader())?;
         }
-        self.network.followers.choose();
-        let write = self.network.followers.watch_commit(write);
+        self.network.followers.choose_watcher();
         let error = tokio::select! {
             biased;
             () = self.stopped.cancelled() => None,
@@ -198,7 +197,6 @@ impl Replica {
     ) -> Result<(), RaftError> {
         self.term_as_leader()?;
         let goal = self.log.read().last();
-        self.network.followers.hurry();
         let mut metrics = self.raft.data_metrics();
         let caught_up = async {
             loop {
@@ -227,17 +225,6 @@ impl Replica {
         if successor == self.id {
             return Ok(());
         }
-        self.network.followers.set_successor(Some(successor));
-        let outcome = self.pass_leadership(term, successor).await;
-        self.network.followers.set_successor(None);
-        outcome
-    }
-
-    async fn pass_leadership(
-        self: &Arc<Self>,
-        term: u64,
-        successor: ReplicaId,
-    ) -> Result<(), RaftError> {
         // Writes stop as soon as the transfer begins, so it must be likely to succeed.
         self.wait_caught_up(successor, self.ticks(PROBE_TIMEOUT_TICKS)).await?;
         self.send(successor, Message::CanLead, PROBE_TIMEOUT_TICKS / 2)

@@ -41,7 +41,6 @@ pub struct Context {
     pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
     pub failure: Failure,
-    pub started: tokio::time::Instant,
     pub stopped: CancellationToken,
 }
 
@@ -123,7 +122,7 @@ impl Replica {
         let followers =
             Followers::new(id, context.net.clone(), &context.config, Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
-        let (stopped, host_started) = (context.stopped.child_token(), context.started);
+        let stopped = context.stopped.child_token();
         let indexes = Arc::new(MachineIndexes { stopped: stopped.clone(), ..Default::default() });
         let network = Network {
             link,
@@ -131,7 +130,6 @@ impl Replica {
             announce_commits,
             followers,
             indexes: indexes.clone(),
-            host_started,
             machine: Arc::downgrade(&machine),
             snapshot_senders,
         };
@@ -202,12 +200,6 @@ impl Replica {
     /// Whether it has started with no state, and had no snapshot since.
     pub fn is_empty(&self) -> bool {
         *self.indexes.applied_index.borrow() == 0
-    }
-
-    /// Tells every follower of the latest commit now.
-    pub fn announce_commit(self: &Arc<Self>) {
-        self.network.followers.hurry();
-        self.heartbeat();
     }
 
     /// Runs a task until it ends or the replica stops.

@@ -46,17 +46,12 @@ impl Replica {
             Message::ReadIndex | Message::UnconfirmedIndex if !self.has_member(from) => {
                 Err(Refusal::No)
             }
-            Message::ReadIndex => {
-                let commit = self.read_index_as_leader().await;
-                self.network.followers.hurry();
-                Ok(Reply::ReadIndex(commit))
-            }
+            Message::ReadIndex => Ok(Reply::ReadIndex(self.read_index_as_leader().await)),
             Message::UnconfirmedIndex => {
                 // It shares a call with other groups' messages, so it cannot wait for a commit.
                 let Ok(Some((upto, members))) = self.commit_for_reads() else {
                     return Err(Refusal::No);
                 };
-                self.network.followers.hurry();
                 let commit = Commit { term: upto.leader_id.term, upto: Some(upto) };
                 Ok(Reply::UnconfirmedIndex(commit, members.since))
             }

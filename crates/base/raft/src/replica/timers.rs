@@ -49,8 +49,6 @@ pub struct Timers {
     /// Who has probed this leader since a quorum last had.
     probers: BTreeSet<ReplicaId>,
     last_acknowledged: Option<openraft::TokioInstant>,
-    /// Where this leader's log ended a tick ago.
-    last_log_end: Option<LogId>,
 }
 
 impl Timers {
@@ -65,7 +63,6 @@ impl Timers {
             probing: false,
             probers: BTreeSet::new(),
             last_acknowledged: None,
-            last_log_end: None,
         }
     }
 
@@ -319,11 +316,6 @@ impl Replica {
             let metrics = self.raft.data_metrics();
             let metrics = metrics.borrow_watched();
             let acknowledged = metrics.last_quorum_acked.map(|at| at.into_inner());
-            if std::mem::replace(&mut timers.last_log_end, metrics.last_log)
-                > metrics.local_committed
-            {
-                self.network.followers.hurry();
-            }
             let synced = || metrics.replication.iter().flatten();
             let own = synced().find(|(id, _)| **id == self.id).and_then(|(_, last)| *last);
             let ahead = synced().filter(|(_, last)| **last > own).map(|(id, _)| *id);

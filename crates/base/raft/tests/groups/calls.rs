@@ -135,28 +135,26 @@ async fn a_write_commits_on_whichever_two_followers_answer_first() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn spares_rest_while_commits_are_prompt_and_one_slow_commit_wakes_them() {
-    for stalled in [[2, 3], [2, 4], [3, 5]] {
+async fn every_follower_that_keeps_pace_has_a_write_when_it_is_acknowledged() {
+    for (stalled, pause_ms) in [([2, 3], 0), ([2, 4], 20), ([3, 5], 20)] {
         let cluster = Cluster::of(5).await;
         cluster.network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
-        let slowest_of = async |writes| {
-            let mut slowest = Duration::ZERO;
-            for _ in 0..writes {
-                sleep(Duration::from_millis(20)).await;
-                let began = Instant::now();
-                cluster.group(1).propose("w".into()).await.unwrap();
-                slowest = slowest.max(began.elapsed());
-            }
-            slowest.as_millis()
+        seconds(1).await;
+        let write = async || {
+            sleep(Duration::from_millis(pause_ms)).await;
+            let began = Instant::now();
+            cluster.group(1).propose("w".into()).await.unwrap();
+            assert_eq!(began.elapsed(), Duration::from_millis(2));
         };
-        slowest_of(40).await;
-        let before = calls_sent(&cluster);
-        assert_eq!(slowest_of(100).await, 2);
-        let calls = calls_sent(&cluster) - before;
-        assert!(calls < 240, "{calls}");
+        for nth in 0..140 {
+            write().await;
+            let ends = [1, 2, 3, 4, 5].map(|node| cluster.group(node).log_end());
+            assert_eq!(ends, [ends[0]; 5], "after write {nth}");
+        }
         cluster.cut(1, &stalled);
-        assert!(slowest_of(1).await <= 12, "{stalled:?}");
-        assert_eq!(slowest_of(10).await, 2, "{stalled:?}");
+        for _ in 0..11 {
+            write().await;
+        }
     }
 }
 
