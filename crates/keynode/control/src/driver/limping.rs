@@ -1,4 +1,4 @@
-//! Marking the nodes that limp, and passing on the lead if this one does.
+//! Marking the nodes that limp, and passing on the lead if this one limps, is sick or has no lease.
 
 use std::time::Duration;
 
@@ -6,13 +6,15 @@ use keyfall_net::Score;
 use keyfall_proto::control::ControlResult;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::service::{Service, redirect};
 use crate::planner::LimpJudge;
-use crate::state::Command;
+use crate::state::{Command, State};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// After an outage, voters become fit one after another, and a change of leader would delay that.
+const UNFIT_FOR: Duration = Duration::from_secs(3);
 
 impl Service {
     pub async fn mark_limping(&self, judge: &Mutex<LimpJudge>) -> ControlResult<()> {
@@ -26,7 +28,12 @@ impl Service {
     pub async fn hand_over_if_limping(&self) -> ControlResult<()> {
         let me = self.net.me();
         sleep(LOOK_EVERY).await;
-        self.replica.wait_until(|state| state.view.condition(me).limp.is_some()).await;
+        let limps = |state: &State| state.view.condition(me).limp.is_some();
+        self.replica.wait_until(|state| limps(state) || !state.view.is_fit(me)).await;
+        let recovery = self.replica.wait_until(|state| state.view.is_fit(me));
+        if !self.replica.with(limps) && timeout(UNFIT_FOR, recovery).await.is_ok() {
+            return Ok(());
+        }
         let (group, view) = (self.group()?, self.replica.state().view);
         let voters = group.status().voters.into_iter().map(|voter| voter.node);
         let sound = voters.filter(|id| {

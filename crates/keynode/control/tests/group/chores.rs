@@ -8,7 +8,7 @@ use keyfall_disk::Format;
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::operator::*;
 use keyfall_proto::quota::Quota;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, NodeId, TenantId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -135,4 +135,26 @@ async fn a_count_that_does_not_end_holds_up_no_other_quota() {
     }
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.member(1).await.view().surveys.len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_without_a_lease_hands_over_unless_no_voter_has_one() {
+    for is_alone in [true, false] {
+        let cluster = Cluster::new().await;
+        let leader = cluster.leader().await;
+        for id in KEY_NODES.into_iter().filter(|id| *id == leader || !is_alone) {
+            cluster.member(id).await.halt();
+        }
+        // No probe is answered, or the leader would stand out and hand over as one that limps.
+        cluster
+            .network
+            .watch(|message| Duration::from_hours((message.method == "member.probe").into()));
+        sleep(LEASE * 3).await;
+        for _ in 0..20 {
+            let status = cluster.nodes[&leader].net.call(NodeId(leader), GetClusterStatus, LEASE);
+            let leads = status.await.unwrap().is_ok_and(|it| it.leader == format!("node-{leader}"));
+            assert_eq!(leads, !is_alone);
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
 }

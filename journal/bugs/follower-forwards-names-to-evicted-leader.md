@@ -1,0 +1,11 @@
+# A follower passed new names on to an evicted leader
+
+External script: `repro/open/leads-evicted_node_gets_new_names`. Found by a model-run test of earlier leads.
+
+**How it showed.** A leader was cut from the key nodes, evicted, and then cut from a gateway too. Its memory held the names of objects that were written later.
+
+**Cause.** Gateways and Raft left the node out, but a follower that forwards a write, a judgement or a merge did not look.
+
+**Fix.** All three get their leader from one function, which refuses a node that is denied names. The range does not stop, since [its followers replace that leader](cut-off-leader-keeps-its-range.md).
+
+**Test.** `a_follower_passes_no_names_on_to_a_barred_leader`, which counted three such calls before.
