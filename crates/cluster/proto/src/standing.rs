@@ -30,9 +30,12 @@ pub enum Work {
     /// Find space for new rows, on a volume that is the catalog's alone. It still takes copies.
     /// Never reported before format 5.
     CatalogSpace,
+    /// Keep running for long after a start. Control adds it to the node's standing, from format 6 on.
+    Running,
 }
 
 impl Work {
+    /// All that a node can tell of itself.
     pub const ALL: [Self; 10] = [
         Self::Store,
         Self::Space,
@@ -58,6 +61,7 @@ impl Work {
             Self::Audit => "audit",
             Self::Clock => "clock",
             Self::CatalogSpace => "catalog-space",
+            Self::Running => "running",
         }
     }
 

@@ -1,10 +1,12 @@
 //! What each node can do, by its own word and its peers', and for how long it has been unable to.
 
+pub(super) mod crashes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::limping::Limp;
-use keyfall_proto::standing::Standing;
+use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Condition;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 
@@ -50,7 +52,9 @@ impl State {
         self.nodes[&id].unfit_since.map_or(Duration::ZERO, |since| self.uptime - since)
     }
 
-    pub(super) fn note_standing(&mut self, id: NodeId, standing: Standing) {
+    pub(super) fn note_standing(&mut self, id: NodeId, mut standing: Standing) {
+        let crashes = self.nodes[&id].crashes.trouble(self.uptime);
+        standing.troubles.extend(crashes.map(|why| (Work::Running, why)));
         self.change_condition(id, |condition| {
             condition.sick = standing.is_sick() || condition.limp.is_some_and(|it| it.is_sickness);
             condition.full = standing.is_full();

@@ -15,6 +15,7 @@ use keyfall_types::{
 use serde::{Deserialize, Serialize};
 
 use super::disks::FormerDisks;
+use super::health::crashes::Crashes;
 use super::{About, CLUSTER_ACTOR, Departure, Outcome, State, check_name, invalid};
 
 /// What control knows of a node beyond the view.
@@ -92,6 +93,8 @@ pub struct NodeRecord {
     /// The serial of the last certificate before the node got further disks, and this one a new name.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) renamed_after: Option<u64>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub(super) crashes: Crashes,
 }
 
 impl State {
@@ -168,6 +171,10 @@ impl State {
         }
         (node.address, node.zone, node.start) =
             (address, zone, node.start.max(self.least_start).next());
+        if kind == NodeKind::Storage && self.view.format >= FormatVersion::V6 {
+            let evict_after = self.view.settings.evict_after;
+            record.crashes.note_start(self.uptime, record.stopped_cleanly, evict_after);
+        }
         let answer = Registered {
             disk: DiskMark {
                 cluster: self.cluster.unwrap_or_default(),

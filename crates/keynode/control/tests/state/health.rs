@@ -290,3 +290,22 @@ fn no_renewal_from_before_a_lease_ended_shows_its_node_as_settled() {
         assert!(world.info(11).settled);
     }
 }
+
+#[test]
+fn a_node_is_sick_from_its_fifth_crash_in_a_row_until_it_has_run_twice_as_long() {
+    let mut world = World::new(5);
+    let is_fit_after = |world: &mut World, time, crashes| {
+        world.pass(time);
+        if crashes {
+            world.start(11);
+        }
+        world.stand(11, Standing::default());
+        world.state.view.is_fit(NodeId(11))
+    };
+    assert!((0..10).all(|_| is_fit_after(&mut world, MINUTE * 5, true)));
+    assert!((0..4).all(|_| is_fit_after(&mut world, MINUTE, true)));
+    assert!((0..3).all(|_| !is_fit_after(&mut world, MINUTE, true)));
+    assert!(world.info(11).troubles.contains_key(&Work::Running));
+    assert!(!is_fit_after(&mut world, MINUTE * 3 / 2, false));
+    assert!(is_fit_after(&mut world, MINUTE, false));
+}
