@@ -187,6 +187,7 @@ impl StorageParts {
         gateway.serve(&net);
         let finishing = gateway.clone().finish_bucket_changes(ranges.unfinished_buckets());
         let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
+        ranges.start_reconciling(catalog.clone());
         let expiring = ranges.expire(catalog.clone(), store.scheduler().clone());
         let expiring = AbortOnDropHandle::new(tokio::spawn(expiring));
         Ok(Self {

@@ -10,7 +10,7 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{
     BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle, Phase,
-    Refusal, Reply, Rows, RowsMut, Table, Versioning, settings, uploads,
+    Refusal, Reply, Rows, RowsMut, Table, Versioning, reconciling, settings, uploads,
 };
 
 pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
@@ -42,6 +42,9 @@ pub(crate) fn change_home(
 ) -> Reply {
     let key = bucket.home().0.to_vec();
     let home = match (load(rows, Table::Homes, &key), change) {
+        (_, HomeChange::Adopt(state)) => {
+            return Ok(reconciling::adopt(rows, clock, bucket, state).into());
+        }
         (Some(home), change) => {
             let home = next_home(home, &change)?;
             match change {
@@ -83,7 +86,7 @@ fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
         HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
             phase = Phase::Open;
         }
-        HomeChange::Installed { .. } | HomeChange::NotEmpty { .. } => {}
+        HomeChange::Installed { .. } | HomeChange::NotEmpty { .. } | HomeChange::Adopt(_) => {}
         _ if !home.installed => return Err(Refusal::BucketChanging),
         HomeChange::Create { .. } => return Err(Refusal::BucketExists),
         HomeChange::SetVersioning { enabled: true } => config.versioning = Versioning::Enabled,
@@ -118,6 +121,10 @@ fn copy(rows: &dyn Rows, bounds: &Span, bucket: &BucketName) -> Option<BucketSta
     load(rows, Table::Buckets, &copy_key(bounds, bucket).0)
 }
 
+pub fn has_versions(rows: &dyn Rows, span: &Span) -> bool {
+    [Table::Current, Table::History].iter().any(|it| scan_span(rows, *it, span).next().is_some())
+}
+
 pub(crate) fn install(
     rows: &mut dyn RowsMut,
     bounds: &Span,
@@ -130,8 +137,7 @@ pub(crate) fn install(
     if copy(rows, bounds, bucket).is_some_and(|held| held.epoch > state.epoch) {
         return Installed::Superseded;
     }
-    let has_rows = |table| scan_span(rows, table, &mine).next().is_some();
-    if state.phase == Phase::Closed && (has_rows(Table::Current) || has_rows(Table::History)) {
+    if state.phase == Phase::Closed && has_versions(rows, &mine) {
         return Installed::NotEmpty;
     }
     // A deleted bucket's copy stays, to refuse an earlier state that arrives late.

@@ -17,12 +17,15 @@ mod listing;
 mod memory;
 mod model;
 mod reads;
+mod reconciling;
 mod rows;
 mod settings;
 mod uploads;
 mod writes;
 
-pub use buckets::{buckets_with_lifecycle, finish_merge, prepare_split, unfinished_buckets};
+pub use buckets::{
+    buckets_with_lifecycle, finish_merge, has_versions, prepare_split, unfinished_buckets,
+};
 pub use expiry::ExpirySearch;
 pub use growth::{Growth, growth};
 #[cfg(feature = "memory")]
@@ -65,6 +68,7 @@ pub fn query(rows: &dyn Rows, bounds: &Span, query: Query) -> Reply {
         Query::Home(bucket) => Ok(buckets::home(rows, &bucket)?.into()),
         Query::Lifecycle(bucket) => Ok(settings::get::<Lifecycle>(rows, &bucket)?.into()),
         Query::Cors(bucket) => Ok(settings::get::<Vec<CorsRule>>(rows, &bucket)?.into()),
+        Query::BucketStates(span) => Ok(reconciling::states(rows, bounds, &span).into()),
         Query::Buckets { tenant, from, limit } => {
             Ok(listing::buckets(rows, bounds, tenant, &from, limit).into())
         }

@@ -16,7 +16,7 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_raft::{
     Applied, Entry, Founding, GroupKey, Machine, NoSpace, ReplicaId, SnapshotStream,
 };
-use keyfall_types::{NodeId, RangeId};
+use keyfall_types::{FormatVersion, NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -287,7 +287,12 @@ impl Replica {
     }
 
     /// Changes the range outside its log, which is right only if no other replica will count again.
-    pub async fn supersede(&self, cut_at: Option<Position>, generation: u64) -> io::Result<()> {
+    pub async fn supersede(
+        &self,
+        cut_at: Option<Position>,
+        generation: u64,
+        format: FormatVersion,
+    ) -> io::Result<()> {
         let replica = self.clone();
         let change = move || {
             let (writing, mut state) = (replica.0.writing.lock(), replica.0.applying.lock());
@@ -299,6 +304,9 @@ impl Replica {
             if let Some(start) = cut_at.filter(|at| header.shape.descriptor.span.contains(at)) {
                 let end = header.shape.descriptor.span.end.replace(start.clone());
                 reshaped.orphaned.push(Orphaned { shelf: header.shelf, span: Span { start, end } });
+            }
+            if format >= FormatVersion::V6 {
+                header.shape.unreconciled.note_rebuild(&header.shape.descriptor.span);
             }
             replica.0.published.lock().header = Some(Arc::new(header));
             state.unwritten_bytes += 1;

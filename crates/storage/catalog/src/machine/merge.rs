@@ -113,6 +113,7 @@ impl Range {
         shape.raise_generation(index, right.generation);
         shape.neighbours = offer.shape.neighbours;
         shape.surveyed = shape.surveyed.max(offer.shape.surveyed);
+        shape.unreconciled.absorb(offer.shape.unreconciled);
         self.ledger.absorb(ledger);
         Outcome::Done(Bytes::new())
     }

@@ -6,6 +6,7 @@ pub mod merge;
 mod permit;
 #[cfg(test)]
 mod tests;
+pub mod unreconciled;
 
 use std::sync::Arc;
 
@@ -14,12 +15,13 @@ use keyfall_objects::{Clock, Command, RowsMut, extents};
 use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::chunk::Owner;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{JobId, NodeId, RangeId, Revision, Start, Timestamp};
+use keyfall_types::{JobId, NodeId, RangeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
 use self::merge::Offer;
 pub use self::permit::Permit;
+use self::unreconciled::Unreconciled;
 use crate::wire::{Commit, Outcome, Progress, Submission, Target, decode, encode};
 
 const NEIGHBOURS_KEPT: usize = 8;
@@ -66,6 +68,9 @@ pub enum RangeOrder {
     /// From the leader of this term. Only old logs have one that is not `None`.
     #[serde(with = "keyfall_types::only_v3")]
     Permit((u64, Option<Permit>)),
+    /// In this [`Unreconciled::round`], the range has learned the present state of the tenant's buckets.
+    #[serde(with = "keyfall_types::only_v6")]
+    Reconciled((TenantId, u64)),
 }
 
 impl RangeOrder {
@@ -134,6 +139,8 @@ pub struct Shape {
     pub frozen_for: Option<Target>,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub permit: Option<Permit>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub unreconciled: Unreconciled,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -161,6 +168,7 @@ impl Range {
             surveyed: Revision::default(),
             frozen_for: None,
             permit: None,
+            unreconciled: Unreconciled::default(),
         };
         Self { shape, ledger: Ledger::default() }
     }
@@ -206,6 +214,10 @@ impl Range {
             RangeOrder::ForgetExposed((newest, keys)) => {
                 let mine = keys.into_iter().map(Position).filter(|key| self.span().contains(key));
                 mine.for_each(|key| keyfall_objects::exposed::forget(rows, &key.0, newest));
+                Vec::new()
+            }
+            RangeOrder::Reconciled((tenant, round)) => {
+                self.shape.unreconciled.note_reconciled(tenant, round);
                 Vec::new()
             }
             RangeOrder::Freeze(left) => {
@@ -306,6 +318,7 @@ impl Range {
         range.shape.neighbours.clone_from(&shape.neighbours);
         range.shape.bytes = shape.bytes.saturating_sub(split.left_bytes);
         range.shape.surveyed = shape.surveyed;
+        range.shape.unreconciled.clone_from(&shape.unreconciled);
         range.shape.scatter = split.scatter;
         shape.bytes = shape.bytes.saturating_sub(split.right_bytes);
         let neighbours = [&range.shape.descriptor].into_iter().chain(&*shape.neighbours);

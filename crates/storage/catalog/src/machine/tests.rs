@@ -241,3 +241,27 @@ fn a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes() {
     let outcome = range.commit(progress(1, 0, 0), 0, &put(owner("a", 0)));
     assert_eq!(outcome, Outcome::Unsurveyed(Revision(5)));
 }
+
+#[test]
+fn a_rebuilt_ranges_rows_stay_held_back_through_a_split_and_a_merge() {
+    let (mut left, tenant) = (Whole::new(), bucket().tenant);
+    let waits = |range: &Whole| range.0.shape.unreconciled.holds_back(&put(owner("n", 0)));
+    left.0.shape.unreconciled.note_rebuild(&Span::of_tenant(tenant));
+    assert!(!waits(&left), "no other range has any of that tenant");
+    left.split("y").unwrap();
+    let span = left.0.span().clone();
+    left.0.shape.unreconciled.note_rebuild(&span);
+    let mut right = left.split("m").unwrap();
+    let before_merge = RangeOrder::Reconciled((tenant, left.0.shape.unreconciled.round));
+    left.0.apply(&mut left.1, 2, before_merge.clone());
+    assert!(!waits(&left) && waits(&right));
+
+    right.0.apply(&mut right.1, 2, RangeOrder::Freeze(left.0.shape.target_as_of(2)));
+    let offer = Offer::of(right.0.shape.clone(), &right.0.ledger, &right.1);
+    left.0.apply(&mut left.1, 3, RangeOrder::Absorb(offer.into()));
+    left.0.apply(&mut left.1, 4, before_merge);
+    assert!(waits(&left));
+    let after_merge = RangeOrder::Reconciled((tenant, left.0.shape.unreconciled.round));
+    left.0.apply(&mut left.1, 5, after_merge);
+    assert!(!waits(&left));
+}

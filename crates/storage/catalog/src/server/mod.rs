@@ -11,6 +11,7 @@ pub mod load;
 mod log_key;
 mod mending;
 mod reclaiming;
+mod reconciling;
 mod space;
 mod tending;
 mod unfinished_buckets;

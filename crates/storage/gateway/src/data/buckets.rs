@@ -1,16 +1,16 @@
 //! Carries a bucket's changes from its home row to its ranges.
 
-use keyfall_catalog::Warrant;
+use keyfall_catalog::{CatalogError, Warrant};
 use keyfall_objects::{
     BucketName, BucketState, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query,
     Refusal,
 };
 use keyfall_proto::catalog::Position;
-use keyfall_types::TenantId;
+use keyfall_types::{FormatVersion, TenantId};
 use s3s::{S3Result, s3_error};
 
 use super::{BUCKET_RETRIES, Backend, Failure};
-use crate::error::refused;
+use crate::error::{refused, unavailable};
 
 fn found(home: Result<Home, Failure>) -> Result<Option<Home>, Failure> {
     match home {
@@ -39,7 +39,14 @@ impl Backend {
         bucket: &BucketName,
         change: HomeChange,
     ) -> Result<(), Failure> {
-        let home = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
+        let is_for_ranges =
+            matches!(change, HomeChange::SetVersioning { .. } | HomeChange::SetObjectLock(_));
+        let home: Home =
+            self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
+        // A range may have gone back unnoticed, so a setting that is repeated reaches all of them again.
+        if home.installed && is_for_ranges {
+            self.install(bucket, home.state).await.map_err(unfinished)?;
+        }
         self.finish(bucket, home).await.map(drop).map_err(unfinished)
     }
 
@@ -124,7 +131,19 @@ impl Backend {
             let Some(next) = found(next)? else { return Ok(None) };
             home = next;
         }
+        // A range is ahead of a home that stands still, so that has gone back. The next request finds it mended.
+        if self.member.view().format >= FormatVersion::V6 {
+            let raised = Box::pin(self.raise_home(bucket)).await;
+            raised.map_err(|error| Failure::Unknown(unavailable("catalog", error)))?;
+        }
         Err(Failure::Unknown(refused(Refusal::BucketChanging)))
+    }
+
+    async fn raise_home(&self, bucket: &BucketName) -> Result<(), CatalogError> {
+        for state in self.catalog.newest_bucket_states(vec![bucket.span("")]).await?.into_values() {
+            self.catalog.raise_home(bucket, state).await?;
+        }
+        Ok(())
     }
 
     /// What to tell the home, unless someone else has already moved it on.

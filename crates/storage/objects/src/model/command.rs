@@ -70,6 +70,9 @@ pub enum HomeChange {
     SetLifecycle(Lifecycle),
     #[serde(with = "keyfall_types::only_v5")]
     SetCors(Vec<CorsRule>),
+    /// A state that the home may have lost in a rebuild. Ignored unless its epoch is above the home's.
+    #[serde(with = "keyfall_types::only_v6")]
+    Adopt(BucketState),
 }
 
 /// Answered by [`crate::Changed`].

@@ -1,6 +1,6 @@
 //! The questions that a range answers.
 
-use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::chunk::WriteId;
 use keyfall_proto::exposure::Exposure;
 use keyfall_types::{TenantId, UploadId, VersionId};
@@ -31,6 +31,9 @@ pub enum Query {
     /// Answered by a list of [`crate::CorsRule`]s.
     #[serde(with = "keyfall_types::only_v5")]
     Cors(BucketName),
+    /// Answered by a [`crate::StatePage`]. The span is within one tenant.
+    #[serde(with = "keyfall_types::only_v6")]
+    BucketStates(Span),
 }
 
 /// What a reader wants to know beyond a version's metadata.
@@ -91,7 +94,11 @@ impl Query {
     pub fn is_listing(&self) -> bool {
         matches!(
             self,
-            Self::Buckets { .. } | Self::List(_) | Self::Upload { .. } | Self::Exposed(_)
+            Self::Buckets { .. }
+                | Self::List(_)
+                | Self::Upload { .. }
+                | Self::Exposed(_)
+                | Self::BucketStates(_)
         )
     }
 
@@ -104,6 +111,7 @@ impl Query {
             | Self::Lifecycle(_)
             | Self::Cors(_)
             | Self::Buckets { .. }
+            | Self::BucketStates(_)
             | Self::Chunks(..)
             | Self::Exposed(_) => None,
         }
@@ -112,6 +120,7 @@ impl Query {
     pub fn position(&self) -> Position {
         match self {
             Self::Home(bucket) | Self::Lifecycle(bucket) | Self::Cors(bucket) => bucket.home(),
+            Self::BucketStates(span) => span.start.clone(),
             Self::Exposed((_, _, from, _)) => from.clone(),
             Self::Buckets { from, .. } | Self::List(Listing { from, .. }) => from.clone(),
             Self::Version { name, .. } | Self::Chunks(name, _) | Self::Upload { name, .. } => {

@@ -9,7 +9,8 @@ use keyfall_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, ChecksumKind, CorsRule, Etag, Home, Lifecycle, Part, Piece, Upload, Version, shown_id,
+    BucketName, BucketState, Checksum, ChecksumKind, CorsRule, Etag, Home, Lifecycle, Part, Piece,
+    Upload, Version, shown_id,
 };
 
 pub type Reply = Result<Answer, Refusal>;
@@ -89,6 +90,14 @@ answers! {
     Exposed(ExposedPage),
     Lifecycle(Lifecycle),
     Cors(Vec<CorsRule>),
+    States(StatePage),
+}
+
+/// What homes and ranges' copies say of buckets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatePage {
+    pub states: Vec<(BucketName, BucketState)>,
+    pub next: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

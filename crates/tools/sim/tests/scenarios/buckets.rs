@@ -137,7 +137,7 @@ async fn begin_change(scene: &Scene, bucket: &str, change: HomeChange) -> Home {
     commit(scene, Command::Home(BucketName { tenant: tenant(), name: bucket.into() }, change)).await
 }
 
-async fn commit<T: TryFrom<keyfall_objects::Answer>>(scene: &Scene, command: Command) -> T {
+pub async fn commit<T: TryFrom<keyfall_objects::Answer>>(scene: &Scene, command: Command) -> T {
     let node = scene.nodes[0].storage().unwrap();
     let reply = node.process.clone().run(async move { node.catalog.write(command).await }).await;
     T::try_from(reply.unwrap().unwrap().unwrap()).ok().unwrap()
