@@ -96,7 +96,8 @@ impl KeyParts {
         };
         let (control, member) = match joined {
             Err(error) if is_refusal(&error) => {
-                return Err(ring.erase_if_it_has_left(&voters).await?.map_or(error, has_left));
+                let erased = ring.erase_if_it_has_left(&voters, volumes.mark()).await?;
+                return Err(erased.map_or(error, has_left));
             }
             joined => joined?,
         };

@@ -11,6 +11,7 @@ use keyfall_member::Volumes;
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::MustEraseKeys;
+use keyfall_proto::lease::DiskMark;
 use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,7 @@ use crate::root::RootKeyFile;
 use crate::roster::{KeyName, Roster};
 use crate::tending::STALL;
 
+const QUESTION: MustEraseKeys = MustEraseKeys { has_erased: false, disk: None };
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// For a leader to be found. A node that is told to wait waits for as long as that lasts.
@@ -34,7 +36,7 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 pub struct Erased {
     /// It may be gone, or on a volume that hangs or is only for reading.
     pub root_key: io::Result<()>,
-    /// If it has had another folder of keys.
+    /// If it may have had another folder of keys.
     pub leftovers: Option<Leftovers>,
 }
 
@@ -46,11 +48,11 @@ pub async fn erase_unopened_if_it_has_left(
     root_key: Option<RootKeyFile>,
     configured: &[NodeId],
 ) -> io::Result<Option<Erased>> {
-    let files = KeyFiles::of_node(volumes).await?;
+    let (disk, files) = (volumes.mark(), KeyFiles::of_node(volumes).await?);
     let roster = files.load_roster().await?;
     let voters = Voters::new(net, &roster.voters, configured);
     match voters.have_it_erase(&committed_keys(&files, &roster).await?, None).await {
-        true => voters.erase(&files, root_key, BTreeSet::new()).await.map(Some),
+        true => voters.erase(&files, disk, root_key, BTreeSet::new()).await.map(Some),
         false => Ok(None),
     }
 }
@@ -81,7 +83,11 @@ impl KeyRing {
     }
 
     /// For a node that control has turned away. Only control's leader can have it erase anything.
-    pub async fn erase_if_it_has_left(&self, configured: &[NodeId]) -> io::Result<Option<Erased>> {
+    pub async fn erase_if_it_has_left(
+        &self,
+        configured: &[NodeId],
+        disk: Option<DiskMark>,
+    ) -> io::Result<Option<Erased>> {
         let voters = self.voters_to_ask(configured);
         let keys = committed_keys(&self.0.files, &self.roster()).await?;
         if !voters.have_it_erase(&keys, Some(self)).await {
@@ -92,7 +98,7 @@ impl KeyRing {
         let (_alone, roots) = (self.0.upkeep.lock().await, self.0.roots.write().await);
         self.change(|state| *state = Default::default());
         let ids = roots.all().iter().map(RootId::of).collect();
-        voters.erase(&self.0.files, Some(roots.file().clone()), ids).await.map(Some)
+        voters.erase(&self.0.files, disk, Some(roots.file().clone()), ids).await.map(Some)
     }
 
     fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
@@ -123,13 +129,13 @@ impl<'a> Voters<'a> {
     }
 
     async fn say_it_has_left(&self) -> bool {
-        matches!(self.ask(false).await, Some(Ok(true) | Err(_)))
+        matches!(self.ask(QUESTION).await, Some(Ok(true) | Err(_)))
     }
 
     async fn have_it_erase(&self, keys: &BTreeMap<KeyName, bool>, ring: Option<&KeyRing>) -> bool {
         let (mut tries, names) = (0, Vec::from_iter(keys.keys().copied()));
         loop {
-            match self.ask(false).await {
+            match self.ask(QUESTION).await {
                 Some(Ok(false)) => return false,
                 Some(answer) => {
                     let mut only_here = offer_keys(self.net, &self.ids, &names, ring).await;
@@ -154,31 +160,31 @@ impl<'a> Voters<'a> {
     async fn erase(
         &self,
         files: &KeyFiles,
+        disk: Option<DiskMark>,
         root_key: Option<RootKeyFile>,
         roots: BTreeSet<RootId>,
     ) -> io::Result<Erased> {
         let found = files.list().await?;
         let is_unused = found.is_empty() && !self.are_remembered;
         files.erase(found).await?.check()?;
-        let mut leftovers = None;
-        if is_unused || files.is_swapped().await {
-            tracing::warn!(
-                "this node has had another folder of keys; start it on that one too, or erase that \
-                 one by hand"
-            );
-            leftovers =
-                Some(Leftovers { roots, spare: list_spare_keys(self.net, &self.ids).await });
-        }
+        let had_other_folder = is_unused || files.is_swapped().await;
         let root_key = erase_root_key(root_key.map(|it| it.used_by(self.net.me()))).await;
-        if leftovers.is_none() {
-            self.ask(true).await;
+        // An earlier disk agrees with itself, so only control can tell it from the last.
+        let report = MustEraseKeys { has_erased: true, disk };
+        if !had_other_folder && self.ask(report).await == Some(Ok(true)) {
+            return Ok(Erased { root_key, leftovers: None });
         }
-        Ok(Erased { root_key, leftovers })
+        tracing::warn!(
+            "control has not counted this erasure. If this node has had another disk or folder of \
+             keys, start it on that one too, or erase that one by hand"
+        );
+        let spare = list_spare_keys(self.net, &self.ids).await;
+        Ok(Erased { root_key, leftovers: Some(Leftovers { roots, spare }) })
     }
 
     /// `None` if no leader answers.
-    async fn ask(&self, has_erased: bool) -> Option<Result<bool, ControlError>> {
-        let ask = |voter: &_| self.net.call(*voter, MustEraseKeys { has_erased }, ASK_TIMEOUT);
+    async fn ask(&self, asked: MustEraseKeys) -> Option<Result<bool, ControlError>> {
+        let ask = |voter: &_| self.net.call(*voter, asked.clone(), ASK_TIMEOUT);
         let calls: Vec<_> = self.ids.iter().map(ask).collect();
         let mut answers = join_all(calls).await.into_iter().flatten();
         answers.find(|answer| matches!(answer, Ok(_) | Err(ControlError::Blocked(_))))

@@ -300,10 +300,13 @@ pub struct ReportKnownKeys {
 pub struct FindFingerprints(pub Vec<(TenantId, KeyVersion)>);
 
 /// From a key node that control has turned away: must it erase its keys? `Blocked` until the voters
-/// hold them all. The node asks again with `has_erased`, for the audit.
+/// hold them all. The node asks again with `has_erased`, and hears whether that was its last disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MustEraseKeys {
     pub has_erased: bool,
+    /// Of the data directory that it runs on.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub disk: Option<crate::lease::DiskMark>,
 }
 
 /// From a key node whose folder of keys is not the one that it last had. That one may still have keys.

@@ -171,6 +171,9 @@ impl Service {
             return Ok(false);
         }
         if asked.has_erased {
+            if !state.is_last_disk(peer.node, asked.disk) {
+                return Ok(false);
+            }
             let name = state.view.nodes[&peer.node].name.clone();
             let entry =
                 super::orders::audit_entry(format!("key:{name}"), "keys-erased", None, name);

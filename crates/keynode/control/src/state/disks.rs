@@ -114,16 +114,17 @@ impl State {
     }
 
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
-        let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
         // The ranges have gone on without an abandoned disk, and may have lost what it applied.
-        if self.view.is_abandoned(id) {
-            return false;
-        }
+        !self.view.is_abandoned(id)
+            && self.is_last_disk(id, disk)
+            && (disk.is_none() || self.nodes[&id].unerased_since.is_none())
+    }
+
+    /// Whether the node last ran on this very disk, and not on another or on a later state of it.
+    pub fn is_last_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
+        let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
         disk.map_or(node.start == Start(0), |mark| {
-            mark.trusted
-                && mark.incarnation == node.incarnation
-                && mark.counter >= record.counter
-                && record.unerased_since.is_none()
+            mark.trusted && mark.incarnation == node.incarnation && mark.counter >= record.counter
         })
     }
 
