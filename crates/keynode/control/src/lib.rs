@@ -20,4 +20,5 @@ pub mod state;
 
 pub use driver::{
     Control, ControlConfig, StartError, refuse_orders_until_open, salvage, stage_restore,
+    staged_cluster,
 };

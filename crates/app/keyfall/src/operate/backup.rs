@@ -280,6 +280,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         }
         loaded => loaded?.with_context(unfinished)?,
     };
+    check_has_not_left(&backup, &config.name)?;
     let disk = RealDisk::new(&data_dir)?;
     let mark = read_disk_mark(&disk)?;
     if let Some(mark) = mark {
@@ -290,6 +291,14 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         ensure!(
             !control,
             "{} has been in use; --control needs an empty data directory",
+            data_dir.display()
+        );
+    } else {
+        // Keys and audit chains are only ever added, so that cluster's would stay.
+        ensure!(
+            keyfall_control::staged_cluster(&disk)?.is_none_or(|it| Some(it) == backup.0.cluster),
+            "another cluster's backup was restored to {}. If this backup is the right one, erase \
+             that directory, which has the other cluster's keys, and run this again",
             data_dir.display()
         );
     }
@@ -306,6 +315,13 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let keys =
         restore_keys(places.backup(), keys_of(&config), live, committed, &destroyed(&backup))
             .await?;
+    if control && config.kms.is_none() {
+        eprintln!(
+            "{} has no [kms] table, so this node's root key is stored unwrapped. If the voters had \
+             [kms] or [backup] tables, add them before you start it.",
+            places.node.display()
+        );
+    }
     let audit = copy_chains(&places.dir, &data_dir)?;
     if control {
         backup.0.reopen_backups();
@@ -327,6 +343,17 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     session.out.report(&json!({ "keys": count, "destroyed_keys": refused, "audit_entries": entries }), || {
         format!("Restored {count} keys and {entries} audit entries. Destroyed keys left out: {refused}.\n{next}")
     })
+}
+
+/// It could not join, and would get keys that were made after it left.
+fn check_has_not_left(Backup(state): &Backup, name: &str) -> Result<()> {
+    let newest = state.view.nodes.iter().rfind(|(_, node)| node.name == name);
+    ensure!(
+        newest.is_none_or(|(id, _)| !state.view.is_former_key_node(*id)),
+        "{name} had left the cluster before this backup was made, so leave it out. The voters were {}",
+        output::list(state.view.key_voters().map(|id| output::plain(&state.view.nodes[&id].name)))
+    );
+    Ok(())
 }
 
 /// Storage nodes tell of later removals too, but only once they are up, and only from format 4.

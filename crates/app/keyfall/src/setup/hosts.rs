@@ -144,6 +144,12 @@ pub fn add(args: Add, out: Output) -> Result<()> {
              table from one of their configs, and restart the new voter."
         );
     }
+    if added.iter().any(|node| !node.is_storage()) {
+        eprintln!(
+            "If the other key nodes have a [kms] table, copy it to the new one's config before its \
+             first start. Otherwise its root key is stored unwrapped."
+        );
+    }
     Ok(())
 }
 

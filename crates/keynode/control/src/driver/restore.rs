@@ -7,6 +7,7 @@ use keyfall_disk::{Disk, Format, Queue};
 use keyfall_member::read_disk_mark;
 use keyfall_net::Role;
 use keyfall_proto::control::ControlResult;
+use keyfall_proto::lease::ClusterId;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
 use keyfall_raft::{Entry, HostConfig, Machine};
@@ -35,6 +36,11 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
     }
     state.view.format = FormatVersion::NEWEST;
     disk.save(STAGED, &Backup(state))
+}
+
+/// The cluster whose backup waits in this data directory for the node's start.
+pub fn staged_cluster(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
+    Ok(disk.load(STAGED)?.and_then(|Backup(state)| state.cluster))
 }
 
 /// Control's state as a stopped voter's own files have it. That may be behind, as any backup may.
