@@ -1,7 +1,7 @@
 //! The CA's word on which certificates are true, and on which voters have left.
 //!
 //! An identity says for good that its holder votes, so the identities of former voters can still sign.
-//! An attestation voids their signatures, except on the certificates that it lists.
+//! An attestation voids their signatures, except on the certificates, addenda and exports that it lists.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +10,10 @@ use keyfall_types::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Verified;
+use crate::receipt::Export;
 
 const CONTEXT: &str = "keyfall attestation\n";
+const NO_SERIAL: u64 = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,7 +21,14 @@ pub struct Attestation {
     pub attested_at: Timestamp,
     pub former_voters: BTreeSet<NodeId>,
     /// Digests by serial. A certificate has several if releases have worded it differently.
+    /// Addenda are under `NO_SERIAL`.
     certificates: BTreeMap<u64, BTreeSet<String>>,
+    /// They sign no certificates, but they do sign receipts.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_learners: BTreeSet<NodeId>,
+    /// The [`Export::sha256`] of each true folder of evidence.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub exports: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +62,16 @@ impl Attestation {
     }
 
     pub fn certificate_count(&self) -> usize {
-        self.certificates.len()
+        self.certificates.keys().filter(|serial| **serial != NO_SERIAL).count()
+    }
+
+    pub fn former_key_nodes(&self) -> BTreeSet<NodeId> {
+        &self.former_voters | &self.former_learners
+    }
+
+    /// A receipt's date proves nothing, since its signer chooses that.
+    pub fn voids_receipt(&self, signer: NodeId, export: &Export) -> bool {
+        self.former_key_nodes().contains(&signer) && !self.exports.contains(&export.sha256)
     }
 
     pub fn add(&mut self, certificate: &Verified) {
@@ -92,7 +110,7 @@ impl Attestation {
 }
 
 fn serial_of(certificate: &Verified) -> u64 {
-    certificate.contents["serial"].as_u64().unwrap_or_default()
+    certificate.contents["serial"].as_u64().unwrap_or(NO_SERIAL)
 }
 
 #[cfg(test)]

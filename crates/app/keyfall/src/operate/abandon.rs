@@ -59,7 +59,7 @@ async fn attest_former_voters(api: &Api, done: &Abandonment, session: &Session) 
     let give_up_at = Instant::now() + EVICTION_PATIENCE;
     while Instant::now() < give_up_at {
         let Ok(mut nodes) = api.get::<Vec<NodeInfo>>("/nodes").await else { break };
-        nodes.retain(|node| node.kind == NodeKind::KeyVoter && done.nodes.contains(&node.name));
+        nodes.retain(|node| node.kind != NodeKind::Storage && done.nodes.contains(&node.name));
         if nodes.is_empty() {
             return;
         } else if nodes.iter().all(|node| node.state == NodeState::Evicted) {

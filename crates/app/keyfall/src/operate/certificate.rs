@@ -1,12 +1,12 @@
 //! `keyfall certificate`: the signed record of a destruction.
 
-pub(super) mod addenda;
+pub mod addenda;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use keyfall_admin::printable;
-use keyfall_audit::attestation::Verdict;
+use keyfall_audit::attestation::{Attestation, Verdict};
 use keyfall_audit::certificate::Verified;
 use keyfall_net::pki::Trust;
 use keyfall_proto::certificate::Certificate;
@@ -135,38 +135,42 @@ pub fn check_signatures(file: &Path, trust: &Trust) -> Result<Verified> {
     })
 }
 
+/// Whether the attestation lists what `file` holds. Fails if former voters may have made that up.
+pub fn check_attested(file: &Path, verified: &Verified, attestation: &Attestation) -> Result<bool> {
+    match attestation.judge(verified) {
+        Verdict::SignedByFormerVoters(former) => bail!(
+            "{} is NOT a valid certificate: it rests on the signatures of voters that have left (ids {}), \
+             and the CA's attestation of {} does not list it. If it is true, get it again with `keyfall \
+             certificate show`, or have it listed with `keyfall pki attest --also`",
+            file.display(),
+            output::list(former),
+            attestation.attested_at
+        ),
+        verdict => Ok(verdict == Verdict::Listed),
+    }
+}
+
 fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result<()> {
     let trust = Trust::load(ca)?;
     let verified = check_signatures(file, &trust)?;
-    let path = named.clone().unwrap_or_else(|| attestation::path_beside(ca));
-    let attestation = attestation::load(&path, &trust)?;
-    ensure!(attestation.is_some() || named.is_none(), "there is no file {}", path.display());
+    let attestation = attestation::load_for(ca, named.as_deref(), &trust)?;
     let attested_at = attestation.as_ref().map(|it| it.attested_at);
-    let verdict = attestation.map(|it| (it.judge(&verified), it.attested_at));
-    let (attested, further) = match &verdict {
-        Some((Verdict::Listed, at)) => {
-            ("Attested", format!("The CA's attestation of {at} lists it."))
-        }
-        Some((Verdict::Unlisted, at)) => (
+    let is_listed = attestation.map(|it| check_attested(file, &verified, &it)).transpose()?;
+    let (attested, further) = match is_listed.zip(attested_at) {
+        Some((true, at)) => ("Attested", format!("The CA's attestation of {at} lists it.")),
+        Some((false, at)) => (
             "NOT ATTESTED",
             format!(
                 "The CA's attestation of {at} does not list it. Enough of its signers were voters then, but \
                  this cannot tell who has their identities now. For proof, ask for a newer attestation."
             ),
         ),
-        Some((Verdict::SignedByFormerVoters(former), at)) => bail!(
-            "{} is NOT a valid certificate: it rests on the signatures of voters that have left (ids {}), \
-             and the CA's attestation of {at} does not list it. If it is true, get it again with `keyfall \
-             certificate show`, or have it listed with `keyfall pki attest --also`",
-            file.display(),
-            output::list(former)
-        ),
         None => (
             "NOT ATTESTED",
             format!(
                 "There is no {}, so this cannot tell whether they were still voters when they signed: former \
                  voters' identities can sign anything. For proof, ask for the file from `keyfall pki attest`.",
-                path.display()
+                attestation::path_beside(ca).display()
             ),
         ),
     };
@@ -185,7 +189,7 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
     let certificate = Certificate::deserialize(&verified.contents).ok();
     let caveat = certificate.as_ref().and_then(Certificate::unsigned_caveat);
     let report = json!({
-        "valid": true, "attested": matches!(verdict, Some((Verdict::Listed, _))), "attestation_of": attested_at,
+        "valid": true, "attested": is_listed == Some(true), "attestation_of": attested_at,
         "signer": signer, "signers": signers, "certificate": verified.contents, "unsigned_caveat": caveat,
         "swept_at_caveat": certificate.as_ref().and_then(printable::swept_at_caveat),
     });

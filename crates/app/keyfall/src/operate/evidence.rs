@@ -13,6 +13,7 @@ use aws_lc_rs::digest::{self, SHA256};
 use futures::future::try_join_all;
 use keyfall_admin::bodies::{AuditEntries, ErrorCode, NewReceipt};
 use keyfall_admin::printable;
+use keyfall_audit::attestation::Attestation;
 use keyfall_audit::certificate::Verified;
 use keyfall_audit::receipt::Receipt;
 use keyfall_net::pki::Trust;
@@ -27,6 +28,7 @@ use super::access_log::{self, Line};
 use super::{Session, audit, certificate, keys, parse_past_time, status, tenant_name};
 use crate::client::{Api, Refused, escaped};
 use crate::output::{self, Output};
+use crate::setup::attestation;
 
 /// A small tenant takes a dozen requests, one after another.
 const TENANTS_AT_ONCE: usize = 8;
@@ -57,15 +59,19 @@ pub enum Command {
         /// The cluster's ca.pem
         #[arg(long, value_name = "FILE")]
         ca: PathBuf,
+        /// From `pki attest`. Default: ca.attestation.json beside ca.pem, if it is there
+        #[arg(long, value_name = "FILE")]
+        attestation: Option<PathBuf>,
     },
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
         Command::Export { tenants, out, since } => export(session, tenants, &out, since).await,
-        Command::Verify { dir, ca } => {
+        Command::Verify { dir, ca, attestation } => {
             let trust = Trust::load(&ca)?;
-            verify(&dir, &trust, session.out)
+            let attestation = attestation::load_for(&ca, attestation.as_deref(), &trust)?;
+            verify(&dir, &trust, attestation.as_ref(), session.out)
                 .await
                 .with_context(|| format!("{} is NOT valid evidence", dir.display()))
         }
@@ -252,7 +258,12 @@ fn sums_of(dir: &Path) -> Result<String> {
     Ok(lines.concat())
 }
 
-async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
+async fn verify(
+    dir: &Path,
+    trust: &Trust,
+    attestation: Option<&Attestation>,
+    out: Output,
+) -> Result<()> {
     let read = |name: &str| {
         keyfall_disk::read_text(&dir.join(name)).with_context(|| format!("cannot read {name}"))
     };
@@ -262,6 +273,19 @@ async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
     ensure!(serde_json::to_string_pretty(&receipt)? == text, "{RECEIPT} was changed");
     let signer =
         receipt.verify(trust).map_err(|cause| anyhow!("{RECEIPT}: {cause}; check --ca"))?;
+    if let Some(attestation) = attestation.filter(|it| it.voids_receipt(signer, &receipt.export)) {
+        bail!(
+            "{RECEIPT} is signed by a key node that has left (id {signer}), and the CA's attestation \
+             of {} does not list this export. If it is true, export it again, or have the receipt \
+             listed with `keyfall pki attest --also`",
+            attestation.attested_at
+        );
+    }
+    let check = |path: &Path| {
+        let verified = certificate::check_signatures(path, trust)?;
+        attestation.map(|it| certificate::check_attested(path, &verified, it)).transpose()?;
+        anyhow::Ok(verified)
+    };
     let (signed, found) = (read(SUMS)?, sums_of(dir)?);
     ensure!(sha256(signed.as_bytes())? == receipt.export.sha256, "{SUMS} was changed");
     let [signed, found] = [&signed, &found]
@@ -278,13 +302,13 @@ async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
     };
     let (certificates, mut addenda) = (signed_files("/certificate-"), Vec::new());
     for name in signed_files("/addendum-") {
-        let contents = certificate::check_signatures(&dir.join(name), trust)?.contents;
+        let contents = check(&dir.join(name))?.contents;
         addenda.push((name, Addendum::deserialize(contents).with_context(|| name.to_owned())?));
     }
     let (mut matching, mut unresolved, mut digests) = (0, Vec::new(), BTreeSet::new());
     for name in &certificates {
         let path = dir.join(name);
-        let Verified { contents, digest, .. } = certificate::check_signatures(&path, trust)?;
+        let Verified { contents, digest, .. } = check(&path)?;
         let contents = Certificate::deserialize(contents).with_context(|| name.to_string())?;
         let own = addenda.iter().map(|(_, it)| it).filter(|it| it.certificate_digest == digest);
         for disk in &contents.disks_outstanding {
@@ -307,10 +331,11 @@ async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
     }
     let (export, caveats) = (&receipt.export, read(CAVEATS)?);
     let caveats = Vec::from_iter(caveats.lines().chain(unresolved.iter().map(String::as_str)));
+    let attested_at = attestation.map(|it| it.attested_at);
     let report = json!({
         "valid": true, "export": export, "signer": signer, "files": signed.len(),
         "certificates": certificates.len(), "addenda": addenda.len(), "exposure_lists": matching,
-        "caveats": caveats,
+        "caveats": caveats, "attestation_of": attested_at,
     });
     out.report(&report, || {
         let valid = format!(
@@ -319,6 +344,10 @@ async fn verify(dir: &Path, trust: &Trust, out: Output) -> Result<()> {
              whether each is attested. {matching} exposure list(s) match their certificates.",
             signed.len(), export.by, export.at, certificates.len(), addenda.len()
         );
-        Vec::from_iter([&*valid].iter().chain(&caveats).map(|line| output::plain(line))).join("\n")
+        let signers = match attested_at {
+            Some(at) => format!("By the CA's attestation of {at}, no file rests on a former key node's word."),
+            None => "Without the file from `keyfall pki attest`, this cannot tell whether a signer had left the cluster.".into(),
+        };
+        Vec::from_iter([&*valid, &*signers].iter().chain(&caveats).map(|line| output::plain(line))).join("\n")
     })
 }

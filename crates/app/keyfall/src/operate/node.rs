@@ -187,7 +187,7 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
         );
     }
     drop(progress);
-    if node.kind == NodeKind::KeyVoter && node.state == NodeState::Evicted {
+    if node.kind != NodeKind::Storage && node.state == NodeState::Evicted {
         crate::setup::attestation::attest_departure(session).await;
     }
     let next = if under_way(&node) { "; `keyfall node list` shows the progress" } else { "" };

@@ -7,20 +7,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
+use keyfall_admin::bodies::AuditEntries;
 use keyfall_audit::attestation::{Attestation, Verdict};
 use keyfall_audit::certificate::{Verified, verify};
+use keyfall_audit::receipt::Receipt;
 use keyfall_net::pki::{Authority, Trust};
 use keyfall_proto::operator::{CertificateSummary, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::Timestamp;
+use keyfall_types::{NodeId, Timestamp};
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::{ClusterDir, DirArg};
-use crate::client::Api;
+use crate::client::{Api, escaped};
 use crate::operate::{Session, certificate};
 use crate::output;
 
+const EXPORT_ACTION: &str = "export-evidence";
 const FETCHES_AT_ONCE: usize = 8;
 /// A key node may not have heard yet that a voter has left, and have that one sign.
 const FETCH_TRIES: u32 = 5;
@@ -30,7 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub struct Attest {
     #[command(flatten)]
     at: DirArg,
-    /// A saved certificate that you know to be true, and that the cluster no longer has in this form
+    /// A saved certificate, addendum or receipt that you know to be true, and that the cluster no longer has in this form
     #[arg(long, value_name = "FILE")]
     also: Vec<PathBuf>,
 }
@@ -50,6 +53,18 @@ pub fn load(path: &Path, trust: &Trust) -> Result<Option<Attestation>> {
         format!("cannot use {}; copy it and the CA's file again from the cluster's folder, or its backup", path.display())
     })?;
     Ok(Some(attestation))
+}
+
+/// The one that is `named`, which must exist, or else the one beside `ca`, if any.
+pub fn load_for(ca: &Path, named: Option<&Path>, trust: &Trust) -> Result<Option<Attestation>> {
+    let Some(path) = named else { return load(&path_beside(ca), trust) };
+    load(path, trust)?.with_context(|| format!("there is no file {}", path.display())).map(Some)
+}
+
+/// Those that the folder's attestation names.
+pub(super) fn former_key_nodes(cluster: &ClusterDir) -> Result<BTreeSet<NodeId>> {
+    let ca = cluster.trust_path();
+    Ok(load_for(&ca, None, &Trust::load(&ca)?)?.unwrap_or_default().former_key_nodes())
 }
 
 fn save(attestation: &Attestation, authority: &Authority, path: &Path) -> Result<()> {
@@ -73,7 +88,7 @@ pub async fn run(args: &Attest, session: &Session) -> Result<()> {
     })
 }
 
-/// Call this once an order has made a voter leave. The order stands whatever happens here.
+/// Call this once an order has made a key node leave. The order stands whatever happens here.
 pub async fn attest_departure(session: &Session) {
     let attested = async {
         let folder = session.cluster_folder();
@@ -83,15 +98,19 @@ pub async fn attest_departure(session: &Session) {
     };
     match attested.await {
         Ok(path) => eprintln!(
-            "A former voter's identity can still sign. {} now says who has left: give it to whoever \
-             verifies certificates.",
+            "A former key node's identity can still sign. {} now says who has left: give it to \
+             whoever verifies evidence. The admin configs in that folder no longer name the node.",
             path.display()
         ),
         Err(why) => eprintln!(
-            "A FORMER VOTER'S IDENTITY CAN STILL SIGN CERTIFICATES. Run `keyfall pki attest --dir D` \
+            "A FORMER KEY NODE'S IDENTITY CAN STILL SIGN EVIDENCE. Run `keyfall pki attest --dir D` \
              with the cluster's folder. That was not done now, since {why:#}"
         ),
     }
+    eprintln!(
+        "Have every operator remove its address from `endpoints` in their admin config. Until then \
+         its host can collect their tokens."
+    );
 }
 
 /// Call this before `ca.pem` loses its old CAs, which go to `retired`. Both files keep an attestation.
@@ -108,23 +127,64 @@ async fn attest(cluster: &ClusterDir, also: &[PathBuf], session: &Session) -> Re
     let path = path_beside(&cluster.trust_path());
     let mut attestation = load(&path, &trust)?.unwrap_or_default();
     for file in also {
-        attestation.add(&certificate::check_signatures(file, &trust)?);
+        add_saved(&mut attestation, file, &trust)?;
     }
     attestation.attested_at = Timestamp::now();
     let (api, _) = cluster.api(session).await?;
     let nodes: Vec<NodeInfo> = api.get("/nodes").await?;
-    let has_left =
-        |node: &&NodeInfo| node.kind == NodeKind::KeyVoter && node.state == NodeState::Evicted;
-    let former: BTreeSet<_> = nodes.iter().filter(has_left).map(|node| node.id).collect();
+    let former = |kind| {
+        let left = nodes.iter().filter(|it| it.kind == kind && it.state == NodeState::Evicted);
+        BTreeSet::from_iter(left.map(|node| node.id))
+    };
     // What they signed may be worded differently from what is listed under the same serial.
-    let has_news = !former.is_subset(&attestation.former_voters);
-    attestation.former_voters.extend(former);
+    let has_news = !former(NodeKind::KeyVoter).is_subset(&attestation.former_voters);
+    attestation.former_voters.extend(former(NodeKind::KeyVoter));
+    attestation.former_learners.extend(former(NodeKind::KeyLearner));
+    // They are named in any case. That can refuse a true certificate, but never passes a false one.
+    save(&attestation, &authority, &path)?;
+    cluster.drop_former_endpoints()?;
+    let (api, _) = cluster.api(session).await?;
 
     let added = add_certificates(&mut attestation, has_news, &api, &trust).await;
-    // The former voters are named in any case. That can refuse a true certificate, but never passes a false one.
+    if !attestation.former_key_nodes().is_empty()
+        && let Err(why) = add_exports(&mut attestation, &api).await
+    {
+        eprintln!(
+            "Cannot find the exports in the audit ({why:#}). If `keyfall evidence verify` refuses a \
+             true folder, give its receipt.json to `keyfall pki attest --also`."
+        );
+    }
     save(&attestation, &authority, &path)?;
     added.context("the attestation names the former voters, but lacks some certificates")?;
     Ok(attestation)
+}
+
+fn add_saved(attestation: &mut Attestation, file: &Path, trust: &Trust) -> Result<()> {
+    let json =
+        keyfall_disk::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
+    if let Ok(receipt) = serde_json::from_str::<Receipt>(&json) {
+        receipt
+            .verify(trust)
+            .with_context(|| format!("{} is NOT a valid receipt", file.display()))?;
+        attestation.exports.insert(receipt.export.sha256);
+    } else {
+        attestation.add(&certificate::check_signatures(file, trust)?);
+    }
+    Ok(())
+}
+
+/// Control records each export before its receipt is signed, and takes no entry from a former key node.
+async fn add_exports(attestation: &mut Attestation, api: &Api) -> Result<()> {
+    let mut next = Some(String::new());
+    while let Some(cursor) = next {
+        let query = format!("orders=true&text={EXPORT_ACTION}&cursor={}", escaped(&cursor));
+        let page: AuditEntries = api.get(&format!("/audit/newest?{query}")).await?;
+        let exports = page.entries.iter().filter(|entry| entry.action == EXPORT_ACTION);
+        let hashes = exports.filter_map(|entry| entry.detail.split_once("SHA-256 "));
+        attestation.exports.extend(hashes.map(|(_, hash)| hash.to_owned()));
+        next = page.next;
+    }
+    Ok(())
 }
 
 async fn add_certificates(
@@ -134,30 +194,38 @@ async fn add_certificates(
     trust: &Trust,
 ) -> Result<()> {
     let mut wanted: Vec<CertificateSummary> = api.get("/certificates").await?;
-    wanted.retain(|summary| repeats_known || !attestation.has_serial(summary.serial));
+    wanted.retain(|summary| {
+        repeats_known || summary.disks_accounted_for > 0 || !attestation.has_serial(summary.serial)
+    });
     let before = &attestation.clone();
     let fetches = stream::iter(&wanted).map(|summary| fetch(api, summary, before, trust));
     let mut fetches = fetches.buffer_unordered(FETCHES_AT_ONCE);
-    while let Some(certificate) = fetches.next().await {
-        attestation.add(&certificate?);
+    while let Some(documents) = fetches.next().await {
+        documents?.iter().for_each(|document| attestation.add(document));
     }
     Ok(())
 }
 
+/// A certificate and its addenda.
+///
 /// The CA vouches only for what enough of the present voters have signed, and not for one key node's word.
 async fn fetch(
     api: &Api,
     summary: &CertificateSummary,
     attestation: &Attestation,
     trust: &Trust,
-) -> Result<Verified> {
+) -> Result<Vec<Verified>> {
     let mut tries = 1;
     loop {
-        let signed = certificate::fetch(api, &summary.tenant, Some(summary.serial)).await?;
-        let verified = verify(&signed.to_string(), trust)?;
-        let Verdict::SignedByFormerVoters(former) = attestation.judge(&verified) else {
-            return Ok(verified);
-        };
+        let mut signed = certificate::addenda::fetch(api, summary).await?;
+        signed.push(certificate::fetch(api, &summary.tenant, Some(summary.serial)).await?);
+        let verified = signed.iter().map(|document| verify(&document.to_string(), trust));
+        let verified = verified.collect::<Result<Vec<_>, _>>()?;
+        let former = verified.iter().find_map(|document| match attestation.judge(document) {
+            Verdict::SignedByFormerVoters(former) => Some(former),
+            _ => None,
+        });
+        let Some(former) = former else { return Ok(verified) };
         ensure!(
             tries < FETCH_TRIES,
             "certificate {} was signed by the former voters with ids {}; if a restore has brought \

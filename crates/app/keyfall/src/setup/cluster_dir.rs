@@ -229,9 +229,37 @@ impl ClusterDir {
     }
 
     pub fn write_client_config(&self, path: &Path, token: String) -> Result<()> {
-        let url = |node: &NodeEntry| format!("https://{}", node.admin_address());
-        let endpoints = self.inventory.key_nodes().map(url).collect();
+        let endpoints = self.endpoints()?;
         write_toml(path, &ClientConfig { endpoints, ca: TRUST_FILE.into(), token })
+    }
+
+    /// A former key node is left out. Its certificate stays valid, so it would be sent admin tokens.
+    fn endpoints(&self) -> Result<Vec<String>> {
+        let former = super::attestation::former_key_nodes(self)?;
+        Ok(self.inventory.key_nodes().filter(|it| !former.contains(&it.id)).map(endpoint).collect())
+    }
+
+    /// From every admin config in the folder. A later node may have taken a former one's address.
+    pub(super) fn drop_former_endpoints(&self) -> Result<()> {
+        let present = self.endpoints()?;
+        let mut former = Vec::from_iter(self.inventory.key_nodes().map(endpoint));
+        former.retain(|url| !present.contains(url));
+        for path in self.client_configs() {
+            let mut config: ClientConfig = read_toml(&path)?;
+            if config.endpoints.iter().any(|url| former.contains(url)) {
+                // An old config may name none of the nodes that are left.
+                config.endpoints.retain(|url| !former.contains(url) && !present.contains(url));
+                config.endpoints.extend_from_slice(&present);
+                write_toml(&path, &config)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn client_configs(&self) -> impl Iterator<Item = PathBuf> {
+        let others = self.inventory.admins.names();
+        let others = others.map(|name| self.path.join(format!("admin-{name}.toml")));
+        [self.client_config_path()].into_iter().chain(others).filter(|path| path.exists())
     }
 
     /// The node's bundle as it stands: its own certificates, and the cluster's CAs and admins.
@@ -337,6 +365,10 @@ impl ClusterDir {
             genesis,
         })
     }
+}
+
+fn endpoint(node: &NodeEntry) -> String {
+    format!("https://{}", node.admin_address())
 }
 
 fn lock(dir: &Path) -> Result<File> {

@@ -175,10 +175,7 @@ impl ClusterDir {
             read_toml::<ClientConfig>(path)
                 .is_ok_and(|c| self.inventory.admins.holder(&c.token).is_some())
         });
-        let others = self.inventory.admins.names().map(|name| format!("admin-{name}.toml"));
-        let others = others.map(|file| self.path().join(file));
-        let configs = own.cloned().chain([self.client_config_path()]).chain(others);
-        for config in configs.filter(|path| path.exists()) {
+        for config in own.cloned().chain(self.client_configs()) {
             let api = Api::open(Some(&config))?;
             match api.get("/admin-tokens").await {
                 Err(error)
