@@ -37,7 +37,7 @@ pub(crate) struct Head<'a> {
 /// Ready for the socket.
 pub(crate) struct Frame {
     /// The header, and the payload up to the attachment.
-    head: Vec<u8>,
+    head: Wiped,
     attachment: Bytes,
 }
 
@@ -72,42 +72,49 @@ impl Frame {
         let mut head = Vec::with_capacity(HEADER_BYTES + encoded);
         head.extend_from_slice(&(length as u32).to_le_bytes());
         head.resize(HEADER_BYTES, 0);
-        Ok(Self { head: postcard::to_io(value, head).map_err(malformed)?, attachment })
+        Ok(Self { head: Wiped(postcard::to_io(value, head).map_err(malformed)?), attachment })
     }
 
     pub fn with_id(mut self, id: u64) -> Self {
-        self.head[4..HEADER_BYTES].copy_from_slice(&id.to_le_bytes());
+        self.head.0[4..HEADER_BYTES].copy_from_slice(&id.to_le_bytes());
         self
     }
 
     pub fn id(&self) -> u64 {
-        parse_header(self.head.first_chunk().expect("a frame starts with its header")).1
+        parse_header(self.head.0.first_chunk().expect("a frame starts with its header")).1
     }
 
     pub fn len(&self) -> usize {
-        self.head.len() + self.attachment.len()
+        self.head.0.len() + self.attachment.len()
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
-        [&self.head[..], &self.attachment].into_iter().filter(|part| !part.is_empty())
+        [&self.head.0[..], &self.attachment].into_iter().filter(|part| !part.is_empty())
     }
 
     #[cfg(feature = "memory")]
     pub fn into_payload(self) -> Bytes {
-        [&self.head[HEADER_BYTES..], &self.attachment].concat().into()
+        [&self.head.0[HEADER_BYTES..], &self.attachment].concat().into()
     }
 }
 
-impl Drop for Frame {
+/// Messages carry keys, so their buffers are wiped however they end.
+pub(crate) struct Wiped(pub Vec<u8>);
+
+impl Drop for Wiped {
     fn drop(&mut self) {
-        wipe(&mut self.head);
+        wipe(&mut self.0);
     }
 }
 
-/// Messages carry keys. One that its attachment still uses has them only at its start, which the
-/// program's allocator wipes.
-pub(crate) fn discard(payload: Bytes) {
-    _ = payload.try_into_mut().map(|mut bytes| wipe(&mut bytes));
+/// The same for a message that has arrived. One that its attachment still uses has keys only at its
+/// start, which the program's allocator wipes.
+pub(crate) struct Payload(pub Bytes);
+
+impl Drop for Payload {
+    fn drop(&mut self) {
+        _ = std::mem::take(&mut self.0).try_into_mut().map(|mut bytes| wipe(&mut bytes));
+    }
 }
 
 fn wipe(bytes: &mut [u8]) {

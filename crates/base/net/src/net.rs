@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use parking_lot::{Mutex, RwLock};
@@ -18,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ask::Asking;
 use crate::disks::{Attachment, Disks, Ends};
-use crate::frame::{self, Frame};
+use crate::frame::{self, Frame, Payload};
 use crate::handlers::Handlers;
 use crate::peers::{Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
@@ -292,9 +291,8 @@ impl Net {
             }
             None => {
                 let (version, payload) = self.exchange(to, request, timeout).await?;
-                let reply = version.coding(|| frame::decode_reply::<R>(&payload));
-                self.host.counts.traffic.fetch_add(payload.len() as u64, Ordering::Relaxed);
-                frame::discard(payload);
+                let reply = version.coding(|| frame::decode_reply::<R>(&payload.0));
+                self.host.counts.traffic.fetch_add(payload.0.len() as u64, Ordering::Relaxed);
                 reply
             }
         };
@@ -327,7 +325,7 @@ impl Net {
         to: NodeId,
         request: R,
         timeout: Duration,
-    ) -> Result<(FormatVersion, Bytes), RpcError> {
+    ) -> Result<(FormatVersion, Payload), RpcError> {
         let began = Instant::now();
         let disks = Ends { from: self.me().disk(), to: to.disk() };
         let encode = |version: FormatVersion| {
@@ -350,7 +348,8 @@ impl Net {
                 #[cfg(feature = "memory")]
                 Transport::Memory(network) => {
                     let version = FormatVersion::NEWEST;
-                    Ok((version, network.exchange(self, to, R::LANE, encode(version)?).await?))
+                    let reply = network.exchange(self, to, R::LANE, encode(version)?).await?;
+                    Ok((version, Payload(reply)))
                 }
             }
         });

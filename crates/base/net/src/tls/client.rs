@@ -3,14 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::link::{Call, Link, Route};
 use super::resolve::Resolver;
-use crate::frame::Frame;
+use crate::frame::{Frame, Payload};
 use crate::net::Host;
 use crate::pki::Identity;
 use crate::{Lane, Request, RpcError};
@@ -51,7 +50,7 @@ impl Client {
         caller: &Host,
         to: NodeId,
         encode: impl FnOnce(FormatVersion) -> Result<Frame, RpcError>,
-    ) -> Result<(FormatVersion, Bytes), RpcError> {
+    ) -> Result<(FormatVersion, Payload), RpcError> {
         match self.begin(caller, to, R::LANE) {
             Ok(mut call) => {
                 let (version, shown) = call.greeted().await?;

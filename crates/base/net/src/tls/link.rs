@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
@@ -21,7 +20,7 @@ use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
 use crate::disks::Ends;
-use crate::frame::Frame;
+use crate::frame::{Frame, Payload};
 use crate::net::{Host, Ping};
 use crate::pki::{self, Identity, Shown};
 use crate::{Lane, RpcError};
@@ -36,7 +35,7 @@ const SILENT_INTERVALS: u32 = 4;
 /// No call has this id, so nobody waits for its reply.
 pub(super) const PING_ID: u64 = 0;
 
-type Reply = Result<Bytes, RpcError>;
+type Reply = Result<Payload, RpcError>;
 
 pub(super) struct Route {
     pub node: NodeId,

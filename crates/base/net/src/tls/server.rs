@@ -155,12 +155,13 @@ impl Connection {
             // A caller that does not read its replies is not read from.
             send_queue.has_capacity().await;
             let (id, payload) = read_frame(incoming).await?;
-            let (version, head) = (self.version, || frame::split_request(&payload).ok());
+            let (version, head) = (self.version, || frame::split_request(&payload.0).ok());
             let head = version.coding(head).map(|(head, _)| (head.deadline, head.disks));
             let (deadline, disks) = head.unwrap_or_default();
             // The link's own ping asks only whether the connection works.
             let host = if id == PING_ID { Ok(self.host.clone()) } else { self.host.disk(disks.to) };
-            let admitted = host.and_then(|host| Ok((host, self.permit(disks.to, payload.len())?)));
+            let admitted =
+                host.and_then(|host| Ok((host, self.permit(disks.to, payload.0.len())?)));
             let (node, send_queue, lane) = (self.host.clone(), send_queue.clone(), self.lane);
             let send = async move |reply: Frame| {
                 node.count_sent(lane, &reply);
@@ -169,7 +170,7 @@ impl Connection {
             let (host, permit) = match admitted {
                 Ok(admitted) => admitted,
                 Err(refusal) => {
-                    frame::discard(payload);
+                    drop(payload);
                     send(Frame::refusal(refusal)).await;
                     continue;
                 }
@@ -183,8 +184,8 @@ impl Connection {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
                 let reply =
-                    reply.map(|()| host.handlers.serve_encoded(peer, shown, version, &payload));
-                frame::discard(payload);
+                    reply.map(|()| host.handlers.serve_encoded(peer, shown, version, &payload.0));
+                drop(payload);
                 reply
                     .unwrap_or_else(|refusal| Box::pin(std::future::ready(Frame::refusal(refusal))))
             };

@@ -4,14 +4,13 @@ use std::future::ready;
 use std::io::{self, IoSlice};
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::halves::WriteHalf;
-use crate::frame::{self, Frame, HEADER_BYTES, MAX_FRAME_BYTES};
+use crate::frame::{self, Frame, HEADER_BYTES, MAX_FRAME_BYTES, Payload, Wiped};
 
 const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// What a queued frame costs beyond its bytes, so that tiny ones are bounded too.
@@ -27,21 +26,21 @@ type Outgoing = Arc<OnceLock<Arc<Mutex<WriteHalf>>>>;
 type BegunWrite = BoxFuture<'static, io::Result<()>>;
 
 /// Returns the next frame's call id and payload.
-pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Bytes)> {
+pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Payload)> {
     let mut header = [0; HEADER_BYTES];
     from.read_exact(&mut header).await?;
     let (length, id) = frame::parse_header(&header);
     if length > MAX_FRAME_BYTES {
         return Err(io::Error::other(format!("a frame of {length} bytes is over the limit")));
     }
-    let mut payload = Vec::with_capacity(length);
+    let mut payload = Wiped(Vec::with_capacity(length));
     let mut rest = from.take(length as u64);
-    while payload.len() < length {
-        if rest.read_buf(&mut payload).await? == 0 {
+    while payload.0.len() < length {
+        if rest.read_buf(&mut payload.0).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok((id, payload.into()))
+    Ok((id, Payload(std::mem::take(&mut payload.0).into())))
 }
 
 /// Frames on their way to a socket, bounded in bytes.
@@ -149,12 +148,53 @@ async fn write_frames(
 
 #[cfg(test)]
 mod tests {
+    use std::alloc::{GlobalAlloc, Layout, System};
+    use std::cell::Cell;
+
     use super::super::halves::split;
     use super::*;
     use crate::RpcError;
 
     fn frame(id: u64, bytes: usize) -> Frame {
         Frame::refusal(RpcError::Malformed("x".repeat(bytes))).with_id(id)
+    }
+
+    /// No other block of these tests has this size.
+    const WATCHED_BYTES: usize = 67_891;
+
+    thread_local! {
+        static FIRST_BYTE_FREED: Cell<Option<u8>> = const { Cell::new(None) };
+    }
+
+    struct Watching;
+
+    #[global_allocator]
+    static ALLOCATOR: Watching = Watching;
+
+    // SAFETY: every block is the system's. A watched one is read while its owner, who wrote it, has it.
+    #[expect(unsafe_code, reason = "an allocator has no safe interface")]
+    unsafe impl GlobalAlloc for Watching {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            unsafe { System.alloc(layout) }
+        }
+
+        unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+            if layout.size() == WATCHED_BYTES {
+                FIRST_BYTE_FREED.set(Some(unsafe { block.read() }));
+            }
+            unsafe { System.dealloc(block, layout) }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_payload_is_wiped_though_nobody_takes_it_or_it_is_cut_short() {
+        let length = (WATCHED_BYTES as u32).to_le_bytes();
+        let sent = [&length[..], &[0; 8], &vec![7; WATCHED_BYTES]].concat();
+        for cut in [0, 1] {
+            FIRST_BYTE_FREED.set(None);
+            assert_eq!(read_frame(&mut &sent[..sent.len() - cut]).await.is_ok(), cut == 0);
+            assert_eq!(FIRST_BYTE_FREED.get(), Some(0));
+        }
     }
 
     #[tokio::test]
@@ -198,7 +238,7 @@ mod tests {
             let (id, payload) = read_frame(&mut echoes).await.unwrap();
             let sender = (id % SENDERS) as usize;
             assert_eq!(std::mem::replace(&mut next[sender], id + SENDERS), id);
-            assert_eq!(payload, numbered(id).parts().next().unwrap()[HEADER_BYTES..]);
+            assert_eq!(payload.0, numbered(id).parts().next().unwrap()[HEADER_BYTES..]);
             windows[sender].add_permits(1);
         }
     }
