@@ -79,9 +79,9 @@ This is the list that the rule was checked against. Paths are short for those un
 | `store/append.rs` `add_footer` | Bytes past the last synced record | Zeroes, or a batch that failed and was not acknowledged |
 | `store/serve.rs` `DropCopies`; `repair/compare.rs` `discard` | Copies | Their range has condemned them (rule 7). `discard` spares a copy with another digest |
 | `repair/mend.rs` `mend_for_survey` | A copy with another digest than the catalog's | It is forged |
-| `repair/groups.rs` `hand_over` | A former member's copies | Most witnesses list each with that digest after the offer. A damaged one goes once a witness has just read its own. An evicted node needs only the offer, as a survey preceded its eviction |
+| `repair/groups.rs` `hand_over` | A former member's copies | Most witnesses list each with that digest after the offer. A damaged one goes once a witness has just read its own. An evicted node needs only the offer, as a survey preceded its eviction, unless [the copy may be the last](bugs/evicted-disk-erases-last-copies.md) |
 | `repair/damage.rs` `give_up_ownerless` | A copy with no head | It was read and has lost its wrapped key, and both other members are witnesses with no unread segment and no copy that could be opened |
-| `store/discard.rs` `erase_all` | Every segment, unread ones too | The node is evicted, which needs the survey, and has handed over what it could read |
+| `store/discard.rs` `erase_all` | Every segment, unread ones too | The node is evicted, which needs the survey, and has handed over what it could read. No unread segment may hold a last copy |
 | `store/discard.rs` `erase_dead` | Segments with no live copy | As `unlink_if_empty` |
 | `store/fence_file.rs` | The older of two slots; the file when it grows | The other slot is synced. Fences only grow. A damaged slot is overwritten from control's view |
 | `store/drops.rs` | The log of drops, when it is written afresh | The new one has every drop of a segment that exists. A lost drop revives only garbage |

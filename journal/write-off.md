@@ -8,7 +8,7 @@ and kept an abandoned node from being evicted.
 ## The decision
 
 `keyfall key write-off` has control's leader ask every storage member to read whatever it has of the chunks that are reported lost. Only if none has a copy does it log the order. The chunks' ids then go into the view,
-with who ordered it and the disks that were not searched. Surveys pass over such a chunk while all three members deny having it, and nodes drop its damaged records. Every later certificate of the tenant lists the order.
+with who ordered it and the disks that were not searched. Surveys pass over such a chunk while all three members deny having it, and nodes drop its damaged records. Every later certificate of the tenant lists the order, until [it ends](bugs/write-off-never-ends.md).
 
 | Question | Choice | Why not otherwise |
 |---|---|---|

@@ -100,6 +100,9 @@ pub struct SurveyFinding {
     /// The hash of the versions that `counts` has as exposed.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub exposed: Option<crate::exposure::ListPart>,
+    /// The chunks that were passed over because they are written off. Unknown before format 6.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub excused: Option<BTreeSet<ChunkId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ControlResult;
 use crate::operator::Order;
-use crate::view::{Act, ClusterView};
+use crate::view::{Act, ClusterView, Tenant};
 
 /// One order's chunks. It names no object, since neither the view nor a certificate is sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,17 @@ impl Unsearched {
             Self::Evicted => "evicted, and has not confirmed its erasure",
             Self::FormerDisk => "ran on another disk, which has not come back",
         }
+    }
+}
+
+impl Tenant {
+    pub fn is_written_off(&self, chunk: ChunkId) -> bool {
+        self.written_off.iter().any(|order| order.chunks.contains(&chunk))
+    }
+
+    /// Whether a chunk is written off that this node's disk was not searched for.
+    pub fn is_written_off_without(&self, node: NodeId) -> bool {
+        self.written_off.iter().flat_map(|order| &order.unsearched).any(|(id, _)| *id == node)
     }
 }
 

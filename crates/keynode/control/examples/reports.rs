@@ -109,6 +109,7 @@ fn main() {
             counts,
             lacking,
             exposed: None,
+            excused: None,
         }])
     });
     time(state, "destructions", findings);

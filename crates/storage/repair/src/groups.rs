@@ -18,6 +18,7 @@ use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
     Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill, may_drop,
 };
+use crate::last_copies::{LastCopies, awaits_end_of_write_off, is_sought, last_copies};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -125,7 +126,7 @@ impl Repair {
         let (mut tended, mut ended) = (BTreeSet::<GroupId>::new(), None);
         let period = self.member.view().settings.compare_every;
         let mut look_again = interval(period.clamp(FIRST_RETRY, SLOWEST_LOOK));
-        let (mut seen, mut has_rejoined) = (None, false);
+        let (mut seen, mut has_rejoined, mut has_warned) = (None, false, false);
         loop {
             let view = views.borrow_and_update().clone();
             if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
@@ -148,7 +149,16 @@ impl Repair {
                 seen = Some(view.groups.clone());
             }
             // Once is enough: a node that is evicted again must also start again.
-            if tasks.is_empty() && !has_rejoined && self.member.is_evicted() {
+            let is_to_erase = tasks.is_empty() && !has_rejoined && self.member.is_evicted();
+            let keeps_unread = is_to_erase && self.may_have_unread_last_copies(&view);
+            if keeps_unread && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    "this evicted node keeps segments that it cannot read, since they may hold the \
+                     last copies of chunks; mend its disk"
+                );
+            }
+            // This comes second, since a segment's copies are in the index before it counts as read.
+            if is_to_erase && !keeps_unread && self.store.groups_in(&view).is_empty() {
                 self.rejoin_empty().await;
                 has_rejoined = true;
             }
@@ -166,6 +176,7 @@ impl Repair {
             }
             tokio::select! {
                 () = sleep(ERASE_AGAIN_AFTER), if empties => {}
+                () = sleep(ERASE_AGAIN_AFTER), if is_to_erase && !has_rejoined => seen = None,
                 Ok(()) = views.changed() => {}
                 Some(Ok(id)) = tasks.join_next() => {
                     tended.remove(&id);
@@ -340,16 +351,44 @@ impl Repair {
             } else if copies.is_empty() {
                 continue;
             }
-            // A node is evicted only once all that is live has been found elsewhere.
-            let kept = match self.member.is_evicted() {
-                true => BTreeSet::new(),
-                false => self.not_safe_elsewhere(id, group, slices, &copies, &takers).await?,
-            };
+            let (doubtful, mut kept) = self.sort_out(&copies);
+            if !doubtful.is_empty() {
+                kept.extend(self.not_safe_elsewhere(id, group, slices, &doubtful, &takers).await?);
+            }
             let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
             self.store.drop_copies(&Vec::from_iter(dropped.map(|copy| (id, copy.chunk)))).await;
             not_taken = not_taken.or(kept.first().copied());
         }
         not_taken.map_or(Ok(()), |chunk| Err(RepairError::NotTaken(chunk)))
+    }
+
+    /// Returns the copies that must first be found on the members, and those that stay in any case.
+    fn sort_out(&self, copies: &[Entry]) -> (Vec<Entry>, BTreeSet<ChunkId>) {
+        let (view, me, mut by_key) = (self.member.view(), self.net.me(), BTreeMap::new());
+        let (mut doubtful, mut kept) = (Vec::new(), BTreeSet::new());
+        for copy in copies {
+            // The segment is gone if the copy has just been moved.
+            let key = self.store.segment(copy.segment).map(|segment| segment.name.key);
+            let may_be_last =
+                |key| match by_key.entry(key).or_insert_with(|| last_copies(&view, me, key)) {
+                    LastCopies::None => false,
+                    LastCopies::WrittenOff => is_sought(&view, key, copy.chunk),
+                    LastCopies::Any => true,
+                };
+            if key.is_some_and(|key| awaits_end_of_write_off(&view, key, copy.chunk)) {
+                kept.insert(copy.chunk);
+            } else if !view.is_evicted(me) || key.is_none_or(may_be_last) {
+                doubtful.push(*copy);
+            }
+        }
+        (doubtful, kept)
+    }
+
+    fn may_have_unread_last_copies(&self, view: &ClusterView) -> bool {
+        let unread =
+            self.store.unread_segments().into_iter().filter_map(|id| self.store.segment(id));
+        let keys = BTreeSet::from_iter(unread.map(|segment| segment.name.key));
+        keys.into_iter().any(|key| last_copies(view, self.net.me(), key) != LastCopies::None)
     }
 
     /// Returns the members that have taken all that this node could supply.

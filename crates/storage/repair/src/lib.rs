@@ -12,6 +12,7 @@ mod copy;
 mod damage;
 mod duty;
 mod groups;
+mod last_copies;
 mod mend;
 mod scrub;
 mod serve;

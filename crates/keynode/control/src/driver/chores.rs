@@ -118,6 +118,7 @@ impl Service {
             repeat("limping nodes", || self.mark_limping(&judge)),
             repeat("own limp", || self.hand_over_if_limping()),
             repeat("searches", || self.search_for_lacking_chunks()),
+            repeat("write-offs", || self.once_current(self.search_for_written_off_chunks())),
             repeat("pace", || self.keep_pace()),
             repeat("samples", || self.sample_jobs()),
             repeat("notices", || self.once_current(self.watch_jobs())),

@@ -29,7 +29,7 @@ pub(super) fn log_notice(state: &State, notice: &Notice) {
             tracing::info!(tenant = name(state, *id), "a job is no longer blocked");
         }
         Notice::Overdue(id) => tracing::warn!(tenant = name(state, *id), "a job is overdue"),
-        Notice::Delivery(_) => {}
+        Notice::Delivery(_) | Notice::ChunksFound(_) => {}
     }
 }
 

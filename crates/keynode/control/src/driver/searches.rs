@@ -1,6 +1,7 @@
 //! The leader has every member search its disk for the chunks that are reported to have no good copy.
 //!
 //! Such a report only says what one node could reach. Nothing is called lost on its word.
+//! The search goes on for chunks that are written off, since a disk may turn up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,12 +9,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_proto::control::{ControlResult, LackingChunk};
 use keyfall_proto::write_off::{Found, SearchForCopies};
-use keyfall_types::{ChunkId, Incarnation, NodeId};
+use keyfall_types::{ChunkId, FormatVersion, Incarnation, NodeId};
 use tokio::time::sleep;
 
 use super::service::Service;
 use crate::report::{Hope, Searches};
-use crate::state::State;
+use crate::state::{Command, Notice, State};
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node may have to read a damaged record of each within that time.
@@ -36,6 +37,26 @@ impl Service {
             let search = self.search_disks(&self.replica.state(), batch).await;
             self.searches.lock().extend(search.hopes);
             sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    pub async fn search_for_written_off_chunks(&self) -> ControlResult<()> {
+        sleep(PAUSE).await;
+        let view = self.replica.state().view;
+        if view.format < FormatVersion::V6 {
+            return Ok(());
+        }
+        for batch in Vec::from_iter(view.written_off_chunks()).chunks(MOST_CHUNKS_PER_SEARCH) {
+            let search = self.ask_members(&self.replica.state(), batch).await;
+            let found = BTreeMap::from_iter(search.hopes.iter().filter_map(|(chunk, hopes)| {
+                Some((*chunk, hopes.iter().find(|(_, hope)| *hope == Hope::Copy)?.0))
+            }));
+            if found.is_empty() {
+                sleep(PAUSE).await;
+            } else {
+                self.commit(Command::Notices(vec![Notice::ChunksFound(found)])).await?;
+            }
         }
         Ok(())
     }

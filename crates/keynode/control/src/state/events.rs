@@ -6,7 +6,7 @@ use keyfall_proto::operator::{
     Blocker, Event, EventBlocker, EventKind, JobFacts, ReportDelivery, Webhook, WebhookChange,
     WebhookState,
 };
-use keyfall_types::{JobId, TenantId, Timestamp};
+use keyfall_types::{ChunkId, JobId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, State, invalid};
@@ -36,6 +36,9 @@ pub enum Notice {
     Unblocked(TenantId),
     Overdue(TenantId),
     Delivery(ReportDelivery),
+    /// Chunks that are written off, each with a node that has a sound copy.
+    #[serde(with = "keyfall_types::only_v6")]
+    ChunksFound(std::collections::BTreeMap<ChunkId, NodeId>),
 }
 
 impl Events {
@@ -120,6 +123,7 @@ impl State {
                 }
             }
             Notice::Unblocked(tenant) => _ = self.events.blocked.remove(&tenant),
+            Notice::ChunksFound(found) => self.chunks_found(found),
             Notice::Overdue(tenant) => {
                 if let Some(deadline) = self.newly_overdue(tenant, self.now) {
                     self.events.overdue.insert(tenant, deadline);

@@ -9,7 +9,7 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::ListPart;
 use keyfall_proto::view::{MAJORITY, Survey};
-use keyfall_types::{FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
+use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -121,6 +121,12 @@ impl SurveyRecord {
         listing.map(|finding| finding.exposed).collect()
     }
 
+    /// `None` if a range reported before format 6, and so did not say.
+    fn excused(&self) -> Option<BTreeSet<ChunkId>> {
+        let each: Option<Vec<_>> = self.findings.values().map(|it| it.excused.as_ref()).collect();
+        Some(each?.into_iter().flatten().copied().collect())
+    }
+
     pub fn lacking(&self) -> impl Iterator<Item = &LackingChunk> {
         self.findings.values().flat_map(|finding| &finding.lacking)
     }
@@ -201,6 +207,10 @@ impl State {
                     advanced.push(tenant);
                 }
                 SurveyPurpose::Destruction(tenant) => {
+                    // Any other chunk was found, or no version refers to it.
+                    if let Some(excused) = record.excused() {
+                        self.end_write_offs(tenant, |chunk| !excused.contains(chunk));
+                    }
                     self.job_verified(tenant, id);
                     advanced.push(tenant);
                 }

@@ -1,16 +1,19 @@
-//! Writing off lost chunks: when that is allowed, and which disks it leaves unsearched.
+//! Writing off lost chunks: when that is allowed, which disks it leaves unsearched, and when it ends.
+
+use std::collections::BTreeMap;
 
 use keyfall_proto::certificate::OutstandingDisk;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::Blocker;
 use keyfall_proto::view::{Act, Node, NodeKind};
 use keyfall_proto::write_off::{FruitlessSearch, Unsearched, WrittenOff};
-use keyfall_types::{FormatVersion, NodeId, TenantId};
+use keyfall_types::{ChunkId, FormatVersion, NodeId, TenantId};
 
-use super::{About, State, invalid};
+use super::{About, CLUSTER_ACTOR, Stage, State, invalid};
 
-/// They stay in the view for good, where each takes 16 bytes.
+/// They may stay in the view for good, where each takes 16 bytes.
 const MOST_CHUNKS_PER_TENANT: usize = 10_000;
+const CHUNKS_PER_AUDIT_ENTRY: usize = 64;
 
 impl State {
     /// Every storage member, but for those that an operator has given up and that are still down.
@@ -90,11 +93,54 @@ impl State {
         let names =
             Vec::from_iter(self.describe_unsearched(&unsearched).into_iter().map(|it| it.node));
         let names = if names.is_empty() { "none".into() } else { names.join(", ") };
-        let ids = Vec::from_iter(chunks.iter().map(ToString::to_string)).join(", ");
-        let detail = format!("chunks {ids}; disks outstanding: {names}");
+        let detail = format!("{}; disks outstanding: {names}", describe(&chunks));
         self.audit(actor, "write-off", About::Tenant(tenant), detail);
+        // The job's survey may have found a chunk before it was lost, and would end its write-off.
+        if self.format() >= FormatVersion::V6
+            && let Some(Stage::Verifying(survey)) = self.jobs.get(&tenant).map(|job| job.stage)
+            && !chunks.is_subset(&self.surveys[&survey].lacking().map(|it| it.chunk).collect())
+        {
+            self.void_catalog_proof(tenant);
+            self.advance_jobs([tenant]);
+        }
         let ordered = Act { actor: actor.into(), time: self.now, incident: None };
         self.tenant_mut(tenant).written_off.push(WrittenOff { chunks, ordered, unsearched });
         Ok(())
     }
+
+    pub(super) fn chunks_found(&mut self, mut found: BTreeMap<ChunkId, NodeId>) {
+        // A node that was evicted since guards its copy only while the write-off lasts.
+        found.retain(|_, holder| !self.view.is_evicted(*holder));
+        for (&id, tenant) in &self.view.tenants.clone() {
+            if !found.keys().any(|chunk| tenant.is_written_off(*chunk)) {
+                continue;
+            }
+            self.end_write_offs(id, |chunk| found.contains_key(chunk));
+            // A survey that has passed over such a chunk must now find it on two members.
+            if self.jobs.contains_key(&id) {
+                self.void_catalog_proof(id);
+            }
+            self.void_departure_surveys();
+            self.advance_jobs([id]);
+        }
+    }
+
+    pub(super) fn end_write_offs(&mut self, tenant: TenantId, ends: impl Fn(&ChunkId) -> bool) {
+        let orders = self.view.tenants[&tenant].written_off.iter();
+        let ended = Vec::from_iter(orders.flat_map(|order| &order.chunks).copied().filter(&ends));
+        if ended.is_empty() {
+            return;
+        }
+        self.tenant_mut(tenant).written_off.retain_mut(|order| {
+            order.chunks.retain(|chunk| !ends(chunk));
+            !order.chunks.is_empty()
+        });
+        for chunks in ended.chunks(CHUNKS_PER_AUDIT_ENTRY) {
+            self.audit(CLUSTER_ACTOR, "write-off-ended", About::Tenant(tenant), describe(chunks));
+        }
+    }
+}
+
+fn describe<'a>(chunks: impl IntoIterator<Item = &'a ChunkId>) -> String {
+    format!("chunks {}", Vec::from_iter(chunks.into_iter().map(ToString::to_string)).join(", "))
 }

@@ -273,8 +273,15 @@ async fn give_evidence(net: &Net, member: &Member, view: &ClusterView) {
     }
     for (survey, span) in view.surveys.iter().map(|(id, survey)| (*id, survey.span.clone())) {
         let (counts, lacking) = Default::default();
-        let findings =
-            vec![SurveyFinding { survey, range: RangeId(1), span, counts, lacking, exposed: None }];
+        let findings = vec![SurveyFinding {
+            survey,
+            range: RangeId(1),
+            span,
+            counts,
+            lacking,
+            exposed: None,
+            excused: None,
+        }];
         _ = member.call_control(ReportSurveys { findings }).await;
     }
 }

@@ -319,6 +319,7 @@ impl World<'_> {
                 counts,
                 lacking: Vec::new(),
                 exposed: None,
+                excused: None,
             }]));
             return Some(());
         };

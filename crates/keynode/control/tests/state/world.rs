@@ -422,5 +422,13 @@ pub fn order() -> Order {
 
 pub fn finding(survey: SurveyId, span: Span) -> SurveyFinding {
     let counts = SurveyCounts { chunks: 10, ..SurveyCounts::default() };
-    SurveyFinding { survey, range: RangeId(1), span, counts, lacking: Vec::new(), exposed: None }
+    SurveyFinding {
+        survey,
+        range: RangeId(1),
+        span,
+        counts,
+        lacking: Vec::new(),
+        exposed: None,
+        excused: None,
+    }
 }

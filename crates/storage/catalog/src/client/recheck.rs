@@ -27,8 +27,12 @@ impl Client {
         let give_up_at = Instant::now() + DEADLINE;
         while Instant::now() < give_up_at {
             let revision = self.member.catch_up(surveyed).await.revision;
+            let mut written_off = Default::default();
             if revision >= surveyed
-                && find_lacking(&self.net, &self.member, &survey, chunks).await.is_empty()
+                && find_lacking(&self.net, &self.member, &survey, chunks, &mut written_off)
+                    .await
+                    .is_empty()
+                && written_off.is_empty()
             {
                 return Ok(revision);
             }

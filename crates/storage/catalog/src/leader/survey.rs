@@ -5,7 +5,7 @@
 //! checked again until it is mended or deleted. A write that commits after the snapshot, with chunks
 //! from before the survey, is confirmed by its gateway (see `client::recheck`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, Timestamp};
+use keyfall_types::{Backoff, ChunkId, FormatVersion, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
@@ -117,6 +117,7 @@ struct Scanned {
     shortfalls: Vec<Shortfall>,
     /// There were more shortfalls than are listed.
     overflowed: bool,
+    excused: BTreeSet<ChunkId>,
     list: List,
 }
 
@@ -148,7 +149,8 @@ impl Surveyor<'_> {
             if reader.span().intersect(&self.survey.span).as_ref() != Some(&scanned.span) {
                 return Ok(Answered::ScanAgain);
             }
-            scanned.shortfalls = self.recheck(&reader, scanned.shortfalls).await?;
+            scanned.shortfalls =
+                self.recheck(&reader, scanned.shortfalls, &mut scanned.excused).await?;
         }
         if scanned.overflowed {
             return Ok(Answered::ScanAgain);
@@ -186,6 +188,7 @@ impl Surveyor<'_> {
             counts: SurveyCounts::default(),
             shortfalls: Vec::new(),
             overflowed: false,
+            excused: BTreeSet::new(),
             list: self.exposure().map(|exposure| (exposure, PartHasher::default())),
         };
         let leaders = &self.server.leaders;
@@ -204,7 +207,8 @@ impl Surveyor<'_> {
             let Census { chunks, counts, rest } = batch;
             let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
             scanned.counts = scanned.counts + counts;
-            scanned.shortfalls.extend(self.check(&reader, Span { start, end }, chunks).await?);
+            let checked = self.check(&reader, Span { start, end }, chunks, &mut scanned.excused);
+            scanned.shortfalls.extend(checked.await?);
             scanned.overflowed |= scanned.shortfalls.len() >= MAX_SHORTFALLS;
             scanned.shortfalls.truncate(MAX_SHORTFALLS);
             let Some(rest) = rest else { return Ok(Some(scanned)) };
@@ -262,9 +266,10 @@ impl Surveyor<'_> {
         reader: &Reader,
         span: Span,
         chunks: Vec<ChunkRef>,
+        excused: &mut BTreeSet<ChunkId>,
     ) -> Result<Vec<Shortfall>, Declined> {
         let Server { net, member, .. } = self.server;
-        let lacking = find_lacking(net, member, &self.survey, &chunks).await;
+        let lacking = find_lacking(net, member, &self.survey, &chunks, excused).await;
         if lacking.is_empty() {
             return Ok(Vec::new());
         }
@@ -291,6 +296,7 @@ impl Surveyor<'_> {
         &self,
         reader: &Reader,
         mut shortfalls: Vec<Shortfall>,
+        excused: &mut BTreeSet<ChunkId>,
     ) -> Result<Vec<Shortfall>, Declined> {
         let live = reader.scan(move |rows| {
             // The chunks of one large write come together, and its row is long.
@@ -304,7 +310,7 @@ impl Surveyor<'_> {
         let live = live.await?;
         let chunks: Vec<_> = live.iter().map(|shortfall| shortfall.chunk).collect();
         let Server { net, member, .. } = self.server;
-        let lacking = find_lacking(net, member, &self.survey, &chunks).await.into_iter();
+        let lacking = find_lacking(net, member, &self.survey, &chunks, excused).await.into_iter();
         Ok(lacking
             .map(|(index, good_copies)| Shortfall { good_copies, ..live[index].clone() })
             .collect())
@@ -317,9 +323,11 @@ impl Surveyor<'_> {
             good_copies: shortfall.good_copies,
         };
         let range = self.hosted.replica.id();
-        let may_be_logged = self.server.member.view().format >= FormatVersion::V5;
+        let format = self.server.member.view().format;
+        let list = scanned.list.as_ref().filter(|_| format >= FormatVersion::V5);
         let finding = SurveyFinding {
-            exposed: scanned.list.as_ref().filter(|_| may_be_logged).map(|(_, it)| it.part()),
+            exposed: list.map(|(_, it)| it.part()),
+            excused: (format >= FormatVersion::V6).then(|| scanned.excused.clone()),
             survey: self.id,
             range,
             span: scanned.span.clone(),

@@ -1,7 +1,7 @@
 //! Asks the members of placement groups which chunks they hold, and has those that lack one fetch it.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -10,7 +10,7 @@ use keyfall_net::{Net, Request};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{COPIES, ClusterView, Survey};
-use keyfall_types::NodeId;
+use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,12 +36,13 @@ impl Tally {
 type Questions = BTreeMap<NodeId, Vec<(usize, u8)>>;
 
 /// The indexes of the chunks that have too few good copies even after mending, and how many they have.
-/// One that is written off is left out, unless a copy may have come back.
+/// One that is written off goes into `excused` instead, unless a copy may have come back.
 pub async fn find_lacking(
     net: &Net,
     member: &Member,
     survey: &Survey,
     chunks: &[ChunkRef],
+    excused: &mut BTreeSet<ChunkId>,
 ) -> Vec<(usize, u8)> {
     // One view throughout, so that a chunk's confirmations all come from one set of members.
     let view = member.view();
@@ -54,6 +55,7 @@ pub async fn find_lacking(
     let written_off = LazyCell::new(|| view.written_off_chunks());
     let is_excused =
         |index| poll.is_denied_by_all(index) && written_off.contains(&chunks[index].id);
+    excused.extend(poll.short().filter(|index| is_excused(*index)).map(|index| chunks[index].id));
     let lacking = poll.short().filter(|index| !is_excused(*index));
     lacking.map(|index| (index, poll.tallies[index].good_copies())).collect()
 }

@@ -1,0 +1,56 @@
+//! Which copies of a former member may be the last. Decisions only: no sockets and no clock.
+
+use keyfall_proto::catalog::Span;
+use keyfall_proto::view::{ClusterView, KeyState, MAJORITY};
+use keyfall_store::SegmentKey;
+use keyfall_types::{ChunkId, FormatVersion, NodeId};
+
+/// Which of an evicted node's copies under one key may be their chunks' last.
+///
+/// A survey found all that was live elsewhere before the eviction. But it passed over what was
+/// written off, and a chunk may have been lost since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastCopies {
+    None,
+    WrittenOff,
+    Any,
+}
+
+pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopies {
+    if view.key_state(key.tenant, key.version) == Some(KeyState::Destroyed) {
+        return LastCopies::None;
+    }
+    let Some(tenant) = view.tenants.get(&key.tenant) else { return LastCopies::Any };
+    let span = Span::of_tenant(key.tenant);
+    // A lost chunk keeps a job or a survey from ending, or its group from being whole.
+    let is_in_doubt = tenant.job.is_some()
+        || view
+            .surveys
+            .values()
+            .any(|it| it.copies_needed > 0 && it.span.intersect(&span).is_some())
+        || view.groups.iter().any(|(id, group)| {
+            let lacks_nothing = |node: &NodeId| !view.condition(*node).groups_short.contains(id);
+            view.witnesses_up(group).filter(lacks_nothing).count() < MAJORITY
+        });
+    if tenant.is_emptied() {
+        LastCopies::None
+    } else if is_in_doubt {
+        LastCopies::Any
+    } else if tenant.is_written_off_without(me) {
+        LastCopies::WrittenOff
+    } else {
+        LastCopies::None
+    }
+}
+
+/// Whether the chunk is written off, though a copy under `key` could still bring it back.
+pub fn is_sought(view: &ClusterView, key: SegmentKey, chunk: ChunkId) -> bool {
+    let tenant = view.tenants.get(&key.tenant);
+    tenant.is_some_and(|it| it.is_written_off(chunk) && it.live_keys.contains_key(&key.version))
+}
+
+/// Whether a former member keeps a copy that the members have taken. Until control has ended the
+/// write-off, no survey would notice that they have lost the chunk again.
+pub fn awaits_end_of_write_off(view: &ClusterView, key: SegmentKey, chunk: ChunkId) -> bool {
+    view.format >= FormatVersion::V6 && is_sought(view, key, chunk)
+}
