@@ -1,6 +1,5 @@
 //! Keys of active and retired versions, for a node's gateway and store.
 
-use std::io;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -205,7 +204,7 @@ struct Keeper(Weak<Inner>);
 
 #[async_trait]
 impl FenceKeeper for Keeper {
-    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+    async fn forget_keys(&self, view: &ClusterView) {
         if let Some(client) = self.0.upgrade().map(KeyClient) {
             if view.is_denied_keys(client.member().me()) {
                 client.0.cache.clear();
@@ -218,6 +217,5 @@ impl FenceKeeper for Keeper {
                 client.top_up(*tenant, pool);
             }
         }
-        Ok(())
     }
 }

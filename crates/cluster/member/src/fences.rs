@@ -9,7 +9,8 @@ use futures::future::{OptionFuture, join_all};
 use keyfall_proto::lease::Acknowledge;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, changes};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Revision};
+use tokio::sync::watch;
 
 use crate::member::Shared;
 
@@ -17,12 +18,18 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_secs(2);
 
 /// A part of the node that holds keys or admits records.
+///
+/// Each method is called once at first, then after each published view in which a tenant's keys
+/// changed, or whether this node may hold any. The node acknowledges that revision, and uses leases
+/// granted at it, only once both have succeeded.
 #[async_trait]
 pub trait FenceKeeper: Send + Sync + 'static {
-    /// Called once at first, then after each published view in which a tenant's keys changed,
-    /// or whether this node may hold any.
-    /// The node acknowledges that revision, and uses leases granted at it, only after `Ok`.
-    async fn store_fences(&self, view: &ClusterView) -> io::Result<()>;
+    /// Wipes from memory what the node may no longer hold. It must not wait for a disk, which may hang.
+    async fn forget_keys(&self, _view: &ClusterView) {}
+
+    async fn store_fences(&self, _view: &ClusterView) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn keys_changed(old: &ClusterView, new: &ClusterView, me: NodeId) -> bool {
@@ -35,6 +42,23 @@ fn keys_changed(old: &ClusterView, new: &ClusterView, me: NodeId) -> bool {
 
 impl Shared {
     pub async fn keep_fences(&self) {
+        let (tell, forgotten) = watch::channel(Revision(0));
+        tokio::join!(self.keep_forgetting_keys(tell), self.keep_storing_fences(forgotten));
+    }
+
+    async fn keep_forgetting_keys(&self, forgotten: watch::Sender<Revision>) {
+        let (mut views, mut last) = (self.views.subscribe(), None);
+        loop {
+            let view = views.borrow_and_update().clone();
+            if last.replace(view.clone()).is_none_or(|old| keys_changed(&old, &view, self.me)) {
+                self.forget_keys(&view).await;
+            }
+            forgotten.send_replace(view.revision);
+            _ = views.changed().await;
+        }
+    }
+
+    async fn keep_storing_fences(&self, mut forgotten: watch::Receiver<Revision>) {
         let mut views = self.views.subscribe();
         let mut stored: Option<Arc<ClusterView>> = None;
         let mut view_keeper = self.view_keeper.lock().take();
@@ -42,7 +66,7 @@ impl Shared {
             let view = views.borrow_and_update().clone();
             let has_new_keys = stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me));
             let (fences, remembered) = tokio::join!(
-                OptionFuture::from(has_new_keys.then(|| self.call_keepers(&view))),
+                OptionFuture::from(has_new_keys.then(|| self.store_fences(&view))),
                 OptionFuture::from(view_keeper.as_mut().map(|keeper| keeper.store(&view))),
             );
             let is_remembered = match fences.transpose().and(remembered.transpose()) {
@@ -54,6 +78,7 @@ impl Shared {
                     continue;
                 }
             };
+            _ = forgotten.wait_for(|revision| *revision >= view.revision).await;
             if is_remembered == Some(true) {
                 self.outbox.lock().stored_view = view.revision;
             }
@@ -75,7 +100,12 @@ impl Shared {
         }
     }
 
-    pub async fn call_keepers(&self, view: &ClusterView) -> io::Result<()> {
+    pub async fn forget_keys(&self, view: &ClusterView) {
+        let keepers = self.keepers.lock().clone();
+        join_all(keepers.iter().map(|keeper| keeper.forget_keys(view))).await;
+    }
+
+    pub async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
         let keepers = self.keepers.lock().clone();
         join_all(keepers.iter().map(|keeper| keeper.store_fences(view))).await.into_iter().collect()
     }

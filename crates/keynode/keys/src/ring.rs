@@ -88,6 +88,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn forget_dead_keys(&mut self) {
+        self.keys.retain(|name, _| !self.roster.is_dead(name));
+        self.filed.retain(|name, _| !self.roster.is_dead(name));
+    }
+
     /// Whether a vote need not wait to hear which keys this voter has.
     pub fn is_excused(&self, voter: &NodeId) -> bool {
         self.excused.contains(voter) || self.abandoned.contains(voter)
@@ -282,6 +287,8 @@ impl KeyRing {
             roster.inherit_committed(&state.roster);
             if roster.revision >= state.roster.revision && roster != *state.roster {
                 state.roster = Arc::new(roster);
+                // The task that erases their files may hang in the disk.
+                state.forget_dead_keys();
                 self.0.changed.notify_one();
             }
         });

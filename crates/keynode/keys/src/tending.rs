@@ -11,7 +11,7 @@ use keyfall_types::{Backoff, Revision, TenantId};
 use tokio::time::timeout;
 
 use crate::files::Failures;
-use crate::ring::KeyRing;
+use crate::ring::{KeyRing, State};
 use crate::roster::{KeyName, Roster};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
@@ -70,10 +70,7 @@ impl KeyRing {
     ) -> io::Result<Failures> {
         let files = &self.0.files;
         drop(self.0.roots.write().await);
-        self.change(|state| {
-            state.keys.retain(|name, _| !roster.is_dead(name));
-            state.filed.retain(|name, _| !roster.is_dead(name));
-        });
+        self.change(State::forget_dead_keys);
         let mut dead = files.list().await?;
         dead.retain(|file| roster.is_dead(&file.key));
         let mut saving = Ok(());

@@ -5,7 +5,7 @@
 //! which compaction frees.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::{io, iter};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +17,7 @@ use keyfall_store::format::footer::{Listed, footer_len};
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
     Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Reservation, Rewritten,
-    SegmentKey,
+    SegmentKey, SegmentName,
 };
 
 use crate::buffers::{BufferPool, Buffers};
@@ -106,7 +106,9 @@ pub struct Rewriter {
 
 /// One read, and the place of the one write that it becomes.
 struct Transfer {
-    source: Arc<Source>,
+    /// Weak, so that a job in the queue of a disk that hangs keeps no keys once its rewrite is dropped.
+    source: Weak<Source>,
+    name: SegmentName,
     block: Block,
     amount: Amount,
     /// Of the transfers before this one.
@@ -134,7 +136,13 @@ fn lay_out(
         let amount = amount_of(source.listing.copies[block.copies.clone()].iter());
         let bytes_before = end;
         end += amount.bytes as usize;
-        Transfer { source, block, amount, bytes_before }
+        Transfer {
+            source: Arc::downgrade(&source),
+            name: source.listing.name,
+            block,
+            amount,
+            bytes_before,
+        }
     })
 }
 
@@ -238,7 +246,7 @@ impl Rewriter {
         pending: &Pending<'_>,
     ) -> Result<Vec<Rewritten>, RewriteError> {
         let (store, output, amount) = (&self.opener.store, output.clone(), transfer.amount);
-        let (name, block) = (transfer.source.listing.name, transfer.block.clone());
+        let (name, block) = (transfer.name, transfer.block.clone());
         let start = output.first_offset() + transfer.bytes_before;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         // So that a pause keeps what is written, the rest of the output is left blank.
@@ -290,7 +298,8 @@ impl Transfer {
         [old_hiding, hiding]: [Hiding; 2],
         Buffers { block, scratch }: &mut Buffers,
     ) -> Outcome {
-        let Source { listing, keys, .. } = &*self.source;
+        let Some(source) = self.source.upgrade() else { return Outcome::default() };
+        let Source { listing, keys, .. } = &*source;
         let fetched = listing.find(&self.block, old_hiding, &block[READ_AT..][..len]);
         let mut outcome =
             Outcome { new_keys: Vec::with_capacity(fetched.len()), ..Outcome::default() };

@@ -12,7 +12,7 @@ use keyfall_proto::control::{IsAllRewritten, LackingChunk, SweepProgress, SweepT
 use keyfall_proto::keys::Purpose;
 use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::{Job, Steering};
+use keyfall_proto::view::{ClusterView, Job, Steering};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
 use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, Revision, TenantId};
@@ -339,6 +339,8 @@ impl Sweep {
                 _ = join_all((0..workers).map(|_| self.work(is_limited))) => {}
                 // The runs have listed their copies, and would go on to rewrite the dropped ones.
                 () = self.many_groups_dropped() => continue,
+                // The runs have data keys, and may wait for a limit or for a disk that hangs.
+                () = self.keys_forbidden() => continue,
             }
             if self.steered.is_paused() || !self.steered.is_pass_ended() {
                 break;
@@ -368,6 +370,22 @@ impl Sweep {
         self.give_up_if_all_is_rewritten(&unread).await;
     }
 
+    /// Returns once this node is denied keys, or a version that is active from now on is revoked.
+    async fn keys_forbidden(&self) {
+        let member = &self.opener().member;
+        let (before, me) = (member.view(), member.me());
+        let active = before.tenants.get(&self.tenant).map(|tenant| tenant.active);
+        let revoked = |view: &ClusterView| {
+            let newest = view.tenants.get(&self.tenant)?.revoked_versions().last();
+            newest.filter(|_| newest >= active)
+        };
+        let is_forbidden = |view: &ClusterView| {
+            revoked(view) != revoked(&before)
+                || view.is_denied_keys(me) != before.is_denied_keys(me)
+        };
+        _ = member.watch().wait_for(|view| is_forbidden(view)).await;
+    }
+
     /// Returns once a quarter of the groups that are on this disk now have been handed over.
     async fn many_groups_dropped(&self) {
         let (member, store) = (&self.opener().member, self.store());
@@ -387,7 +405,14 @@ impl Sweep {
     /// takes the same survey as a destruction, after which they could not be opened anyway.
     async fn give_up_if_all_is_rewritten(&self, unread: &[SegmentName]) {
         let member = &self.opener().member;
-        if unread.is_empty() {
+        // The survey passes over a chunk that is written off, whose last copy may be in one of them.
+        if unread.is_empty()
+            || member
+                .view()
+                .tenants
+                .get(&self.tenant)
+                .is_some_and(|it| it.is_written_off_without(member.me()))
+        {
             return;
         }
         let versions = unread.iter().map(|name| name.key.version).collect();

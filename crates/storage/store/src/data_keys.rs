@@ -1,17 +1,19 @@
 //! Keeps the data keys of unrevoked copies in memory, so that a read seldom needs a key node.
 //!
-//! They go with their segment, and before their fence counts as stored. Nothing vouches for them: one
+//! They go with their segment, or as soon as a view revokes them. Nothing vouches for them: one
 //! that does not open its copy is only a miss. Once memory is full, seldom read segments give up theirs.
 
 use std::collections::BTreeMap;
 
 use keyfall_proto::keys::DataKey;
+use keyfall_proto::view::KeyState;
+use keyfall_types::ChunkId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use zeroize::ZeroizeOnDrop;
 
 use crate::format::{Place, SegmentId, SegmentKey};
-use crate::store::Store;
+use crate::store::{Shared, Store};
 
 /// With the offset of its record.
 pub type PlacedKey = (u32, DataKey);
@@ -36,6 +38,8 @@ const SEGMENTS_COMPARED: usize = 8;
 const READS_TO_DISPLACE: u32 = 8;
 /// About five minutes of a node's reference load.
 const HALVE_AFTER_READS: u32 = 1 << 16;
+/// Wiping millions of keys takes a while, so other tasks get a turn after so much.
+const WIPED_BYTES_PER_TURN: usize = 1 << 20;
 
 pub struct DataKeys {
     cache: Mutex<Cache>,
@@ -46,6 +50,8 @@ pub struct DataKeys {
 struct Cache {
     /// Each segment's in order of offset.
     by_segment: BTreeMap<SegmentId, (SegmentKey, Vec<Kept>)>,
+    /// Those of writes that wait for the disk.
+    unplaced: BTreeMap<ChunkId, (SegmentKey, DataKey)>,
     bytes: usize,
     max_bytes: usize,
     /// Recent ones, whether or not they found a key.
@@ -164,13 +170,47 @@ impl DataKeys {
         self.change(|cache| cache.forget(segment));
     }
 
-    /// One segment at a time, since wiping millions of keys takes a while.
-    pub fn forget_where(&self, picks: impl Fn(SegmentKey) -> bool) {
-        let cache = self.cache.lock();
-        let picked = cache.by_segment.iter().filter(|(_, (key, _))| picks(*key));
-        let picked: Vec<_> = picked.map(|(segment, _)| *segment).collect();
-        drop(cache);
-        picked.into_iter().for_each(|segment| self.forget(segment));
+    pub async fn forget_where(&self, picks: impl Fn(SegmentKey) -> bool) {
+        let picked = {
+            let mut cache = self.cache.lock();
+            cache.unplaced.retain(|_, (key, _)| !picks(*key));
+            let picked = cache.by_segment.iter().filter(|(_, (key, _))| picks(*key));
+            Vec::from_iter(picked.map(|(segment, (_, keys))| (*segment, bytes_of(keys))))
+        };
+        let mut wiped_bytes = 0;
+        for (segment, bytes) in picked {
+            self.forget(segment);
+            wiped_bytes += bytes;
+            if wiped_bytes >= WIPED_BYTES_PER_TURN {
+                wiped_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// The door alone would not do, since it lags behind the view while the disk hangs.
+    pub fn forbidden_keys(&self) -> impl Fn(SegmentKey) -> bool + use<> {
+        let (is_fenced, view) = (self.door.fenced(), self.member.view());
+        let is_denied = view.is_denied_keys(self.member.me());
+        move |key| {
+            is_denied
+                || is_fenced(key)
+                || view.key_state(key.tenant, key.version) >= Some(KeyState::Revoked)
+        }
+    }
+
+    /// Keeps the key of a write where a revocation finds it, however long the write takes.
+    pub fn hold_data_key(&self, chunk: ChunkId, key: SegmentKey, data_key: DataKey) {
+        let mut cache = self.data_keys.cache.lock();
+        if !self.forbidden_keys()(key) {
+            cache.unplaced.insert(chunk, (key, data_key));
+        }
+    }
+
+    pub fn take_held_data_key(&self, chunk: ChunkId) -> Option<DataKey> {
+        Some(self.data_keys.cache.lock().unplaced.remove(&chunk)?.1)
     }
 }
 
@@ -183,6 +223,11 @@ impl Store {
     /// Whether it is worth asking a key node for all of them.
     pub fn wants_data_keys_of(&self, segment: SegmentId) -> bool {
         self.0.data_keys.cache.lock().wants(segment)
+    }
+
+    /// How many writes that wait for the disk have their data keys in memory.
+    pub fn unplaced_data_keys(&self) -> usize {
+        self.0.data_keys.cache.lock().unplaced.len()
     }
 
     /// Unlike [`Self::data_key`], this does not count as a read.
@@ -204,9 +249,7 @@ impl Store {
         // Under its lock, so that a fence or an unlink either is seen here or finds the keys.
         self.0.data_keys.change(|cache| {
             let key = self.0.inventory.lock().segment(segment).map(|info| info.name.key);
-            let may_keep =
-                |key: &SegmentKey| !self.fenced()(*key) && !self.0.member.is_denied_keys();
-            if let Some(key) = key.filter(may_keep) {
+            if let Some(key) = key.filter(|key| !self.0.forbidden_keys()(*key)) {
                 cache.keep(segment, key, new);
             }
         });

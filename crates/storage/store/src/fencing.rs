@@ -50,8 +50,6 @@ impl Shared {
     }
 
     fn save_fences(&self, fences: &Fences, tenants: usize) -> io::Result<()> {
-        let (is_fenced, is_denied) = (self.door.fenced(), self.member.is_denied_keys());
-        self.data_keys.forget_where(|key| is_denied || is_fenced(key));
         let mut file = self.fence_file.lock();
         self.disk.write_essential(|| file.store(&*self.disk, fences, tenants))
     }
@@ -62,6 +60,12 @@ pub struct Keeper(pub Weak<Shared>);
 
 #[async_trait]
 impl FenceKeeper for Keeper {
+    async fn forget_keys(&self, _: &ClusterView) {
+        if let Some(shared) = self.0.upgrade() {
+            shared.data_keys.forget_where(shared.forbidden_keys()).await;
+        }
+    }
+
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
         match self.0.upgrade() {
             Some(shared) => shared.store_fences(view).await,

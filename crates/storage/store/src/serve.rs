@@ -10,6 +10,7 @@ use keyfall_types::NodeId;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::door::Admission;
+use crate::format::SegmentKey;
 use crate::store::Store;
 
 impl Store {
@@ -50,8 +51,13 @@ impl Store {
     async fn put(self, put: PutCopy) -> Result<(), StoreError> {
         let PutCopy { record, epoch, revision, data_key } = put;
         let chunk = record.header.chunk;
+        if let Some(key) = data_key {
+            self.0.hold_data_key(chunk.id, SegmentKey::of(&record.header), key);
+        }
         self.0.member.catch_up(revision).await;
-        self.admit(record, Admission::Write { epoch }).await?;
+        let admitted = self.admit(record, Admission::Write { epoch }).await;
+        let data_key = self.0.take_held_data_key(chunk.id);
+        admitted?;
         if let Some((entry, key)) = self.entry(chunk.group, chunk.id).zip(data_key) {
             self.keep_data_keys(entry.segment, &[(entry.offset, key)]);
         }

@@ -423,3 +423,19 @@ async fn a_sweep_that_waits_behind_one_without_keys_says_that_it_lacks_them_too(
     until(|| node.progress().lacks_keys).await;
     assert_eq!(node.progress().trouble, None, "its own call has failed by now");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_waits_for_its_limit_ends_once_its_new_keys_are_revoked() {
+    let node = Node::start(MemoryDisk::new(64 << 20), view(1)).await;
+    let chunks = node.fill(600, 2000).await;
+    node.set_view(steered(2, false, Some(1))).await;
+    sleep(A_WHILE).await;
+    let of_first_run = node.unwraps(Purpose::Sweep);
+    node.set_view(steered(3, false, Some(1))).await;
+    sleep(A_WHILE).await;
+    // A job under a limit has one run at a time.
+    assert!(node.unwraps(Purpose::Sweep) > of_first_run);
+    node.set_view(view(3)).await;
+    node.swept(3).await;
+    node.assert_holds(&chunks).await;
+}

@@ -2,7 +2,7 @@
 
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
-use keyfall_proto::store::{ConfirmCopies, StoreError};
+use keyfall_proto::store::{ConfirmCopies, PutCopy, StoreError};
 use keyfall_proto::view::Move;
 use keyfall_store::{Admission, SegmentKey};
 use keyfall_types::{GroupEpoch, KeyVersion, NodeId, Revision};
@@ -144,4 +144,19 @@ async fn rule_4_only_a_witness_confirms_and_only_sound_unrevoked_copies_of_that_
     unfilled.groups[&GROUP].members[0].filled = false;
     node.control.publish(unfilled);
     assert_eq!(ask(true, 2).await.unwrap(), [false; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_hangs_gives_up_its_data_key_at_a_revocation() {
+    let node = Node::new().await;
+    let (net, patience) =
+        (Network::new(0).join(ME, Role::Storage), std::time::Duration::from_secs(9));
+    node.store.serve(&net, |_, _| ());
+    node.disk.hold_jobs();
+    let (record, data_key) = (record(0, 1, 9), Some(Default::default()));
+    let put = PutCopy { record, epoch: GroupEpoch(1), revision: Revision(1), data_key };
+    assert!(net.call(ME, put, patience).await.is_err());
+    assert_eq!(node.store.unplaced_data_keys(), 1);
+    assert!(tokio::time::timeout(patience, node.control.set_view(view(2))).await.is_err());
+    assert_eq!(node.store.unplaced_data_keys(), 0);
 }
