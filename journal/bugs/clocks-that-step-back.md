@@ -20,6 +20,6 @@ Scripts: `repro/open/s3-slow_clock_revives_presigned_url`, `repro/open/s3-foundi
 **Cost.** While the clocks repeat a time that the cluster has already seen, a new URL's life is shorter by the step, since it could be an old one. A key or token that would end within 15 minutes of the step, by the clocks before it, gets no lead.
 One that is made while all clocks are wrongly behind, and lasts longer than that, ends late unless they are corrected first.
 
-**Left.** As for keys, a step back is noticed only as far as it exceeds any [unmeasured time](../unmeasured-time.md). A request with a signed header can still be sent again for longer at a node whose clock is behind.
+**Left.** As for keys, a step back of most clocks is noticed only as far as it exceeds any [unmeasured time](../unmeasured-time.md). A request with a signed header can still be sent again for longer at a node whose clock is behind.
 
 **Tests.** `test_clocks_that_step_back_revive_no_url_or_key` and `test_a_founding_under_fast_clocks_ends_no_later_credential_early` fail on b3f03b15.

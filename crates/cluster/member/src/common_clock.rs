@@ -17,11 +17,16 @@ impl Member {
     /// This node's wall clock, unless most storage nodes contradict it. In doubt it errs towards
     /// later, since an early date would hide a read from a search since a leak.
     pub fn common_clock(&self) -> Timestamp {
-        let reading = self.shared.common_time.lock().map(|(time, at)| (time, at.elapsed()));
-        match reading {
-            Some((time, age)) if age < READING_LASTS => corrected(Timestamp::now(), time.plus(age)),
-            _ => Timestamp::now().max(self.control_clock().unwrap_or_default()),
+        match self.common_time() {
+            Some(time) => corrected(Timestamp::now(), time),
+            None => Timestamp::now().max(self.control_clock().unwrap_or_default()),
         }
+    }
+
+    /// The time on which most storage nodes have lately agreed, if any.
+    pub(crate) fn common_time(&self) -> Option<Timestamp> {
+        let (time, age) = self.shared.common_time.lock().map(|(time, at)| (time, at.elapsed()))?;
+        (age < READING_LASTS).then(|| time.plus(age))
     }
 }
 

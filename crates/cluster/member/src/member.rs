@@ -10,7 +10,7 @@ use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
 use keyfall_proto::lease::{CleanReport, StopCleanly};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, Credential};
 use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -305,8 +305,17 @@ impl Member {
 
     /// The higher of this node's wall clock and the least time that it can be, so that no jump revives
     /// a credential.
-    pub fn expiry_clock(&self) -> Timestamp {
-        Timestamp::now().max(self.least_time().unwrap_or_default())
+    pub fn expiry_clock(&self, credential: &Credential) -> Timestamp {
+        let lead = self.view().credential_leads.get(credential).copied().unwrap_or_default();
+        Timestamp::now().max(self.least_time().unwrap_or_default().minus(lead))
+    }
+
+    /// The same for a presigned URL. Its life may be far shorter than an outage that the least time
+    /// has missed, so the other nodes' clocks count too.
+    pub fn url_clock(&self, signed_at: Timestamp) -> Timestamp {
+        let lead = self.view().clocks.lead_at(signed_at);
+        let least = self.least_time().zip(lead).map(|(time, lead)| time.minus(lead));
+        Timestamp::now().max(least.max(self.common_time()).unwrap_or_default())
     }
 
     /// The latest that it may be: the highest of the clocks, less any jump ahead that this node saw.

@@ -56,23 +56,11 @@ impl ClockHistory {
     }
 
     /// The lead when the wall clocks first showed `time`, or the present one if they never did.
-    fn lead_at(&self, time: Timestamp) -> Option<Duration> {
+    pub fn lead_at(&self, time: Timestamp) -> Option<Duration> {
         let shows_it = |lap: &&Lap| {
             lap.from <= time.plus(LAP_MARGIN) && lap.until.is_some_and(|until| time <= until)
         };
         self.laps.iter().find(shows_it).map(|lap| lap.lead).or(self.lead())
-    }
-
-    /// The time that has surely come for a URL, on the clock of the client that signed it.
-    pub fn least_time_for_url(
-        &self,
-        signed_at: Timestamp,
-        least_time: Option<Timestamp>,
-    ) -> Timestamp {
-        least_time
-            .zip(self.lead_at(signed_at))
-            .map(|(time, lead)| behind(time, lead))
-            .unwrap_or_default()
     }
 
     /// The lead for a credential that is made now, and ends at `end`.
@@ -99,7 +87,7 @@ impl ClockHistory {
     }
 
     pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
-        let mut lap = Lap { from: behind(least_time, lead), until: None, lead };
+        let mut lap = Lap { from: least_time.minus(lead), until: None, lead };
         if let Some(undone) = self.laps.iter().position(|earlier| earlier.lead >= lead) {
             lap.from = lap.from.min(self.laps[undone].from);
             self.laps.truncate(undone);
@@ -107,27 +95,10 @@ impl ClockHistory {
             self.laps.remove(0);
         }
         if let Some(last) = self.laps.last_mut() {
-            last.until.get_or_insert(behind(least_time, last.lead));
+            last.until.get_or_insert(least_time.minus(last.lead));
         }
         self.laps.push(lap);
     }
-}
-
-impl super::ClusterView {
-    /// The higher of a node's two clocks, so that no jump revives `credential`.
-    pub fn expiry_clock(
-        &self,
-        credential: &Credential,
-        wall: Timestamp,
-        least_time: Option<Timestamp>,
-    ) -> Timestamp {
-        let lead = self.credential_leads.get(credential).copied().unwrap_or_default();
-        wall.max(behind(least_time.unwrap_or_default(), lead))
-    }
-}
-
-fn behind(time: Timestamp, lead: Duration) -> Timestamp {
-    Timestamp(0).plus(time.since(Timestamp(0).plus(lead)))
 }
 
 #[cfg(test)]

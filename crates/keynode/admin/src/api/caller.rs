@@ -203,11 +203,8 @@ impl Node {
     }
 
     fn check_expiry(&self, holder: &str, grant: Grant) -> Result<(), ApiError> {
-        let (token, wall) = (keyfall_proto::view::Credential::token(holder), Timestamp::now());
-        let now = self
-            .member
-            .get()
-            .map_or(wall, |it| it.view().expiry_clock(&token, wall, it.least_time()));
+        let token = keyfall_proto::view::Credential::token(holder);
+        let now = self.member.get().map_or_else(Timestamp::now, |it| it.expiry_clock(&token));
         let Some(end) = grant.expires_at.filter(|end| *end <= now) else { return Ok(()) };
         let why = format!("the token expired at {end}; get another with `keyfall admin-token add`");
         Err(ApiError::new(ErrorCode::Unauthorized, why))

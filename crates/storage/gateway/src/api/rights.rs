@@ -75,10 +75,8 @@ impl Caller {
     }
 
     pub(super) fn check_expiry(&self) -> S3Result {
-        let has_come = |end: &Timestamp| {
-            let (member, key) = (&self.backend.member, Credential::access_key(&self.access_key.0));
-            *end <= member.view().expiry_clock(&key, Timestamp::now(), member.least_time())
-        };
+        let now = || self.backend.member.expiry_clock(&Credential::access_key(&self.access_key.0));
+        let has_come = |end: &Timestamp| *end <= now();
         match self.rights.expires_at().filter(has_come) {
             Some(end) => Err(s3_error!(AccessDenied, "This access key expired at {end}.")),
             None => Ok(()),

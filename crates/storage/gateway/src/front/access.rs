@@ -43,13 +43,8 @@ pub(super) async fn authenticate(
 ) -> S3Result<(Caller, Chain)> {
     let claim = Claim::of(head, parameters, Timestamp::now())?;
     let (member, id) = (&backend.member, claim.access_key);
-    let least_time =
-        || member.view().clocks.least_time_for_url(claim.signed_at, member.least_time());
-    if let Some(end) = claim.expires_at.filter(|end| *end < least_time()) {
-        return Err(s3_error!(
-            AccessDenied,
-            "The URL expired at {end}, by the cluster's steady clock."
-        ));
+    if let Some(end) = claim.expires_at.filter(|end| *end < member.url_clock(claim.signed_at)) {
+        return Err(s3_error!(AccessDenied, "The URL expired at {end}, by the cluster's clocks."));
     }
     let key =
         view_for_key(member, id).await?.usable_access_key(id).cloned().ok_or_else(unknown_key)?;
