@@ -105,6 +105,25 @@ impl Service {
         Ok(Usage { bytes: counts.bytes, objects: counts.versions })
     }
 
+    /// Returns once the ranges that answer have reached the quota by themselves. While a node is down,
+    /// a count may wait in vain for one range, and the tenant goes on writing to the others.
+    async fn part_at_quota(&self, tenant: TenantId, quota: Quota) -> ControlResult<Usage> {
+        loop {
+            sleep(SLOW_COUNT).await;
+            let are_all_fit =
+                |state: &State| state.storage_members().all(|(id, _)| state.view.is_fit(id));
+            let is_active = self.activity.lock().contains_key(&tenant);
+            if !is_active || self.replica.with(are_all_fit) {
+                continue;
+            }
+            let (counts, _) = self.count(tenant, SLOW_COUNT).await?;
+            let least = Usage { bytes: counts.bytes, objects: counts.versions };
+            if quota.is_reached_by(least) {
+                return Ok(least);
+            }
+        }
+    }
+
     /// No count waits for another to end, since one tenant's ranges may be large or down.
     pub async fn enforce_quotas(&self, counts: &Counts) -> ControlResult<()> {
         let (mut due, mut running) = (VecDeque::new(), FuturesUnordered::new());
@@ -165,7 +184,12 @@ impl Service {
         counts.0.lock().remove(&id);
         self.activity.lock().remove(&id);
         let (began, uploads) = (Instant::now(), self.uploads(id));
-        let (usage, took) = (self.count_usage(id).await?, began.elapsed());
+        let (usage, is_whole) = tokio::select! {
+            biased;
+            usage = self.count_usage(id) => (usage?, true),
+            least = self.part_at_quota(id, tenant.quota), if !tenant.is_at_quota => (least?, false),
+        };
+        let took = began.elapsed();
         let (mut all, quota) = (usage, tenant.quota);
         let with_uploads = || plus(usage, self.uploads(id).values().sum());
         if !quota.is_reached_by(usage) && quota.is_reached_by(with_uploads()) {
@@ -187,7 +211,12 @@ impl Service {
             }))
             .await?;
         }
-        counts.0.lock().insert(id, Counted { quota, usage, ended: Instant::now(), took, uploads });
+        if is_whole {
+            counts
+                .0
+                .lock()
+                .insert(id, Counted { quota, usage, ended: Instant::now(), took, uploads });
+        }
         Ok(())
     }
 }
