@@ -253,15 +253,16 @@ fn a_rebuilt_ranges_rows_stay_held_back_through_a_split_and_a_merge() {
     left.0.shape.unreconciled.note_rebuild(&span);
     let mut right = left.split("m").unwrap();
     let before_merge = RangeOrder::Reconciled((tenant, left.0.shape.unreconciled.round));
-    left.0.apply(&mut left.1, 2, before_merge.clone());
+    left.0.apply(&mut left.1, 6, before_merge.clone());
     assert!(!waits(&left) && waits(&right));
 
-    right.0.apply(&mut right.1, 2, RangeOrder::Freeze(left.0.shape.target_as_of(2)));
+    right.0.apply(&mut right.1, 2, RangeOrder::Freeze(left.0.shape.target_as_of(6)));
     let offer = Offer::of(right.0.shape.clone(), &right.0.ledger, &right.1);
-    left.0.apply(&mut left.1, 3, RangeOrder::Absorb(offer.into()));
-    left.0.apply(&mut left.1, 4, before_merge);
+    left.0.apply(&mut left.1, 7, RangeOrder::Absorb(offer.into()));
+    assert_eq!(*left.0.span(), span);
+    left.0.apply(&mut left.1, 8, before_merge);
     assert!(waits(&left));
     let after_merge = RangeOrder::Reconciled((tenant, left.0.shape.unreconciled.round));
-    left.0.apply(&mut left.1, 5, after_merge);
+    left.0.apply(&mut left.1, 9, after_merge);
     assert!(!waits(&left));
 }
