@@ -12,3 +12,4 @@ A node without a lease also hands over by itself. Its view is stale, so the succ
 **Cost.** Each follower looks at the view once a tick. After an outage of control, a leader whose lease comes over a second later than its followers' is replaced.
 
 **Tests.** `catalog/tests/ranges/unfit_leaders.rs`.
+The second script needs the node to lead still once it is shown as down, which the fix now often prevents, so one run was not set up. A copy that checks this just after the cut fails on b3f03b15, and holds now.
