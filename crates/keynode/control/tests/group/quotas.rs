@@ -35,8 +35,15 @@ async fn a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others() {
         for (&survey, asked) in view.surveys.iter().filter(|(it, _)| answered.insert(**it)) {
             let span = Span { end: Some(split.clone()), ..asked.span.clone() };
             let (counts, lacking) = (SurveyCounts { bytes, ..SurveyCounts::default() }, Vec::new());
-            let finding =
-                SurveyFinding { survey, range: RangeId(1), span, counts, lacking, exposed: None };
+            let finding = SurveyFinding {
+                survey,
+                range: RangeId(1),
+                span,
+                counts,
+                lacking,
+                exposed: None,
+                excused: Default::default(),
+            };
             member.call_control(ReportSurveys { findings: vec![finding] }).await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
