@@ -260,3 +260,49 @@ def test_unusual_settings_are_named_and_hold_back_no_object(minio: Minio, tenant
 
     assert [it["problem"].split()[1] for it in problems] == list(settings)
     source.assert_same_in(tenant)
+
+
+def test_a_later_run_undoes_no_clients_tag_or_lock(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.with_new_key("--release-locks").client()
+    tagged, held = source.put("tagged", Tagging="state=draft"), source.put("held", **HELD)
+    kept = source.put("kept", **retained("GOVERNANCE", 9999))
+    minio.run_import(tenant, source.option)
+    s3.delete_object_tagging(**tagged)
+    s3.put_object_legal_hold(**held, LegalHold={"Status": "OFF"})
+    s3.put_object_retention(**kept, Retention={}, BypassGovernanceRetention=True)
+    source.s3.put_object_legal_hold(**tagged, LegalHold={"Status": "ON"})
+
+    _, problems = minio.run_import(tenant, source.option)
+
+    assert s3.get_object_tagging(**tagged)["TagSet"] == []
+    holds = [s3.head_object(**it)["ObjectLockLegalHoldStatus"] for it in (tagged, held)]
+    assert holds == ["ON", "OFF"]
+    assert "ObjectLockMode" not in s3.head_object(**kept)
+    assert sorted(it["key"] for it in problems) == ["held", "kept", "tagged"]
+
+
+@pytest.mark.parametrize("locked", [False, True])
+def test_a_later_run_undoes_no_clients_delete(
+    minio: Minio, tenant: Tenant, *, locked: bool
+) -> None:
+    source, s3 = Source(minio, locked=locked), tenant.client()
+    versions = [source.put("gone"), source.put("rewritten")]
+    minio.run_import(tenant, source.option)
+    for version in versions:
+        s3.delete_object(**version)
+    versions[1] = source.put("rewritten")
+
+    def keys() -> list[str]:
+        return [it["Key"] for it in s3.list_objects_v2(Bucket=source.name)["Contents"]]
+
+    said = {it["key"]: it["problem"] for it in minio.run_import(tenant, source.option)[1]}
+    assert keys() == ["rewritten"]
+    assert "--undelete" in said["gone"]
+    minio.run_import(tenant, source.option, "--undelete")
+    assert keys() == ["gone", "rewritten"]
+
+    for version in versions:
+        s3.delete_object(**version)
+    s3.delete_bucket(Bucket=source.name)
+    assert minio.run_import(tenant, source.option)[1] == []
+    source.assert_same_in(tenant)

@@ -1,6 +1,6 @@
 //! What `keyfall import` and the gateways agree on.
 //!
-//! With an access key that may import, a PUT, a completion or a DELETE takes the four headers below,
+//! With an access key that may import, a PUT, a completion or a DELETE takes the headers below,
 //! and then makes a version as another store had it.
 
 use keyfall_net::requests;
@@ -15,6 +15,10 @@ pub const MODIFIED: &str = "x-amz-keyfall-import-modified";
 pub const ETAG: &str = "x-amz-keyfall-import-etag";
 /// The id that the key's latest version must have. Empty if it must have none.
 pub const AFTER: &str = "x-amz-keyfall-import-after";
+/// Optional. The version is made even if a client has deleted it.
+pub const UNDELETE: &str = "x-amz-keyfall-import-undelete";
+/// The error code for what would undo a client's change to an imported version.
+pub const CHANGED_BY_CLIENT: &str = "ChangedByClient";
 /// How the id of an import's multipart upload ends, so that a later import can abort it.
 pub const UPLOAD_ID_END: [u8; 4] = *b"impt";
 

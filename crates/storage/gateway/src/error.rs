@@ -13,6 +13,13 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
         Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
         Refusal::BucketChanging | Refusal::VersioningChanged => S3ErrorCode::OperationAborted,
         Refusal::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
+        Refusal::ChangedByClient => {
+            return custom(
+                StatusCode::CONFLICT,
+                keyfall_proto::import::CHANGED_BY_CLIENT,
+                "An import undoes no change of a client.",
+            );
+        }
         Refusal::LockNotEnabled | Refusal::IdTaken => S3ErrorCode::InvalidRequest,
         Refusal::Locked => S3ErrorCode::AccessDenied,
         Refusal::NoSuchKey | Refusal::ChunksGone => S3ErrorCode::NoSuchKey,

@@ -10,7 +10,8 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{
     BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle, Phase,
-    Refusal, Reply, Rows, RowsMut, Table, Versioning, reconciling, settings, uploads,
+    Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes, reconciling, settings,
+    uploads,
 };
 
 pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
@@ -142,7 +143,10 @@ pub(crate) fn install(
     }
     // A deleted bucket's copy stays, to refuse an earlier state that arrives late.
     store(rows, Table::Buckets, mine.start.0.to_vec(), state);
-    if state.phase == Phase::Gone && !uploads::abort_some(rows, &mine, clock.release_time()) {
+    if state.phase == Phase::Gone
+        && !(uploads::abort_some(rows, &mine, clock.release_time())
+            && client_changes::forget_some(rows, &mine))
+    {
         return Installed::ContinueAt(mine.start);
     }
     mine.end.filter(|end| whole.contains(end)).map_or(Installed::Everywhere, Installed::ContinueAt)

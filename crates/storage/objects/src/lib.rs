@@ -7,6 +7,7 @@
 //! `tests/model/formats.rs` pins both.
 
 mod buckets;
+mod client_changes;
 mod expiry;
 pub mod exposed;
 pub mod extents;

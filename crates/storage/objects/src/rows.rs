@@ -43,10 +43,12 @@ pub enum Table {
     Sequences,
     /// A byte that names the setting; a bucket's lifecycle or CORS rules, beside its home.
     Settings,
+    /// The id of an imported version; what clients have changed of it, or that one has deleted it.
+    ClientChanges,
 }
 
 impl Table {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Homes,
         Self::FormerHomes,
         Self::Buckets,
@@ -62,6 +64,7 @@ impl Table {
         Self::Exposed,
         Self::Sequences,
         Self::Settings,
+        Self::ClientChanges,
     ];
 }
 

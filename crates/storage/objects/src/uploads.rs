@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A bucket's deletion starts on no further upload in one command once it has removed this many.
-const ROWS_PER_COMMAND: usize = 1000;
+pub(crate) const ROWS_PER_COMMAND: usize = 1000;
 
 fn part_key(at: &Position, id: UploadId, number: u16) -> Vec<u8> {
     [&at.0[..], &id.0, &number.to_be_bytes()].concat()

@@ -3,10 +3,11 @@
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
+use crate::client_changes::{Change, Imported};
 use crate::{
-    Amendment, Assembly, Attributes, Body, BucketConfig, Changed, Clock, Commit, Condition, Etag,
-    Expiring, Expiry, Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table, Upload,
-    Version, Versioning, expiry, exposed, extents, history, uploads,
+    Amendment, Assembly, Attributes, Author, Body, BucketConfig, Changed, Clock, Commit, Condition,
+    Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table,
+    Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -39,7 +40,9 @@ impl<'a> Writer<'a> {
             ObjectChange::Delete { version: Some(id), bypass_governance, commit } => {
                 self.delete_version(id, bypass_governance, &commit)?
             }
-            ObjectChange::Amend { version, amendment } => self.amend(version, amendment)?,
+            ObjectChange::Amend { version, amendment, author } => {
+                self.amend(version, amendment, author)?
+            }
             ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time } => {
                 self.check_lockable(attributes.lock)?;
                 let steady_time = self.clock.steady.filter(|_| keeps_steady_time);
@@ -152,11 +155,13 @@ impl<'a> Writer<'a> {
         Ok(self.report(Some(&version)))
     }
 
-    fn amend(&mut self, id: Option<VersionId>, amendment: Amendment) -> Outcome {
+    fn amend(&mut self, id: Option<VersionId>, amendment: Amendment, author: Author) -> Outcome {
         if !matches!(amendment, Amendment::Tags(_)) && !self.bucket.object_lock {
             return Err(Refusal::LockNotEnabled);
         }
         let mut version = history::find(self.rows, &self.at, id)?;
+        let (imported, change) = (Imported::of(&self.at, &version), Change::of(&amendment));
+        imported.iter().try_for_each(|it| it.check(self.rows, author, change))?;
         let object = version.object.as_mut().ok_or(Refusal::DeleteMarker(version.id))?;
         let Attributes { tags, lock, .. } = &mut object.attributes;
         match amendment {
@@ -165,6 +170,9 @@ impl<'a> Writer<'a> {
             Amendment::Retention { retention, bypass_governance } => {
                 lock.retain(retention, self.clock, bypass_governance)?;
             }
+        }
+        if let Some(imported) = imported {
+            imported.note(self.rows, author, change);
         }
         history::update(self.rows, &self.at, &version);
         Ok(self.report(Some(&version)))
@@ -199,7 +207,11 @@ impl<'a> Writer<'a> {
         {
             Err(Refusal::IdTaken)
         } else {
-            Ok(())
+            Imported::arriving(&self.at, id, origin).check(
+                self.rows,
+                commit.author,
+                Change::Deletion,
+            )
         }
     }
 
@@ -253,6 +265,9 @@ impl<'a> Writer<'a> {
         let steady_time =
             self.clock.steady.filter(|_| commit.keeps_steady_time && commit.origin.is_none());
         let modified = commit.origin.as_ref().map_or(self.clock.now, |origin| origin.modified);
+        if let Some(origin) = &commit.origin {
+            Imported::arriving(&self.at, id, origin).forget(self.rows);
+        }
         let imported_id = commit.origin.as_ref().map(|origin| origin.id.clone());
         let version = Version { sequence, id, modified, object, steady_time, imported_id };
         history::push(self.rows, &self.at, current.as_ref(), &version);
@@ -273,6 +288,9 @@ impl<'a> Writer<'a> {
     }
 
     fn release(&mut self, version: &Version, commit: &Commit) {
+        if let Some(imported) = Imported::of(&self.at, version) {
+            imported.note(self.rows, commit.author, Change::Deletion);
+        }
         if let Some(exposure) = &commit.exposure {
             exposed::remember(self.rows, &self.at, exposure, version);
         }

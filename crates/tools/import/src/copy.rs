@@ -70,7 +70,10 @@ impl Append<'_> {
         Request::new(method, &self.bucket.name, &self.version.key)
     }
 
-    fn with_origin(&self, request: Request) -> Request {
+    fn with_origin(&self, mut request: Request) -> Request {
+        if self.bucket.import.options.undeletes {
+            request = request.header(headers::UNDELETE, "true");
+        }
         request
             .header(headers::VERSION_ID, id_of(self.version))
             .header(headers::MODIFIED, self.version.modified_ms.to_string())

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use keyfall_proto::import::CHANGED_BY_CLIENT;
 use keyfall_s3_client::{Client, Entry, Error, Method, element};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -13,6 +14,9 @@ use crate::description::{Description, Retention};
 use crate::history::{Fate, fates, id_of, is_same};
 use crate::listing;
 use crate::retry::Failure::{self, Source, Target};
+
+const DELETED_BY_CLIENT: &str =
+    "a client has deleted it in Keyfall; to copy it again, give `--undelete`";
 
 struct Key {
     bucket: Arc<Bucket>,
@@ -104,6 +108,9 @@ impl Key {
                             counts.bytes_copied += version.size;
                             State::Copied(not_carried)
                         }
+                        Err(Target(error)) if error.code() == CHANGED_BY_CLIENT => {
+                            State::Failed(Failure::not_carried(DELETED_BY_CLIENT))
+                        }
                         Err(failure) if failure.may_pass() => return Err(failure),
                         Err(failure) => {
                             self.states.lock()[nth] = State::Failed(failure);
@@ -191,7 +198,7 @@ impl Key {
                 "its lock differs in a way that only a key that may release locks can follow",
             )
         };
-        let is_updated = !changes.is_empty();
+        let (mut is_updated, mut kept) = (false, Vec::new());
         for (kind, xml) in changes {
             // The access key may not bypass a retention, so Keyfall itself refuses a shorter one.
             match target
@@ -207,10 +214,18 @@ impl Key {
                 Err(error) if error.code() == "AccessDenied" && kind == "retention" => {
                     return Err(stricter());
                 }
-                sent => drop(sent.map_err(Target)?),
+                Err(error) if error.code() == CHANGED_BY_CLIENT => kept.push(kind),
+                Err(error) => return Err(Target(error)),
+                Ok(_) => is_updated = true,
             }
         }
         self.bucket.import.counts.lock().versions_updated += u64::from(is_updated);
+        if !kept.is_empty() {
+            let kept = kept.join(" and ");
+            return Err(Failure::not_carried(format!(
+                "a client has changed its {kept} in Keyfall"
+            )));
+        }
         let is_stricter = held.is_held && !wanted.is_held
             || held.retention.is_some() && wanted.retention.is_none();
         if is_stricter { Err(stricter()) } else { Ok(()) }

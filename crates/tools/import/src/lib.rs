@@ -51,6 +51,8 @@ pub struct Options {
     pub verifies: bool,
     /// The source is no longer in use, so its lifecycle rules may act in Keyfall.
     pub is_final: bool,
+    /// Versions that clients have deleted in Keyfall are copied again.
+    pub undeletes: bool,
     /// The buckets' settings that the operator can do without.
     pub left_out: Vec<String>,
     pub parallel: usize,

@@ -38,6 +38,9 @@ pub struct Args {
     /// The source is no longer in use: also copy its lifecycle rules, which then begin to delete
     #[arg(long = "final")]
     is_final: bool,
+    /// Also copy again the versions that clients have deleted in Keyfall
+    #[arg(long)]
+    undelete: bool,
     /// A setting of the buckets that need not be in Keyfall as it is in the source
     #[arg(long, value_name = "SETTING", value_delimiter = ',', value_parser = PossibleValuesParser::new(setting_names()))]
     without: Vec<String>,
@@ -50,7 +53,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, session: &Session) -> Result<()> {
-    let Args { tenant, from, buckets, verify, is_final, without, parallel, to } = args;
+    let Args { tenant, from, buckets, verify, is_final, undelete, without, parallel, to } = args;
     let source =
         keyfall_import::source_client(&from).map_err(|why| exit::usage(format!("{why:#}")))?;
     let (api, out) = (session.api()?, session.out);
@@ -59,8 +62,13 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (access_key, credentials) = add_access_key(&api, &tenant).await?;
     let targets = endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
-    let options =
-        Options { verifies: verify, is_final, left_out: without, parallel: parallel.into() };
+    let options = Options {
+        verifies: verify,
+        is_final,
+        undeletes: undelete,
+        left_out: without,
+        parallel: parallel.into(),
+    };
     let import = Import::new(source, targets, options, move |it| name(&it, out));
     let outcome = tokio::select! {
         outcome = import.run(buckets) => outcome,

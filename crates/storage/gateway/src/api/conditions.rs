@@ -22,6 +22,7 @@ impl Caller {
             nonce: rand::random(),
             sent,
             conditions,
+            author: self.author(),
             keeps_steady_time: self.has_format_5(),
             ..Commit::default()
         }

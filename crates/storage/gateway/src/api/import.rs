@@ -1,15 +1,23 @@
 //! The headers with which `keyfall import` gives a version the id, date and ETag that it had elsewhere.
 
 use http::HeaderMap;
-use keyfall_objects::{Commit, Etag, Origin};
-use keyfall_proto::import::{AFTER, ETAG, MODIFIED, VERSION_ID, version_named};
-use keyfall_types::Timestamp;
+use keyfall_objects::{Author, Commit, Etag, Origin};
+use keyfall_proto::import::{AFTER, ETAG, MODIFIED, UNDELETE, VERSION_ID, version_named};
+use keyfall_types::{FormatVersion, Timestamp};
 use s3s::{S3Result, s3_error};
 
 use super::Caller;
 use super::convert::{self, number_header, text_header};
 
 impl Caller {
+    pub(super) fn author(&self) -> Author {
+        match self.rights.imports() {
+            _ if self.backend.member.view().format < FormatVersion::V6 => Author::Other,
+            true => Author::Import,
+            false => Author::Client,
+        }
+    }
+
     /// `commit`, with the origin that `headers` give, if any.
     pub(super) fn with_origin(&self, commit: Commit, headers: &HeaderMap) -> S3Result<Commit> {
         if ![VERSION_ID, MODIFIED, ETAG, AFTER].iter().any(|name| headers.contains_key(*name)) {
@@ -33,6 +41,7 @@ impl Caller {
             after: convert::parse_version(text_header(headers, AFTER))?,
         };
         let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
-        Ok(Commit { chosen_id, origin: Some(origin.into()), ..commit })
+        let author = if headers.contains_key(UNDELETE) { Author::Other } else { commit.author };
+        Ok(Commit { chosen_id, author, origin: Some(origin.into()), ..commit })
     }
 }

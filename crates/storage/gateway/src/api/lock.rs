@@ -125,6 +125,7 @@ impl Caller {
         let change = |version, bypass_governance| ObjectChange::Amend {
             version,
             amendment: Amendment::Retention { retention, bypass_governance },
+            author: self.author(),
         };
         let (name, version) = (self.object(&input.bucket, &input.key), input.version_id.as_deref());
         self.change_bypassing(name, version, input.bypass_governance_retention, change).await?;
@@ -180,7 +181,11 @@ impl Caller {
         let version = convert::parse_version(version.as_deref())?;
         Ok(self
             .backend
-            .change(self.warrant(), name, ObjectChange::Amend { version, amendment })
+            .change(
+                self.warrant(),
+                name,
+                ObjectChange::Amend { version, amendment, author: self.author() },
+            )
             .await?)
     }
 }

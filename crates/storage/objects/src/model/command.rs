@@ -91,6 +91,8 @@ pub enum ObjectChange {
     Amend {
         version: Option<VersionId>,
         amendment: Amendment,
+        #[serde(default, with = "keyfall_types::since_v6")]
+        author: Author,
     },
     StartUpload {
         upload: UploadId,
@@ -189,6 +191,19 @@ pub struct Commit {
     /// It comes with a `chosen_id`, which may be null.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub origin: Option<Box<Origin>>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub author: Author,
+}
+
+/// Who makes a change, which matters if the version was imported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Author {
+    /// The cluster itself, an import that may undelete, or anybody before format 6.
+    #[default]
+    Other,
+    Client,
+    /// It may undo nothing that a client has done.
+    Import,
 }
 
 /// What an imported version was in the other store. It gets no default retention, and lifecycle rules

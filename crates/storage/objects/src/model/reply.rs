@@ -48,6 +48,8 @@ pub enum Refusal {
     VersioningChanged,
     #[error("The key has another version with that id, which an import does not replace.")]
     IdTaken,
+    #[error("A client has changed or deleted the version, which an import does not undo.")]
+    ChangedByClient,
 }
 
 macro_rules! answers {

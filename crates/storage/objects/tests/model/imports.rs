@@ -55,6 +55,8 @@ fn a_null_version_replaces_only_one_that_was_imported_and_is_not_locked() {
     }
     assert_eq!((ranges.live_writes(), ranges.list(Listed::Versions, "", "", 1).len()), (2, 2));
     let (version, amendment) = (Some(VersionId::NULL), Amendment::LegalHold(true));
-    ranges.change("a", ObjectChange::Amend { version, amendment }).unwrap();
+    ranges
+        .change("a", ObjectChange::Amend { version, amendment, author: Default::default() })
+        .unwrap();
     assert_eq!(ranges.import("null", "null"), Err(Refusal::IdTaken));
 }

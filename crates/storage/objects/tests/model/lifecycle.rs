@@ -43,7 +43,11 @@ impl Ranges {
     }
 
     fn amend(&mut self, key: &str, version: VersionId, amendment: Amendment) {
-        self.change(key, ObjectChange::Amend { version: Some(version), amendment }).unwrap();
+        self.change(
+            key,
+            ObjectChange::Amend { version: Some(version), amendment, author: Default::default() },
+        )
+        .unwrap();
     }
 
     /// In pages of one row, so that each key's versions span pages.

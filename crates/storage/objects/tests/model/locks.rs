@@ -31,7 +31,14 @@ fn rule_8_a_held_version_is_refused_where_the_delete_is_applied() {
     assert_eq!((counts.versions, counts.held_versions, counts.held_bytes), (2, 1, 10));
 
     ranges
-        .change("a", ObjectChange::Amend { version, amendment: Amendment::LegalHold(false) })
+        .change(
+            "a",
+            ObjectChange::Amend {
+                version,
+                amendment: Amendment::LegalHold(false),
+                author: Default::default(),
+            },
+        )
         .unwrap();
     ranges.delete("a", version, false).unwrap();
     assert_eq!(ranges.live_writes(), 1);
@@ -64,7 +71,10 @@ fn retention_that_binds_can_only_grow() {
         let mut ranges = Ranges::with_bucket(true);
         ranges.put("a", retained(old, 100)).unwrap();
         let amendment = Amendment::Retention { retention: new.retention, bypass_governance };
-        let outcome = ranges.change("a", ObjectChange::Amend { version: None, amendment });
+        let outcome = ranges.change(
+            "a",
+            ObjectChange::Amend { version: None, amendment, author: Default::default() },
+        );
         assert_eq!(outcome.is_ok(), allowed, "{old:?} to {new:?}");
     }
 }
@@ -93,7 +103,11 @@ fn a_bucket_without_object_lock_promises_no_protection() {
     let mut ranges = Ranges::with_bucket(false);
     assert_eq!(ranges.put("a", retained(Compliance, 100)), Err(Refusal::LockNotEnabled));
     ranges.put("a", Lock::default()).unwrap();
-    let hold = ObjectChange::Amend { version: None, amendment: Amendment::LegalHold(true) };
+    let hold = ObjectChange::Amend {
+        version: None,
+        amendment: Amendment::LegalHold(true),
+        author: Default::default(),
+    };
     assert_eq!(ranges.change("a", hold), Err(Refusal::LockNotEnabled));
 }
 
@@ -121,7 +135,9 @@ fn retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage() {
     // On the wrong clocks one more day looks like an extension.
     let retention = retention_of(1, ranges.clock);
     let amendment = Amendment::Retention { retention, bypass_governance: false };
-    ranges.change("b", ObjectChange::Amend { version: None, amendment }).unwrap();
+    ranges
+        .change("b", ObjectChange::Amend { version: None, amendment, author: Default::default() })
+        .unwrap();
     ranges.clock = at(502, 72);
     assert_eq!(ranges.delete("b", of_format_1, true), Err(Refusal::Locked));
     ranges.clock.steady = None;
