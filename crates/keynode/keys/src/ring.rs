@@ -90,7 +90,6 @@ pub(crate) struct State {
 impl State {
     pub fn forget_dead_keys(&mut self) {
         self.keys.retain(|name, _| !self.roster.is_dead(name));
-        self.filed.retain(|name, _| !self.roster.is_dead(name));
     }
 
     /// Whether a vote need not wait to hear which keys this voter has.
@@ -217,6 +216,11 @@ impl KeyRing {
     pub fn trouble(&self) -> Option<String> {
         let root_trouble = self.0.state.read().root_trouble.clone();
         root_trouble.or_else(|| self.0.trouble.borrow().clone())
+    }
+
+    /// How many keys this node has in memory.
+    pub fn keys_held(&self) -> usize {
+        self.0.state.read().keys.len()
     }
 
     pub fn stop(&self) {

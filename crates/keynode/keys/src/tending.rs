@@ -11,7 +11,7 @@ use keyfall_types::{Backoff, Revision, TenantId};
 use tokio::time::timeout;
 
 use crate::files::Failures;
-use crate::ring::{KeyRing, State};
+use crate::ring::KeyRing;
 use crate::roster::{KeyName, Roster};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
@@ -70,7 +70,10 @@ impl KeyRing {
     ) -> io::Result<Failures> {
         let files = &self.0.files;
         drop(self.0.roots.write().await);
-        self.change(State::forget_dead_keys);
+        self.change(|state| {
+            state.forget_dead_keys();
+            state.filed.retain(|name, _| !roster.is_dead(name));
+        });
         let mut dead = files.list().await?;
         dead.retain(|file| roster.is_dead(&file.key));
         let mut saving = Ok(());

@@ -19,6 +19,7 @@ use keyfall_proto::store::{ReadChunk, ReadSealed, StoreError};
 use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
+use parking_lot::Mutex;
 
 use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_each_key};
@@ -322,8 +323,22 @@ impl Opener {
                 })
             })
         };
-        let job = move || records.into_iter().zip(keys).map(each).collect();
-        self.store.disk().run(Queue::Background, job).await
+        // The job takes the keys only as it begins, since it may wait for good on a disk that hangs.
+        let (count, keys) = (records.len(), Arc::new(Mutex::new(keys)));
+        let lent = Arc::downgrade(&keys);
+        let job = move || {
+            let keys = lent.upgrade().map(|keys| std::mem::take(&mut *keys.lock()));
+            records.into_iter().zip(keys.unwrap_or_default()).map(each).collect()
+        };
+        let mut views = self.member.watch();
+        tokio::select! {
+            biased;
+            resealed = self.store.disk().run(Queue::Background, job) => resealed,
+            _ = views.wait_for(|view| view.is_denied_keys(self.member.me())) => {
+                let error = KeyError::unavailable("this node is being evicted");
+                (0..count).map(|_| Err(refused(&error))).collect()
+            }
+        }
     }
 }
 

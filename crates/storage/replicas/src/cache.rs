@@ -2,7 +2,6 @@
 //! so that the audit learns of each chunk that is read under the revoked key.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -107,11 +106,10 @@ struct Keeper(NodeId, Weak<Cache<Key, Bytes, ByLength>>);
 
 #[async_trait]
 impl FenceKeeper for Keeper {
-    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+    async fn forget_keys(&self, view: &ClusterView) {
         if let Some(content) = self.1.upgrade().filter(|_| view.is_denied_keys(self.0)) {
             content.clear();
         }
-        Ok(())
     }
 }
 
