@@ -3,14 +3,18 @@
 from __future__ import annotations
 
 import json
+import re
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from raw import Answer, Headers
 
 from .faults import drop_packets
-from .lab import VOTERS, Lab
+from .lab import VOTERS, Lab, in_parallel
 from .verdicts import expect, require, within
+
+DESCRIPTION = Path(__file__).parents[3] / "crates/keynode/admin/openapi.yaml"
 
 
 def add_token(lab: Lab, name: str, *limits: str) -> Headers:
@@ -61,3 +65,59 @@ def test_a_repeated_webhook_order_shows_only_its_own_secret_and_is_audited(lab: 
 
     expect(set_webhook("first").status == 400, "the repeat was shown the later secret")
     expect(within(10, lambda: showings() == 2), "a secret was shown again with no audit entry")
+
+
+def expect_no_route_to_name_a_rival(lab: Lab, *left_out: str) -> None:
+    is_held_up = within(60, lambda: "rival" in lab.blockers("acme"))
+    require(is_held_up, f"no rival holds up the job: {lab.blockers('acme')}")
+    own = add_token(lab, "own", "--role", "responder", "--tenant", "acme")
+    fingerprint = lab.admin("key", "list", "rival")[0]["fingerprint"]
+    routes = re.findall(r"^  /v1(/\S+):$", DESCRIPTION.read_text(), re.MULTILINE)
+    require(len(routes) > 40, "the routes were not found")
+    paths = [it.replace("{tenant}", "acme").replace("{fingerprint}", fingerprint) for it in routes]
+    calls: list[tuple[str, object]] = [(re.sub("[{}]", "", path), None) for path in paths]
+    calls = [call for call in calls if call[0] not in left_out]
+    calls += [("/reprotect", {"tenants": ["acme"], how: True}) for how in ("again", "attach")]
+    calls += [(path, {"tenants": ["acme"]}) for path in ("/reprotect", "/revoke")]
+
+    answers = in_parallel(lambda call: lab.api(*call, own), calls)
+
+    by_path = {path: answer for (path, _), answer in zip(calls, answers, strict=True)}
+    require(json.loads(by_path["/tenants/acme"].body)["blockers"], "the tenant sees no blocker")
+    leaks = [answer.body for answer in answers if b"rival" in answer.body]
+    expect(not leaks, f"the tenant's token is shown {leaks}")
+
+
+def test_an_eviction_beside_a_dead_node_shows_a_tenant_no_other_tenant(lab: Lab) -> None:
+    lab.found(zones="abcd")
+    lab.bucket("acme").store(40, 10)
+    # So many that each range has some.
+    lab.order("tenant", "create", "rival", *(f"rival-{n}" for n in range(60)))
+    lab.dev("stop", "storage-4")
+    evictions = (lab.attempt("node", "evict", f"storage-{n}", "--yes") for n in (3, 2, 1))
+    require(any(done.returncode == 0 for done in evictions), "no eviction was taken")
+    lab.begin_job("acme")
+
+    # A count would wait for over a minute if the tenant's own range has stopped.
+    expect_no_route_to_name_a_rival(lab, "/tenants/acme/usage")
+
+
+def test_an_eviction_that_meets_damage_shows_a_tenant_no_other_object(lab: Lab) -> None:
+    lab.found(zones="abcde")
+    lab.bucket("acme").store(40, 10)
+    own_segments = set(lab.directory.glob("nodes/*/data/segments/*.seg"))
+    # The job waits only for a node that has some of the tenant's data.
+    evicted = max(own_segments, key=lambda it: len(it.read_bytes().rstrip(b"\0"))).parents[2].name
+    lab.bucket("rival").store(150, 3000, prefix="rival-")
+    lab.dev("down")
+    for segment in set(lab.directory.glob("nodes/*/data/segments/*.seg")) - own_segments:
+        data = bytearray(segment.read_bytes())
+        for at in range(6000, len(data.rstrip(b"\0")) * 2 // 3, 1500):
+            data[at] ^= 1
+        segment.write_bytes(data)
+    lab.dev("up")
+    lab.order("sweep", "pause", "acme")
+    lab.begin_job("acme")
+    lab.order("node", "evict", evicted, "--yes")
+
+    expect_no_route_to_name_a_rival(lab)

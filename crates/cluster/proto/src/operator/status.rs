@@ -150,6 +150,9 @@ pub struct FindUnstoredOrders;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DryRun {
     pub tenant: String,
+    /// The tenant that the caller's token is limited to.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub reader: Option<keyfall_types::TenantId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,7 +82,8 @@ pub struct DeleteTenant {
     pub tenant: String,
 }
 
-/// The status of the tenant that `order` meant, whoever has its name now.
+/// The status of the tenant that `order` meant, whoever has its name now. It has only what the
+/// order's token may see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMeantStatus {
     pub order: Order,

@@ -19,7 +19,7 @@ pub async fn list(caller: Caller, Path(tenant): Path<String>) -> Answer<Vec<KeyI
 }
 
 pub async fn dry_run(caller: Caller, Path(tenant): Path<String>) -> Answer<DryRunReport> {
-    caller.control(DryRun { tenant }).await
+    caller.control(DryRun { tenant, reader: caller.grant.tenant }).await
 }
 
 pub async fn rotate(caller: Caller, Json(body): Json<bodies::Rotate>) -> Answer<Vec<KeyChange>> {
@@ -94,7 +94,7 @@ async fn newest_jobs(caller: &Caller, tenants: Which) -> Result<Vec<KeyChange>, 
 }
 
 async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiError> {
-    let Json(status) = caller.control(GetTenantStatus { tenant: tenant.clone() }).await?;
+    let Json(status) = caller.tenant_status(tenant.clone()).await?;
     if status.job.is_none() {
         let start = format!("keyfall reprotect {}", quoted(&tenant));
         let why = format!("tenant {tenant:?} never had a job to attach to; `{start}` starts one");

@@ -28,7 +28,16 @@ pub async fn list(caller: Caller) -> Answer<Vec<TenantSummary>> {
 }
 
 pub async fn status(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
-    caller.control(GetTenantStatus { tenant }).await
+    caller.tenant_status(tenant).await
+}
+
+impl Caller {
+    pub(super) async fn tenant_status(&self, tenant: String) -> Answer<TenantStatus> {
+        match self.grant.tenant {
+            Some(_) => self.control(GetMeantStatus { order: self.order(), tenant }).await,
+            None => self.control(GetTenantStatus { tenant }).await,
+        }
+    }
 }
 
 pub async fn create(

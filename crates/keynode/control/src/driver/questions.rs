@@ -69,7 +69,8 @@ impl Service {
             Ok(service.status_with_latency(&reporter, reporter.state.tenant_named(&tenant)?))
         });
         self.handle(|service, _, GetMeantStatus { order, tenant }| async move {
-            let reporter = service.fresh_reporter().await?;
+            let reporter =
+                Reporter { reader: order.grant().tenant, ..service.fresh_reporter().await? };
             Ok(service
                 .status_with_latency(&reporter, reporter.state.tenant_meant(&order, &tenant)?))
         });
@@ -153,7 +154,8 @@ impl Service {
         let may_lack_ranges = self.reporter().ranges_without_quorum().is_some();
         let patience = if may_lack_ranges { PARTIAL_COUNT_WAIT } else { COUNT_WAIT };
         let (counted, holdings) = tokio::join!(self.count(tenant, patience), holdings);
-        Ok(self.reporter().dry_run(tenant, counted?, holdings.into_iter().flatten().collect()))
+        let reporter = Reporter { reader: request.reader, ..self.reporter() };
+        Ok(reporter.dry_run(tenant, counted?, holdings.into_iter().flatten().collect()))
     }
 
     /// Waits long enough for a dead key node's lease to run out.

@@ -301,6 +301,7 @@ impl Service {
             reliefs,
             now: Timestamp::now(),
             leader: self.net.me(),
+            reader: None,
             loads: self.loads.lock().clone(),
             searches: self.searches.lock().clone(),
             silences: state.nodes.keys().map(|id| (*id, renewals.last(*id).elapsed())).collect(),

@@ -225,6 +225,7 @@ impl Reporter {
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
         let mut blockers: Vec<_> = stuck.map(|chunk| self.lacking(&chunk, None)).collect();
         let of_sweep = progress.trouble.map(|trouble| {
+            let trouble = self.quote_node(&trouble, "An operator of the cluster can see the error");
             if progress.lacks_keys {
                 let advice = format!(
                     "Its sweep gets no keys: {trouble}. See `keyfall status` for the key nodes' \
@@ -254,8 +255,15 @@ impl Reporter {
             self.state.was_restored() && self.state.is_up(**id) && load.stray_group.is_some()
         };
         let handing_over = self.loads.iter().find(has_strays).map(|(id, _)| self.name(*id));
-        let chunks = self.state.surveys[&survey].lacking();
-        let mut found: Vec<_> = chunks.map(|chunk| self.lacking(chunk, handing_over)).collect();
+        let explain = |chunk: &LackingChunk| {
+            if self.may_show(chunk.object.tenant) {
+                return self.lacking(chunk, handing_over);
+            }
+            let advice = "The job waits for an eviction, and that for data which is not this tenant's. \
+                          Delete nothing, and ask an operator of the cluster.";
+            Blocker::new("too-few-copies", advice)
+        };
+        let mut found = Vec::from_iter(self.state.surveys[&survey].lacking().map(explain));
         found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";

@@ -44,7 +44,8 @@ impl Reporter {
         }
         let tenants = view.tenants.iter().filter(|(id, _)| {
             let span = Span::of_tenant(**id);
-            !self.state.is_deleted(**id)
+            self.may_show(**id)
+                && !self.state.is_deleted(**id)
                 && ranges.iter().any(|it| it.span.intersect(&span).is_some())
         });
         let tenants = match some_of(tenants.map(|(_, it)| quoted(&it.name).to_string()).collect()) {

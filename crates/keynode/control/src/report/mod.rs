@@ -39,6 +39,8 @@ pub struct Reporter {
     pub state: State,
     pub now: Timestamp,
     pub leader: NodeId,
+    /// The tenant that the reader's token is limited to. Its blockers then have nothing of another.
+    pub reader: Option<TenantId>,
     pub loads: BTreeMap<NodeId, Arc<NodeLoad>>,
     pub waits: RecentWaits,
     /// In how long slow nodes should have handed their groups over, which ends their sweeps.
@@ -59,6 +61,15 @@ struct WorkLeft {
 impl Reporter {
     fn name(&self, node: NodeId) -> &str {
         &self.state.view.nodes[&node].name
+    }
+
+    fn may_show(&self, tenant: TenantId) -> bool {
+        self.reader.is_none_or(|own| own == tenant)
+    }
+
+    /// A node's own words may name any tenant's file or object, so a tenant gets only the `gist`.
+    fn quote_node(&self, words: &str, gist: &str) -> String {
+        if self.reader.is_none() { words } else { gist }.into()
     }
 
     fn silence(&self, node: NodeId) -> Duration {

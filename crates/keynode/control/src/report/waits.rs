@@ -26,7 +26,9 @@ impl Reporter {
     pub(super) fn own_trouble(&self, node: NodeId) -> Option<Blocker> {
         let standing = self.state.nodes[&node].standing.as_ref();
         let standing = standing.filter(|standing| !standing.troubles.is_empty())?;
-        let causes: Vec<_> = standing.troubles.values().map(String::as_str).collect();
+        let causes = Vec::from_iter(standing.troubles.iter().map(|(work, cause)| {
+            self.quote_node(cause, &format!("It reports the trouble `{}`", work.name()))
+        }));
         let (causes, name) = (causes.join("; "), quoted(self.name(node)));
         let next = if !standing.is_sick() {
             "Free space on its disk, delete objects, or add a node: `keyfall node add`.".into()
@@ -54,6 +56,7 @@ impl Reporter {
 
     fn fill_failure(&self, node: NodeId) -> Option<Blocker> {
         let cause = self.state.nodes[&node].standing.as_ref()?.fill_failure.as_ref()?;
+        let cause = self.quote_node(cause, "a group");
         let advice = format!("It cannot fetch {cause}. Mend that; the cluster goes on trying.");
         Some(self.on_node(node, "fill-failing", advice))
     }

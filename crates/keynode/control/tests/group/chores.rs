@@ -23,7 +23,8 @@ async fn a_dry_run_waits_for_a_count_that_takes_a_minute() {
     };
     scan(true);
     let (member, minute) = (cluster.member(1).await, Duration::from_mins(1));
-    let asking = member.call_control_for(DryRun { tenant: "acme".into() }, 2 * minute);
+    let asking =
+        member.call_control_for(DryRun { tenant: "acme".into(), reader: None }, 2 * minute);
     let (report, ()) = tokio::join!(asking, async {
         sleep(minute).await;
         scan(false);

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, KeyOrder, Outcome};
-use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::catalog::{ObjectName, Span};
+use keyfall_proto::control::{ControlError, ControlResult, LackingChunk, SurveyFinding};
 use keyfall_proto::grant::{Grant, Role};
-use keyfall_proto::operator::{Administer, Administration, Destruction, Order};
+use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange, Order};
+use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
-use keyfall_types::{FormatVersion, TenantId, Timestamp};
+use keyfall_types::{ChunkId, FormatVersion, TenantId, Timestamp};
 
 use crate::world::*;
 
@@ -118,4 +121,35 @@ fn no_token_replaces_another_and_the_last_unlimited_one_stays() {
         set_token(&mut world, "bob", None).unwrap_err().to_string().contains("add another first")
     );
     assert_eq!(world.state.view.admins["bob"].as_deref(), Some("b"));
+}
+
+#[test]
+fn a_tenants_reader_gets_every_blocker_but_nothing_of_another_tenant() {
+    let mut world = World::new(5);
+    crate::orders::create(&mut world, order(), 8, "rival");
+    world.revoke();
+    world.change_node(15, NodeChange::Evict).unwrap();
+    let check = |world: &World| {
+        let [for_operator, for_tenant] = [None, Some(TENANT)]
+            .map(|reader| Reporter { reader, ..world.reporter() }.tenant_status(TENANT).blockers);
+        assert!(format!("{for_operator:?}").contains("rival"), "{for_operator:?}");
+        assert!(!format!("{for_tenant:?}").contains("rival"), "{for_tenant:?}");
+        assert_eq!(for_operator.len(), for_tenant.len());
+    };
+    world.plan();
+    let filler = world.state.view.groups.values().find_map(|group| group.moving).unwrap().to.0;
+    world.stand(filler, Standing { fill_failure: Some("rival.seg".into()), ..Standing::default() });
+    check(&world);
+    let troubles = [(Work::Store, "rival.seg".into())].into();
+    world.stand(filler, Standing { troubles, ..Standing::default() });
+    check(&world);
+    world.stand(filler, Standing::default());
+
+    world.finish_group_moves();
+    world.finish_range_moves();
+    let object = ObjectName { tenant: TenantId(8), bucket: "rival".into(), key: "plans".into() };
+    let lacking = vec![LackingChunk { object, chunk: ChunkId::default(), good_copies: 0 }];
+    let found = SurveyFinding { lacking, ..finding(world.survey(), Span::everything()) };
+    world.apply(Command::Findings(vec![found])).unwrap();
+    check(&world);
 }

@@ -250,6 +250,7 @@ impl World {
             state,
             now: self.now,
             leader: NodeId(1),
+            reader: None,
             loads,
             waits,
             silences,
