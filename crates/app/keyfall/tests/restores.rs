@@ -326,7 +326,7 @@ async fn a_removed_token_is_refused_before_any_storage_node_is_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_token_that_may_have_been_withdrawn_only_helps_the_restore_on() {
+async fn a_token_that_may_have_been_withdrawn_does_nothing_during_a_restore() {
     let (cluster, _) = with_an_object(3).await;
     for name in ["replaced", "removed"] {
         cluster.run(&format!("admin-token add {name} --dir ."));
@@ -355,7 +355,13 @@ async fn a_token_that_may_have_been_withdrawn_only_helps_the_restore_on() {
         })
     };
     assert_eq!(answer("--config kept-replaced.toml node list"), 1);
-    for line in ["tenant create acme", "audit list", "node evict key-3 --yes"] {
+    for line in [
+        "tenant create acme",
+        "audit list",
+        "node evict key-3 --yes",
+        "node list",
+        "node resume storage-1",
+    ] {
         assert_eq!(answer(&format!("--config kept-removed.toml {line}")), 3, "{line}");
     }
     cluster.dev("up");

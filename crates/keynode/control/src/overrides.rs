@@ -93,8 +93,13 @@ fn check_token(logged: &State, order: &Order) -> Result<(), OverrideError> {
         Some(current) if current.is_none() || *current != order.token_hash => {
             Err(OverrideError::TokenWithdrawn)
         }
-        _ => Ok(()),
+        _ => check_restorer(logged, order),
     }
+}
+
+pub fn check_restorer(restored: &State, order: &Order) -> Result<(), OverrideError> {
+    let mut entry = order.token_hash.iter();
+    Ok(entry.try_for_each(|entry| restored.view.restoration.check_restorer(entry))?)
 }
 
 /// Whether a voter may skip its recovery. An order that was obeyed before skips no later one.

@@ -23,6 +23,7 @@ use keyfall_node::backup::{
     place, resolved,
 };
 use keyfall_node::{NodeConfig, claim_data_dir};
+use keyfall_proto::grant::{Grant, Role};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::BackupInfo;
 use keyfall_proto::view::NodeKind;
@@ -50,7 +51,8 @@ pub enum Command {
     Restore {
         #[command(flatten)]
         places: Places,
-        /// Control's state too. Only if every voter has lost its disk; run it for each of them
+        /// Control's state too. Only if every voter has lost its disk; run it for each of them, with the
+        /// same --config
         #[arg(long)]
         control: bool,
     },
@@ -306,9 +308,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let _claim = claim_for_restore(&config, control, backup.0.cluster)?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens)?;
-        if backup.0.may_need_confirmation() {
-            name_confirmer(&mut backup, tokens, session)?;
-        }
+        name_restorer(&mut backup, tokens, session)?;
     }
     let committed = committed_keys(&backup);
     let live = Some(live_keys(&backup.0.view));
@@ -359,9 +359,6 @@ fn check_has_not_left(Backup(state): &Backup, name: &str) -> Result<()> {
 /// Storage nodes tell of later removals too, but only once they are up, and only from format 4.
 fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
     let is_only_record = state.format() < FormatVersion::V4;
-    if !file.exists() && !is_only_record {
-        return Ok(());
-    }
     let admins =
         Admins::load(file).context("first bring the node its files with `keyfall join`")?;
     for (name, hash) in state.view.admins.clone() {
@@ -377,25 +374,35 @@ fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Whoever has the backup key vouches for one token, which may then confirm the others.
-fn name_confirmer(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
+/// Whoever has the backup key vouches for one token, which may then give up disks, or confirm the others.
+fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
     let path = session.config.as_ref().ok_or_else(|| {
         exit::usage(
-            "this backup is from before format 4, so only your own admin token will work at first; \
+            "after this restore only your own admin token will work at first; \
              name its admin.toml with --config FILE or KEYFALL_CONFIG",
         )
     })?;
     let (config, admins) = (keyfall_node::read_toml::<ClientConfig>(path)?, Admins::load(file)?);
-    let is_valid = |name: &&str| state.view.admins.get(*name) != Some(&None);
+    let is_valid = |name: &&str| {
+        let is_fit = |grant: Grant| {
+            grant.role == Role::Admin
+                && grant.expires_at.is_none_or(|end| end > keyfall_types::Timestamp::now())
+        };
+        state.view.admins.get(*name).is_none_or(|known| known.as_deref() == admins.hash_of(name))
+            && admins.grant_of(name).is_some_and(is_fit)
+    };
     let name = admins.holder(config.token.trim()).filter(is_valid).with_context(|| {
         format!(
-            "the token in {} is not in {}, or is withdrawn. Add one under a new name with `keyfall \
+            "the token in {} is not in {}, or is withdrawn, expired or no admin's, or the backup has \
+             another of its name. Add one under a new name with `keyfall \
              admin-token add`, deliver it to the voters, and give its file with --config",
             path.display(),
             file.display()
         )
     })?;
-    state.view.restoration.confirmer = admins.hash_of(name).map(String::from);
+    let entry = admins.hash_of(name).map(String::from);
+    state.view.restoration.confirmer = entry.clone().filter(|_| state.may_need_confirmation());
+    state.view.restoration.restorer = entry;
     Ok(())
 }
 

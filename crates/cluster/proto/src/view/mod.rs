@@ -102,11 +102,28 @@ pub struct Restoration {
     /// The control that has recalled a lost end of its own log, and so began an era with no restore.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub recalled_by: Option<u64>,
+    /// The entry of the admin token that the restore was run with. No other works while disks are
+    /// awaited, since it could give up the very disks that know of its removal.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub restorer: Option<String>,
 }
 
 impl Restoration {
     pub fn is_key_unverified(&self, tenant: TenantId, version: KeyVersion) -> bool {
         self.unverified_keys.contains(&(tenant, version))
+    }
+
+    pub fn check_restorer(&self, entry: &str) -> crate::control::ControlResult<()> {
+        if self.restorer.as_ref().is_none_or(|only| only == entry) {
+            return Ok(());
+        }
+        let advice = "Control was restored, and has yet to hear of the tokens that were removed since \
+                      the backup. Start the storage nodes, or use the admin token that `keyfall backup \
+                      restore` was run with.";
+        Err(crate::control::ControlError::Blocked(vec![crate::operator::Blocker::new(
+            "token-unverified",
+            advice,
+        )]))
     }
 
     pub fn rules_out_token(&self, name: &str, hash: &str) -> bool {

@@ -50,6 +50,9 @@ impl Caller {
     pub(super) async fn check_route(&self, head: &mut Parts) -> Result<(), ApiError> {
         let (role, reach) = rule(head.method.as_str(), head.uri.path());
         self.require(role)?;
+        if let Some((member, entry)) = self.node.member.get().zip(self.order.token_hash.as_ref()) {
+            member.view().restoration.check_restorer(entry)?;
+        }
         match reach {
             _ if self.grant.tenant.is_none() => Ok(()),
             Reach::ChosenTenants | Reach::NoTenant => Ok(()),

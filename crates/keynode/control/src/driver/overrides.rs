@@ -350,6 +350,9 @@ impl Service {
         let record = Administer { order, change: Administration::SkipRecovery(node) };
         if matches!(*self.founding_wait.borrow(), Some(NoVote::Unfounded { is_restored: true, .. }))
         {
+            self.staged
+                .iter()
+                .try_for_each(|it| overrides::check_restorer(it.state(), &record.order))?;
             self.founds_alone.cancel();
             // So that a voter which gets the same order next finds control running.
             _ = self.founding_wait.subscribe().wait_for(Option::is_none).await;

@@ -92,6 +92,10 @@ impl Staged {
         disk.run(Queue::Writes, discard).await
     }
 
+    pub fn state(&self) -> &crate::state::State {
+        &self.0.0
+    }
+
     pub fn progress(&self) -> Progress {
         self.0.0.progress()
     }

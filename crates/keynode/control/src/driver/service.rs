@@ -41,6 +41,8 @@ pub(super) struct Service {
     factory: Arc<OneReplica>,
     pub stopped: CancellationToken,
     pub founding_wait: watch::Sender<Option<keyfall_proto::operator::NoVote>>,
+    /// The backup that this node was given to found control from.
+    pub staged: Option<Arc<super::restore::Staged>>,
     /// An operator has ordered this node not to wait for the other voters of its backup.
     pub founds_alone: CancellationToken,
     pub overrides: Arc<Overrides>,
@@ -175,6 +177,7 @@ impl Service {
             factory,
             stopped,
             founding_wait: Default::default(),
+            staged: shared.staged.clone(),
             founds_alone: Default::default(),
             overrides,
             renewals,

@@ -349,7 +349,7 @@ impl State {
         if self.awaits_disks() && has_heard_all && self.returned_voters().next().is_none() {
             recall.access_keys = self.view.access_keys.keys().cloned().collect();
             recall.admins = self.view.admins.clone();
-            self.view.restoration.awaits_disks = false;
+            (self.view.restoration.awaits_disks, self.view.restoration.restorer) = (false, None);
         }
         self.recall = Some(recall);
         if was_gathering && !self.is_gathering() {

@@ -28,8 +28,9 @@ impl State {
     }
 
     pub(super) fn check_rights(&self, command: &Command) -> ControlResult<()> {
-        let is_judged = |order: &&Order| order.token_hash.is_some() && self.judges_rights();
-        let Some(order) = command.order().filter(is_judged) else { return Ok(()) };
+        let Some(order) = command.order().filter(|_| self.judges_rights()) else { return Ok(()) };
+        let Some(entry) = &order.token_hash else { return Ok(()) };
+        self.view.restoration.check_restorer(entry)?;
         let grant = order.grant();
         let names_another = |own| command.tenants().iter().any(|id| *id != own);
         if grant.role < least_role(command) || grant.tenant.is_some_and(names_another) {

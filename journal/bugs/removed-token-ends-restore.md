@@ -1,0 +1,15 @@
+# A removed token ended a restore, and stayed admin
+
+External script: `repro/open/limits-removed_token_ends_restore_and_stays_admin`. Found by a model-run test of the known limits.
+
+**How it showed.** A token that was removed after the backup gave up the disks that knew of its removal. It was then a full admin, and made a token and an access key that outlasted it. In another test it abandoned a key voter.
+
+**Cause.** While control waited for the disks, any token that both the backup and a key node's file had could give the orders that end the wait.
+
+**Fix.** `backup restore --control` records the token that it is run with, as it did for old backups. Until the wait has ended, the admin API, the state machine and the orders that need no leader refuse every other.
+
+**Cost.** That command now needs `--config`, and other tokens cannot see the status meanwhile. If the restorer's token expires or proves removed while a lost disk is awaited, the restore must be done again.
+
+Two cases remain. If the restorer gives up every disk that knows of a removal, the token works again until one turns up. And a control that has only lost the end of its log has no restorer.
+
+**Test.** `a_token_that_may_have_been_withdrawn_does_nothing_during_a_restore`.
