@@ -34,9 +34,12 @@ MISHAPS = (
 )
 
 
-def open_bug(name: str) -> pytest.MarkDecorator:
-    """Remove this mark with the fix, and the test guards it."""
-    return pytest.mark.xfail(raises=BugShown, strict=False, reason=f"journal/bugs/{name}.md")
+def open_bug(name: str, *, strict: bool = True) -> pytest.MarkDecorator:
+    """Remove this mark with the fix, and the test guards it.
+
+    A marked test that passes fails the run. Only a bug that shows by chance may turn `strict` off.
+    """
+    return pytest.mark.xfail(raises=BugShown, strict=strict, reason=f"journal/bugs/{name}.md")
 
 
 def need(present: object, what: str) -> None:

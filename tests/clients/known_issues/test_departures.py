@@ -1,0 +1,74 @@
+"""Nodes that leave or join, and what stays behind."""
+
+from __future__ import annotations
+
+import shutil
+import time
+
+import pytest
+
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import acme, insist, outstanding_after_a_job, problems
+from .test_procedures import back_up, restore
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(240)
+
+
+def drain_beside_a_dead_node(lab: Lab, zones: str) -> bool:
+    """Returns whether the drain was accepted."""
+    acme(lab, 20, zones=zones)
+    lab.kill("storage-4")
+    require(within(30, lambda: not lab.member("storage-4")["up"]), "it is not shown as down")
+    is_accepted = lab.attempt("node", "drain", "storage-3", "--yes").returncode == 0
+    lab.order("settings", "set", "evict_after=10s")
+    return is_accepted
+
+
+@open_bug("restore-forgets-erasures")
+@pytest.mark.parametrize("order", ["drain", "evict"])
+def test_a_disk_that_was_erased_since_the_backup_is_not_outstanding(lab: Lab, order: str) -> None:
+    acme(lab, 5, zones="abcd")
+    backup = back_up(lab, "backup")
+    insist(lab, "node", order, "storage-4", "--wait", "--yes")
+    if order == "evict":
+        require(within(40, lambda: "catalogs-erased" in lab.order("audit", "list")), "no erasure")
+    lab.dev("stop", "storage-4")
+    time.sleep(2)
+
+    restore(lab, backup, backup, backup)
+    for name in (*VOTERS, *STORAGE):
+        lab.dev("start", name, "--no-wait")
+    insist(lab, "settings", "list")
+
+    expect("storage-4" not in outstanding_after_a_job(lab), "the certificate lists it")
+
+
+@open_bug("drain-beside-dead-node")
+def test_a_drain_beside_a_dead_node_crowds_no_zone(lab: Lab) -> None:
+    is_accepted = drain_beside_a_dead_node(lab, "aabbcc")
+
+    is_crowded = is_accepted and within(90, lambda: "zones-shared" in problems(lab))
+    expect(not is_crowded, "groups have two copies in one zone")
+
+
+@open_bug("drain-beside-dead-node")
+def test_a_drain_beside_a_dead_node_holds_up_no_job(lab: Lab) -> None:
+    is_accepted = drain_beside_a_dead_node(lab, "abcd")
+
+    lab.begin_job("acme")
+
+    expect(within(40, lambda: lab.is_done("acme")), lab.blockers("acme"), sign=is_accepted)
+
+
+@open_bug("older-folder-reuses-node-id")
+def test_an_older_copy_of_the_folder_gives_no_members_id_away(lab: Lab) -> None:
+    lab.found()
+    older = lab.scratch / "older"
+    shutil.copytree(lab.directory, older, ignore=shutil.ignore_patterns("data"))
+    lab.dev("add")
+    lab.settle()
+
+    added = lab.attempt("node", "add", "127.0.0.2", "--dir", older, "--json")
+
+    expect('"storage-4"' not in added.stdout, "the new host gets the name and id of a member")

@@ -1,0 +1,189 @@
+"""What exposure lists and the access log leave out, or get wrong."""
+
+from __future__ import annotations
+
+import time
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+import raw
+from cluster import MIB
+
+from .faults import WallClock
+from .lab import STORAGE, Lab, in_parallel
+from .scenes import Links, acme, as_importer, insist, lines, with_new_key
+from .verdicts import expect, open_bug, require, within
+
+
+def reads(lab: Lab) -> dict[str, bool | None]:
+    return {row["key"]: row["read"] for row in lines(lab, "exposure", "acme")}
+
+
+def is_logged(lab: Lab, answer: raw.Answer, *filters: str) -> bool:
+    return answer.headers["x-amz-request-id"] in lab.order("access-log", "acme", *filters, "--json")
+
+
+@open_bug("wrong-clock-hides-reads")
+def test_a_read_counts_though_every_storage_nodes_clock_is_behind(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    for name in STORAGE:
+        lab.attempt("dev", "start", name, "--no-wait", "--dir", lab.directory, env=clock.env)
+    lab.up()
+    bucket = lab.bucket("acme")
+    bucket.store(1)
+    clock.shift(-600)
+    time.sleep(8)
+    leak = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    bucket.must("GET", "0")
+    clock.shift(0)
+    time.sleep(8)
+
+    lab.order("reprotect", "acme", "--leaked-at", leak, "--yes")
+
+    expect(reads(lab)["0"] is not False, "it was read after the leak")
+
+
+@open_bug("long-download-is-marked-unread")
+def test_a_download_that_outlasts_the_revocation_counts_as_read(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "key", bytes(96 * MIB))
+
+    with closing(raw.connect(bucket.tenant)) as connection:
+        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
+        download = connection.getresponse()
+        time.sleep(3)
+        lab.order("reprotect", "acme", "--yes")
+        require(len(download.read()) == 96 * MIB, "the download failed")
+
+    expect(reads(lab)["key"] is not False, "most of it was served after the revocation")
+
+
+@open_bug("expiries-leave-no-evidence")
+@pytest.mark.time_limit(180)
+def test_the_evidence_names_an_object_that_expired_after_the_leak(lab: Lab) -> None:
+    bucket, folder = acme(lab), lab.scratch / "evidence"
+    bucket.must("PUT", "patient", b"scan")
+    time.sleep(3)
+    leak = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    s3, past = bucket.tenant.client(), datetime(2020, 1, 1, tzinfo=UTC)
+    s3.put_bucket_lifecycle_configuration(
+        Bucket="data",
+        LifecycleConfiguration={
+            "Rules": [{"Status": "Enabled", "Filter": {}, "Expiration": {"Date": past}}]
+        },
+    )
+    require(within(120, lambda: not s3.list_objects_v2(Bucket="data")["KeyCount"]), "no expiry")
+
+    lab.order("reprotect", "acme", "--leaked-at", leak, "--yes")
+    lab.order("evidence", "export", "acme", "--out", folder, "--since", leak)
+
+    is_named = any(b"patient" in file.read_bytes() for file in folder.rglob("*") if file.is_file())
+    has_caveat = "lifecycle" in (folder / "caveats.txt").read_text().lower()
+    expect(is_named or has_caveat, "no file names it, and no caveat says so")
+
+
+@open_bug("access-log-forgets-revoked-key")
+@pytest.mark.time_limit(240)
+def test_an_attempt_with_a_revoked_key_outlasts_100_more_revocations(lab: Lab) -> None:
+    bucket = acme(lab)
+    leaked = with_new_key(bucket)
+
+    def revoke(access_key: str) -> None:
+        lab.order("access-key", "revoke", "acme", access_key, "--yes")
+
+    revoke(leaked.tenant.access_key)
+    attempt = leaked.send("GET", "key")
+    require(attempt.status == 403 and is_logged(lab, attempt), "no refusal was logged")
+
+    in_parallel(lambda _: revoke(bucket.tenant.with_new_key().access_key), range(100))
+
+    expect(is_logged(lab, attempt), "the attempt has left the tenant's log")
+
+
+@open_bug("leak-during-prune-counts-old-reads")
+def test_a_leak_during_a_prune_counts_no_earlier_read(lab: Lab) -> None:
+    bucket = acme(lab, 1)
+    lab.order("reprotect", "acme", "--yes")
+    bucket.must("GET", "0")
+    for _ in range(2):
+        lab.order("key", "rotate", "acme")
+    lab.dev("stop", "storage-3")  # The prune stays open without it.
+    prune = lab.api("/tenants/acme/prune", {"versions": [3]}, {"Idempotency-Key": "prune"})
+    require(prune.status == 200, "the prune was refused")
+    time.sleep(5)
+
+    lab.order("reprotect", "acme", "--yes", "--again", "--no-wait", "--leaked-at", "1s")
+    lab.start("storage-3")
+    lab.order("reprotect", "acme", "--attach")
+
+    expect(not reads(lab)["0"], "a read from before the leak counts")
+
+
+@open_bug("evicted-node-leaves-endless-gap")
+def test_an_evicted_node_that_runs_hides_no_later_read(lab: Lab) -> None:
+    lab.found(zones="abcd")
+    lab.dev("stop", "storage-4")
+    insist(lab, "node", "evict", "storage-4", "--yes", "--wait")
+    lab.start("storage-4")
+    require(within(40, lambda: "disk-erased" in lab.order("audit", "list")), "no erasure")
+    time.sleep(5)
+    lab.bucket("acme").store(1)
+
+    lab.order("reprotect", "acme", "--yes")
+
+    expect(reads(lab)["0"] is False, "a new tenant's object may have been read")
+
+
+@open_bug("refused-copy-lacks-source")
+def test_a_refused_copy_is_logged_with_its_source(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "payroll", b"private")
+    narrow = with_new_key(bucket, "--scope", "data/app/", "--allow", "read,write")
+
+    copy = narrow.send("PUT", "app/copy", headers={"x-amz-copy-source": "data/payroll"})
+
+    require(copy.status == 403 and is_logged(lab, copy), "no refusal was logged")
+    expect(is_logged(lab, copy, "--bucket", "data", "--prefix", "payroll"), "it has no source")
+
+
+@open_bug("version-2-request-lacks-access-key")
+def test_a_refused_url_of_version_2_is_in_its_tenants_log(lab: Lab) -> None:
+    tenant = acme(lab, 1).tenant
+    url = tenant.client().generate_presigned_url("get_object", {"Bucket": "data", "Key": "0"})
+    require("AWSAccessKeyId" in url, "boto3 no longer presigns with Version 2")
+
+    refusal = raw.send(tenant, "GET", url)
+
+    expect(is_logged(lab, refusal), "it is logged as a stranger's")
+
+
+@open_bug("cut-off-refusals-are-in-no-gap", strict=False)
+def test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap(lab: Lab) -> None:
+    """Now and then it passes, for a reason that is not known."""
+    bucket, links = acme(lab, 1), Links(lab)
+    for other in links.rows.keys() - {"storage-1"}:
+        links.cut("storage-1", other)
+    require(within(30, lambda: not lab.member("storage-1")["up"]), "it kept its lease")
+    time.sleep(4)
+    since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+
+    request = bucket.send("GET", "0").headers["x-amz-request-id"]
+
+    log = lab.order("access-log", "acme", "--since", since, "--json")
+    expect(request in log or '"gap"' in log, "the log has neither the request nor a gap")
+
+
+@open_bug("far-date-fails-exposure-hash")
+def test_an_imported_date_in_9999_does_not_spoil_the_exposure_list(lab: Lab) -> None:
+    origin = {"version-id": "null", "modified": "253402300799000"}
+    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
+    imported = as_importer(acme(lab, 1)).send("PUT", "far", b"x", headers)
+    require(imported.status in (200, 400), f"the import got {imported.code}")
+    lab.order("reprotect", "acme", "--yes")
+
+    listing = lab.attempt("exposure", "acme")
+
+    expect(listing.returncode == 0, listing.stderr, sign="hashed" in listing.stderr)

@@ -1,0 +1,44 @@
+"""Keys and rights that backups keep, or restores bring back."""
+
+from __future__ import annotations
+
+import shutil
+
+from .lab import STORAGE, Lab
+from .scenes import acme, with_new_key
+from .test_procedures import back_up
+from .test_restores import restore_and_start
+from .verdicts import expect, open_bug, within
+
+
+@open_bug("two-media-pass-for-one")
+def test_a_second_medium_at_one_path_is_not_taken_for_updated(lab: Lab) -> None:
+    acme(lab)
+    mounted, other = back_up(lab, "backup"), lab.scratch / "other"
+    shutil.copytree(mounted, other)
+    lab.order("key", "rotate", "acme")
+    back_up(lab, "backup")
+    lab.order("reprotect", "acme", "--yes")
+    mounted.rename(lab.scratch / "in-the-safe")
+    other.rename(mounted)
+
+    node = ("--node", lab.config("key-1"), "--backup-key", mounted.with_suffix(".key"))
+    lab.attempt("backup", "create", mounted, *node)
+
+    is_named = any(backup["holds_destroyed_keys"] for backup in lab.admin("backup", "list"))
+    expect(is_named, "the absent medium has destroyed keys, and no backup is said to")
+
+
+@open_bug("order-that-no-disk-stored")
+def test_a_restore_keeps_a_revocation_that_no_storage_node_stored(lab: Lab) -> None:
+    owner = acme(lab, 1)
+    leaked, backup = with_new_key(owner), back_up(lab, "backup")
+    for name in STORAGE:
+        lab.kill(name)
+    lab.order("access-key", "revoke", "acme", leaked.tenant.access_key, "--yes")
+
+    restore_and_start(lab, backup)
+
+    within(40, lambda: owner.must("GET", "0"))
+    read = leaked.send("GET", "0")
+    expect(read.status == 403, f"the revoked access key gets {read.status}")

@@ -1,0 +1,110 @@
+"""Rare but valid S3 requests."""
+
+from __future__ import annotations
+
+import hashlib
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from http.client import HTTPResponse
+
+import pytest
+from botocore.auth import SigV4Auth, SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+
+import raw
+from cluster import MIB
+
+from .faults import failing
+from .lab import Bucket, Lab
+from .scenes import acme, as_importer
+from .verdicts import expect, open_bug, require
+
+VERSIONING = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+
+
+@contextmanager
+def long_copy(
+    lab: Lab, headers: raw.Headers, *, versioned: bool = False
+) -> Iterator[tuple[Bucket, HTTPResponse]]:
+    """A copy to `target` has got its early 200, and cannot commit until the block ends."""
+    hold = failing(lab, "sync", "*/segments/*.seg", "hold")
+    lab.plan()
+    lab.up(hold.env)
+    bucket = lab.bucket("acme", locked=versioned)
+    bucket.must("PUT", "source", bytes(8 * MIB))
+    hold.begin()
+    headers = {"x-amz-copy-source": "data/source", "Connection": "close"} | headers
+    with closing(raw.connect(bucket.tenant)) as connection:
+        signed = raw.sign(bucket.tenant, "PUT", "/data/target", headers)
+        connection.request("PUT", "/data/target", headers=signed)
+        answer = connection.getresponse()
+    require(answer.status == 200, f"the copy got {answer.status}")
+    yield bucket, answer
+    hold.end()
+
+
+@open_bug("copy-refuses-id-with-plus")
+def test_an_imported_version_with_a_plus_in_its_id_can_be_copied(lab: Lab) -> None:
+    bucket, version = acme(lab, locked=True), "3sL4kqtJlcpXroDTDmJ+rmSpXd3dIbrHY"
+    origin = {"version-id": version, "modified": "1700000000000"}
+    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
+    as_importer(bucket).must("PUT", "key", b"old", headers)
+
+    copy = bucket.send(
+        "PUT", "copy", headers={"x-amz-copy-source": f"data/key?versionId={version}"}
+    )
+
+    expect(copy.status == 200, f"it gets {copy.code}", sign=copy.status == 400)
+
+
+@open_bug("signed-tab-and-hash-are-refused")
+def test_a_signature_may_keep_a_headers_tab(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
+    bucket = acme(lab)
+    monkeypatch.setattr(SigV4Auth, "_header_value", lambda _, value: value)  # As MinIO's SDK does.
+
+    answer = bucket.send("PUT", "key", headers={"x-amz-meta-note": "a\tb"})
+
+    expect(answer.status == 200, f"it gets {answer.code}", sign=answer.status == 403)
+
+
+@open_bug("signed-tab-and-hash-are-refused")
+def test_a_presigned_url_may_sign_its_bodys_hash(lab: Lab) -> None:
+    tenant, headers = acme(lab).tenant, {"X-Amz-Content-SHA256": hashlib.sha256(b"x").hexdigest()}
+    request = AWSRequest("PUT", f"{tenant.url}/data/key", headers)
+    keys = Credentials(tenant.access_key, tenant.secret_key)
+    SigV4QueryAuth(keys, "s3", "us-east-1").add_auth(request)
+
+    answer = raw.send(tenant, "PUT", str(request.url), headers, b"x")
+
+    expect(answer.status == 200, f"it gets {answer.code}", sign=answer.status == 403)
+
+
+@open_bug("answer-lacks-vary")
+def test_an_answer_to_no_origin_varies_by_origin(lab: Lab) -> None:
+    bucket = acme(lab, 1)
+    bucket.tenant.client().put_bucket_cors(
+        Bucket="data",
+        CORSConfiguration={
+            "CORSRules": [{"AllowedOrigins": ["https://app.example"], "AllowedMethods": ["GET"]}]
+        },
+    )
+    url = bucket.tenant.presign("get_object", Bucket="data", Key="0")
+
+    answer = raw.send(bucket.tenant, "GET", url)
+
+    varies = "origin" in answer.headers.get("vary", "").lower()
+    expect(varies, "a cache may give it to the allowed page", sign=answer.status == 200)
+
+
+@open_bug("deleted-marker-repeats-versions")
+def test_a_listing_goes_on_from_a_long_copy_that_was_deleted(lab: Lab) -> None:
+    with long_copy(lab, {}, versioned=True) as (bucket, answer):
+        copied = answer.getheader("x-amz-version-id")
+    answer.read()
+    newest = bucket.must("PUT", "target").headers["x-amz-version-id"]
+    bucket.must("DELETE", f"target?versionId={copied}")
+
+    page = bucket.must("GET", f"?versions&key-marker=target&version-id-marker={copied}")
+
+    expect(newest.encode() not in page.body, "the page begins again with the newest version")

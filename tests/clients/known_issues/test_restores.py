@@ -1,0 +1,203 @@
+"""What a restore of every key voter forgets, or gets wrong."""
+
+from __future__ import annotations
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import acme, found_with, insist, outstanding_after_a_job, problems, with_new_key
+from .test_procedures import back_up, restore
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(180)
+
+
+def restore_and_start(lab: Lab, backup: Path) -> None:
+    restore(lab, backup, backup, backup)
+    lab.dev("up")
+    insist(lab, "settings", "list")
+
+
+def add_keys(lab: Lab, backup: Path, key: Path) -> None:
+    lab.dev("stop", "key-1")
+    lab.order("backup", "restore", backup, "--node", lab.config("key-1"), "--backup-key", key)
+    lab.up()
+
+
+def restore_from_two_jobs_ago(lab: Lab) -> None:
+    bucket, older = acme(lab, 1), back_up(lab, "older")
+    lab.order("reprotect", "acme", "--yes")
+    bucket.store(1, prefix="later-")
+    lab.order("reprotect", "acme", "--yes")
+    newer = back_up(lab, "newer")
+    restore_and_start(lab, older)
+    add_keys(lab, newer, newer.with_suffix(".key"))
+
+
+@open_bug("restored-certificate-has-another-list")
+def test_a_certificate_that_is_issued_again_has_no_other_jobs_list(lab: Lab) -> None:
+    restore_from_two_jobs_ago(lab)
+    insist(lab, "certificate", "show", "acme")
+    certificate = lab.admin("certificate", "show", "acme")
+    require([it["version"] for it in certificate["versions"]] == [1], "it has other versions")
+
+    listing = lab.attempt("exposure", "acme", "--serial", str(certificate["serial"]))
+
+    expect("later-" not in listing.stdout, "it lists an object that was never under version 1")
+
+
+@open_bug("restore-forgets-destroyed-key")
+def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) -> None:
+    restore_from_two_jobs_ago(lab)
+
+    versions = [key["version"] for key in lab.admin("key", "list", "acme")]
+
+    expect(2 in versions, f"the versions are {versions}")
+
+
+@open_bug("restore-forgets-former-disks")
+def test_a_restore_does_not_make_a_missing_volume_erased(lab: Lab) -> None:
+    found_with(lab, "--key-learners=1")
+    lab.bucket("acme").store(1)
+    lab.settle()
+    lab.dev("stop", "key-4")
+    require(outstanding_after_a_job(lab) == ["key-4"], "the learner is not outstanding")
+    backup, keys = back_up(lab, "backup"), lab.data("key-4") / "keys"
+    keys.rename(lab.scratch / "volume")
+    keys.mkdir(0o700)
+    lab.up()
+    time.sleep(4)
+    require("addendum" not in lab.order("audit", "list", "acme"), "it has an addendum already")
+
+    restore_and_start(lab, backup)
+
+    is_erased = within(40, lambda: "addendum" in lab.order("audit", "list", "acme"))
+    expect(not is_erased, "an addendum calls the volume erased, though it never came back")
+
+
+@open_bug("restore-forgets-former-disks")
+def test_a_stand_in_disk_stays_outstanding_after_a_restore(lab: Lab) -> None:
+    acme(lab, 20)
+    backup, data, own = back_up(lab, "backup"), lab.data("storage-1"), lab.scratch / "own"
+    lab.dev("stop", "storage-1")
+    data.rename(own)
+    lab.up()
+    lab.dev("stop", "storage-1")
+    data.rename(lab.scratch / "stand-in")
+    own.rename(data)
+    lab.up()
+
+    restore_and_start(lab, backup)
+    lab.settle()
+
+    expect("storage-1" in outstanding_after_a_job(lab), "the certificate omits the stand-in")
+
+
+@open_bug("certificate-is-issued-twice", strict=False)
+def test_a_restore_issues_no_second_certificate_under_one_serial(lab: Lab) -> None:
+    """The backup must be made while the certificate waits for a dead voter's lease."""
+    acme(lab)
+    lab.order("key", "revoke", "acme", "--yes")
+    require(within(30, lambda: lab.admin("status", "acme")["phase"] == "proven"), "no proof")
+    lab.kill("key-2" if lab.admin("status")["leader"] == "key-3" else "key-3")
+    lab.order("key", "destroy", "acme", "--after", "1s", "--yes")
+    within(20, lambda: lab.admin("key", "list", "acme")[0]["state"] == "destroyed", every=0.05)
+    backup = back_up(lab, "backup")
+    insist(lab, "certificate", "show", "acme")
+    first = lab.admin("certificate", "show", "acme")
+
+    restore_and_start(lab, backup)
+
+    insist(lab, "certificate", "show", "acme")
+    second = lab.admin("certificate", "show", "acme")
+    is_reissued = first["serial"] == second["serial"] and first["issued_at"] != second["issued_at"]
+    expect(not is_reissued, f"two certificates have the serial {first['serial']}")
+
+
+@open_bug("used-access-key-shows-as-unused")
+def test_a_key_that_was_used_since_the_backup_is_not_listed_as_unused(lab: Lab) -> None:
+    bucket = with_new_key(acme(lab, 1))
+
+    def is_used() -> bool:
+        keys = {key["access_key"]: key for key in lab.admin("access-key", "list", "acme")}
+        return bool(keys[bucket.tenant.access_key]["last_used_at"])
+
+    backup = back_up(lab, "backup")
+    bucket.must("GET", "0")
+    require(within(30, is_used), "the use is not shown before the restore")
+
+    restore_and_start(lab, backup)
+
+    warns = "restore" in lab.attempt("access-key", "list", "acme").stderr
+    expect(warns or within(5, is_used), "it is listed as never used")
+
+
+@open_bug("backup-keeps-archived-audit")
+def test_a_restore_leaves_archived_audit_out(lab: Lab) -> None:
+    acme(lab)
+    backup, archive = back_up(lab, "backup"), lab.scratch / "archive"
+    lab.order("audit", "archive", archive, "--node", lab.config("key-1"), "--yes")
+    archived = [chain.name for chain in archive.glob("audit/*.chain")]
+
+    def kept() -> list[str]:
+        return [name for name in archived if (lab.data("key-1") / "audit" / name).exists()]
+
+    require(archived and within(30, lambda: not kept()), "the chains stayed")
+    back_up(lab, "backup")
+
+    restore(lab, backup, backup, backup)
+
+    expect(not kept(), f"{len(kept())} archived chains take the voter's space again")
+
+
+@open_bug("backups-fail-after-restore")
+def test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key(lab: Lab) -> None:
+    lab.plan()
+    backups, key = lab.scratch / "backups", lab.scratch / "older.key"
+    backups.mkdir()
+    public_key = lab.admin("backup", "public-key", "--backup-key", str(key))["public_key"]
+    for name in VOTERS:
+        with lab.config(name).open("a") as config:
+            config.write(f'\n[backup]\ndir = "{backups}"\npublic_key = "{public_key}"\n')
+
+    def current() -> int:
+        return lab.order("backup", "list").count("current")
+
+    lab.up()
+    lab.bucket("acme").store(1)
+    require(within(40, lambda: current() == 3), "there are no backups")
+    lab.dev("down")
+    older = shutil.copytree(backups / "key-1", lab.scratch / "older")
+    lab.up()
+    lab.order("reprotect", "--all", "--yes")
+    require(within(60, lambda: current() == 3), "the backups did not follow")
+
+    restore_and_start(lab, older)
+    add_keys(lab, backups / "key-1", key)
+    lab.order("reprotect", "acme", "--again", "--yes")
+
+    is_kept_up = within(35, lambda: current() == 3)
+    expect(is_kept_up, f"{current()} of 3 are current", sign="backup-failing" in problems(lab))
+
+
+@open_bug("status-advises-refused-abandon")
+def test_status_advises_no_abandonment_that_is_refused(lab: Lab) -> None:
+    acme(lab)
+    restore(lab, *[back_up(lab, "backup")] * 3)
+    for name in ("key-1", *STORAGE):
+        lab.dev("start", name, "--no-wait")
+
+    def is_back() -> bool:
+        lab.attempt("node", "skip-recovery", "key-1", "--yes")
+        return "audit-waits" in problems(lab)
+
+    require(within(90, is_back), "control did not come back")
+
+    for names in re.findall(r"`keyfall node abandon ((?:key-\d ?)+)`", problems(lab)):
+        done = lab.attempt("node", "abandon", *names.split(), "--yes")
+        expect(done.returncode == 0, done.stderr, sign="too-few-nodes" in done.stderr)

@@ -1,0 +1,52 @@
+"""Waits and losses that the manual states as limits."""
+
+from __future__ import annotations
+
+import time
+
+import pytest
+
+from .faults import WallClock, drop_packets
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import acme
+from .test_keys_and_dates import retain, soon
+from .verdicts import expect, open_bug, within
+
+
+@open_bug("retention-under-slow-clocks-is-late")
+def test_a_retention_that_is_set_under_slow_clocks_ends_at_its_date(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env)
+    bucket = lab.bucket("acme", locked=True)
+    clock.shift(-600)
+    time.sleep(3)
+
+    delete = retain(bucket, soon())
+    clock.shift(0)
+
+    expect(within(20, lambda: delete().status == 204), f"after its date: {delete().body!r}")
+
+
+@open_bug("node-lost-at-the-founding")
+def test_two_voters_of_three_found_a_cluster(lab: Lab) -> None:
+    lab.plan()
+
+    for name in (*VOTERS[:2], *STORAGE):
+        lab.dev("start", name, "--no-wait")
+
+    expect(within(20, lambda: lab.is_ready("storage-1")), "it waits for the third")
+
+
+@open_bug("half-working-nodes-hold-jobs", strict=False)
+@pytest.mark.time_limit(240)
+def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
+    """It does not show in every cluster."""
+    acme(lab, 200, zones="abcde")
+    lab.order("settings", "set", "evict_after=10s")
+    for name in ("storage-4", "storage-5"):
+        drop_packets(f"tcp dport {lab.member(name)['address'].rpartition(':')[2]}")
+
+    lab.begin_job("acme")
+
+    expect(within(60, lambda: lab.is_done("acme")), lab.blockers("acme"))
