@@ -1,4 +1,4 @@
-"""Copies that take so long that their 200 is sent before they have ended."""
+"""Copies that take so long that their 200 may be sent before they have ended."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ import socket
 import socketserver
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -27,6 +28,8 @@ from .verdicts import expect, require, within
 
 # With a second for each sync, its copy takes a quarter of a minute or more.
 LARGE = bytes(60 * MIB)
+EARLY_ANSWER_AFTER_S = 5
+SOURCE = {"x-amz-copy-source": "data/source"}
 
 
 def found_on_slow_disks(lab: Lab) -> tuple[Bucket, FileFault]:
@@ -39,15 +42,15 @@ def found_on_slow_disks(lab: Lab) -> tuple[Bucket, FileFault]:
 
 
 def begin_copy(bucket: Bucket, target: str, headers: raw.Headers | None = None) -> HTTPResponse:
-    headers = {"x-amz-copy-source": "data/source", "Connection": "close"} | (headers or {})
+    headers = SOURCE | {"amz-sdk-invocation-id": "1", "Connection": "close"} | (headers or {})
     connection = raw.connect(bucket.tenant)
     connection.request("PUT", target, headers=raw.sign(bucket.tenant, "PUT", target, headers))
     return connection.getresponse()
 
 
 @contextmanager
-def watching(url: str, early_answers: threading.Semaphore) -> Iterator[str]:
-    """Gives an address that leads to `url`, and counts the early answers that pass."""
+def watching(url: str, copies: threading.Semaphore) -> Iterator[str]:
+    """Gives an address that leads to `url`, and counts the copies that pass."""
 
     class Relay(socketserver.BaseRequestHandler):
         def handle(self) -> None:
@@ -58,8 +61,8 @@ def watching(url: str, early_answers: threading.Semaphore) -> Iterator[str]:
                 other = {node: self.request, self.request: node}
                 while data := (sender := select.select(other, [], [])[0][0]).recv(MIB):
                     other[sender].sendall(data)
-                    if sender is node and b"transfer-encoding: chunked" in data:
-                        early_answers.release()
+                    if sender is not node and b"x-amz-copy-source:" in data.lower():
+                        copies.release()
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
         threading.Thread(target=server.serve_forever).start()
@@ -71,10 +74,10 @@ def watching(url: str, early_answers: threading.Semaphore) -> Iterator[str]:
 
 def test_no_client_takes_a_failed_copy_for_a_move(lab: Lab) -> None:
     bucket, slowness = found_on_slow_disks(lab)
-    tenant, early_answers = bucket.tenant, threading.Semaphore(0)
+    tenant, copies = bucket.tenant, threading.Semaphore(0)
     (lab.scratch / "aws").write_text("[default]\ns3 =\n  multipart_threshold = 1GB\n")
 
-    with watching(tenant.url, early_answers) as host, ThreadPoolExecutor() as pool:
+    with watching(tenant.url, copies) as host, ThreadPoolExecutor() as pool:
         env = os.environ | {
             "AWS_ACCESS_KEY_ID": tenant.access_key,
             "AWS_SECRET_ACCESS_KEY": tenant.secret_key,
@@ -99,7 +102,8 @@ def test_no_client_takes_a_failed_copy_for_a_move(lab: Lab) -> None:
             bucket.must("PUT", tool, LARGE)
         slowness.begin()
         exit_codes = pool.map(move, moves)
-        require(all(early_answers.acquire(timeout=40) for _ in moves), "a copy got no early answer")
+        require(all(copies.acquire(timeout=40) for _ in moves), "a tool began no copy")
+        time.sleep(EARLY_ANSWER_AFTER_S + 1)
         tenant.client().delete_bucket(Bucket="target")
         slowness.end()
 
@@ -119,14 +123,17 @@ def test_a_long_copy_is_answered_and_logged_as_it_ended(lab: Lab) -> None:
     part = f"/target/part?partNumber=1&uploadId={upload}"
 
     slowness.begin()
-    with ThreadPoolExecutor(5) as pool:
+    with ThreadPoolExecutor(6) as pool:
+        plain = pool.submit(raw.send_signed, bucket.tenant, "PUT", "/target/plain", SOURCE)
         hopeless = pool.submit(begin_copy, bucket, "/data/taken", {"If-None-Match": "*"})
         targets = ["/data/made", "/data/left", "/target/failed", part]
         made, left, *failed = pool.map(lambda target: begin_copy(bucket, target), targets)
-    require(all(it.status == 200 for it in [made, left, *failed]), "a copy got no early answer")
-    left.close()
-    s3.delete_bucket(Bucket="target")
-    slowness.end()
+        require(all(it.status == 200 for it in [made, left, *failed]), "a copy got no early answer")
+        time.sleep(1)
+        left.close()
+        s3.delete_bucket(Bucket="target")
+        slowness.end()
+    expect(plain.result().status == 404, "a client that may go by the status alone got a 200")
 
     def logged() -> list[tuple[str, int, str | None]]:
         records = map(json.loads, lab.order("access-log", "acme", "--json").splitlines())
@@ -134,12 +141,13 @@ def test_a_long_copy_is_answered_and_logged_as_it_ended(lab: Lab) -> None:
         return sorted((it["key"], it["status"], it.get("version_id")) for it in copies)
 
     assert ElementTree.fromstring(made.read()).tag.endswith("CopyObjectResult")
-    require(within(30, lambda: len(logged()) >= 5), "a copy has no record")
+    require(within(30, lambda: len(logged()) >= 6), "a copy has no record")
     assert logged() == [
         ("failed", 404, None),
         ("left", 499, None),
         ("made", 200, made.headers["x-amz-version-id"]),
         ("part", 404, None),
+        ("plain", 404, None),
         ("taken", 412, None),
     ]
     assert b"PreconditionFailed" in hopeless.result().read()

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, number_header, text_header, with_checksum};
-use super::late::{LONGEST_SILENCE, Late};
+use super::late::{LONGEST_SILENCE, Late, expects_early_answers};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes, is_no_object};
 use crate::checksum::{self, Claims};
@@ -109,7 +109,7 @@ impl Caller {
         let guard = source.guard(&name);
         commit.conditions.extend(guard.iter().cloned());
         let answer = attributes::encryption_headers(&attributes);
-        let (staging, is_late) = self.begin_copy(source, name.clone(), algorithm).await?;
+        let (staging, is_late) = self.begin_copy(source, name.clone(), algorithm, headers).await?;
         if is_late {
             self.check_target(&name, &commit.conditions[..own_conditions]).await?;
             commit.chosen_id = self.choose_id(&name).await?;
@@ -190,7 +190,7 @@ impl Caller {
             self.source(source, ReadConditions::of_copy_source(&request.headers), range).await?;
         let copy_source_version_id = source.shown_version.clone();
         let algorithm = started.checksum.map(|kind| kind.algorithm);
-        let (staging, is_late) = self.begin_copy(source, name, algorithm).await?;
+        let (staging, is_late) = self.begin_copy(source, name, algorithm, &request.headers).await?;
         let finish = async move {
             let staged = staging.await?;
             let result =
@@ -219,8 +219,11 @@ impl Caller {
         source: Source,
         to: ObjectName,
         algorithm: Option<Algorithm>,
+        headers: &HeaderMap,
     ) -> S3Result<(BoxFuture<'static, S3Result<Staged>>, bool)> {
-        let may_be_late = source.size() > SMALL_COPY_BYTES && self.has_format_5();
+        let may_be_late = source.size() > SMALL_COPY_BYTES
+            && expects_early_answers(headers)
+            && self.has_format_5();
         let caller = self.clone();
         let mut staging = async move { caller.copy(source, to, algorithm).await }.boxed();
         let staged = match timeout(LONGEST_SILENCE, &mut staging).await {

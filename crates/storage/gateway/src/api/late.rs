@@ -6,12 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
+use http::HeaderMap;
 use parking_lot::Mutex;
 use s3s::xml::{Serialize, Serializer};
 use s3s::{HttpResponse, S3Result};
 
 /// How long an operation may keep its client waiting for a byte.
 pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+
+/// Whether the client waits for the body of a 200 before it believes it. AWS's SDKs do, and send this
+/// header. Some other clients go by the status alone, and a move would then delete its source.
+pub(super) fn expects_early_answers(headers: &HeaderMap) -> bool {
+    headers.contains_key("amz-sdk-invocation-id")
+}
 
 /// The rest of an operation, which gives the root element of its answer.
 pub(crate) type Unfinished = BoxFuture<'static, S3Result<Bytes>>;

@@ -93,6 +93,7 @@ async fn advance(progress: Progress) -> Option<(io::Result<Bytes>, Progress)> {
 }
 
 /// No XML parser accepts it, while a person, or a client that searches the text, still finds the error.
+/// Some clients search only for the unclosed element's name.
 fn spoiled_xml(error: &S3Error) -> Bytes {
-    String::from_utf8_lossy(&element(error)).replace("</Error>", "<Failed></Error>").into()
+    String::from_utf8_lossy(&element(error)).replace("</Error>", "<InternalError></Error>").into()
 }
