@@ -35,6 +35,7 @@ def long_copy(
     bucket.must("PUT", "source", bytes(8 * MIB))
     hold.begin()
     headers = {"x-amz-copy-source": "data/source", "Connection": "close"} | headers
+    headers["amz-sdk-invocation-id"] = "1"
     with closing(raw.connect(bucket.tenant)) as connection:
         signed = raw.sign(bucket.tenant, "PUT", "/data/target", headers)
         connection.request("PUT", "/data/target", headers=signed)
