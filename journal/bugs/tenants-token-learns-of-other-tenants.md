@@ -11,3 +11,4 @@ External scripts: `repro/open/keys-tenants_token_learns_other_tenants_names`, `r
 **Cost.** A tenant must ask an operator for a node's error. The old reports go on while the earlier release leads control.
 
 **Test.** `a_tenants_reader_gets_every_blocker_but_nothing_of_another_tenant`. Two tests in `test_rights.py` search the answer of every `GET` route, and of a responder's revocations, during such evictions. Both fail on b3f03b15.
+The one with a dead node leaves out the three routes that scan the catalog. It timed out on them whenever the tenant's own range was among those that had stopped.
