@@ -548,7 +548,7 @@ paths:
                   type: object
                   properties:
                     node: { type: string }
-                    rotated: { type: [object, "null"], properties: { fingerprint: { type: string }, key_files: { type: integer } } }
+                    rotated: { type: [object, "null"], properties: { fingerprint: { type: string }, key_files: { type: integer }, old_key_remains: { type: boolean } } }
                     error: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
   /v1/backup:

@@ -32,6 +32,9 @@ pub struct Args {
     /// Threads for requests. A key node has as many again for key calls [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// For trials: let a new key node use a file system such as btrfs, on which no key can be erased
+    #[arg(long)]
+    allow_copy_on_write: bool,
 }
 
 pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
@@ -53,6 +56,9 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     };
     SigSet::from(Signal::SIGHUP).thread_unblock()?;
     let config = NodeConfig::load(&path)?;
+    if !args.allow_copy_on_write {
+        keyfall_node::refuse_copy_on_write(&config)?;
+    }
     let held = args.pid_file.as_deref().map(pid_file::claim).transpose()?.flatten();
     let log = start_logging()?;
     let exit = runtime.block_on(keyfall_node::run(config, stop));

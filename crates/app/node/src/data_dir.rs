@@ -34,6 +34,25 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     claimed.with_context(|| format!("cannot use {} as {what}", dir.display()))
 }
 
+/// Refuses a new key node a volume on which it could erase no key. One that has run must still start,
+/// so that it can answer a leak.
+pub fn refuse_copy_on_write(config: &NodeConfig) -> Result<()> {
+    let is_new = |_: &_| claim_file(&config.data_dir).is_none();
+    let Some(root_key) = config.root_key.clone().filter(is_new) else { return Ok(()) };
+    for path in [config.data_dir.join("keys"), root_key] {
+        let path = std::path::absolute(path)?;
+        let found = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+        let folder = found.ancestors().find(|it| it.is_dir()).context("there is no root folder")?;
+        if !RealDisk::read_only(folder)?.overwrites_in_place()? {
+            bail!(
+                "{} is on a copy-on-write file system, where no key can be erased; put it on ext4 or XFS",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;

@@ -13,7 +13,7 @@ mod storage;
 mod unlabelled;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
-pub use data_dir::claim as claim_data_dir;
+pub use data_dir::{claim as claim_data_dir, refuse_copy_on_write};
 use identities::Identities;
 pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;

@@ -246,6 +246,9 @@ pub struct KeyReport {
     pub audit_level_with: BTreeSet<NodeId>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub root_at_upgrade: Option<RootAtUpgrade>,
+    /// False if an erased key stays on the device, as with copy-on-write. `None` if not known.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub overwrites_in_place: Option<bool>,
 }
 
 /// The root key that a key node had when it was upgraded from format 4.

@@ -334,6 +334,14 @@ impl RootKeyFile {
         save().map_err(|error| self.explain("write", error))
     }
 
+    /// Whether the keys in the file would outlast its replacement.
+    pub(crate) fn would_remain(&self) -> io::Result<bool> {
+        let file = self.present()?;
+        let refusal = file.writer.open(&file.name, Access::Cached).err();
+        Ok(refusal.is_some_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
+            || !file.reader.overwrites_in_place()?)
+    }
+
     /// `None` if there is no such file, or if only its directory may be written.
     fn open_to_overwrite(&self) -> io::Result<Option<Arc<dyn File>>> {
         use io::ErrorKind::{NotFound, PermissionDenied};

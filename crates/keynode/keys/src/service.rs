@@ -438,13 +438,18 @@ async fn check_folder(ring: KeyRing, member: Member, checked: watch::Sender<Chec
     let mut reports = ring.0.report.subscribe();
     loop {
         let report = reports.borrow_and_update().clone();
-        let mut stamped = pin!(stamp_folder(&ring, &member));
+        let mut stamped = pin!(async {
+            stamp_folder(&ring, &member).await;
+            let overwrites_in_place =
+                ring.0.files.run(|disk| disk.overwrites_in_place()).await.ok();
+            let report = KeyReport { overwrites_in_place, ..report };
+            checked.send_replace(Checked { report, trouble: None });
+        });
         if timeout(STALL, &mut stamped).await.is_err() {
             let why = format!("checking the folder of keys has taken over {STALL:?}");
             checked.send_modify(|it| it.trouble = Some(why));
             stamped.await;
         }
-        checked.send_replace(Checked { report, trouble: None });
         _ = reports.changed().await;
     }
 }

@@ -29,11 +29,16 @@ impl KeyRing {
         let file = self.0.roots.read().await.file().clone();
         // A slow KMS says nothing against the present root key, so it must not count as a stall.
         let key = file.draw_key().await?;
+        let old_key_remains = self.on_root_file(|roots| roots.file().would_remain()).await?;
         let roots = Arc::new(self.on_root_file(|roots| roots.with_new_key(key)).await?);
         let fingerprint = roots.current().fingerprint().to_string();
         *self.0.roots.write().await = roots;
         self.mend_files().await?;
-        Ok(RootKeyRotated { fingerprint, key_files: self.0.state.read().filed.len() as u64 })
+        Ok(RootKeyRotated {
+            fingerprint,
+            key_files: self.0.state.read().filed.len() as u64,
+            old_key_remains,
+        })
     }
 
     pub(crate) async fn keep_files_sound(self, alone: OwnedMutexGuard<()>) {

@@ -81,7 +81,7 @@ impl Process {
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("server").arg("--config").arg(self.dir.join(CONFIG_FILE));
         command.arg("--pid-file").arg(self.dir.join("keyfall.pid"));
-        command.args(["--threads", &threads.to_string()]);
+        command.args(["--threads", &threads.to_string(), "--allow-copy-on-write"]);
         // Its own group, so that Ctrl-C in the starting terminal does not reach it.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         Ok(command.into())

@@ -28,5 +28,16 @@ pub async fn run(Command::Rotate: Command, session: &Session) -> Result<()> {
             output::list(&failed.error)
         );
     }
+    let keeps_key =
+        |it: &&RootKeyRotation| it.rotated.as_ref().is_some_and(|it| it.old_key_remains);
+    let nodes = Vec::from_iter(rotations.iter().filter(keeps_key).map(|it| &it.node));
+    if !nodes.is_empty() {
+        bail!(
+            "the old root key of {} is replaced but NOT ERASED, since its file was read-only or on a \
+             copy-on-write file system; move the root key to ext4 or XFS, rotate again, and wipe \
+             that device",
+            output::list(nodes)
+        );
+    }
     Ok(())
 }

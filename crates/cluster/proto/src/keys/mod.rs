@@ -322,6 +322,9 @@ pub struct RootKeyRotated {
     /// Of the new root key.
     pub fingerprint: String,
     pub key_files: u64,
+    /// The old key's file could not be overwritten in place, so its device may still have it.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub old_key_remains: bool,
 }
 
 requests! {

@@ -169,6 +169,9 @@ fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> Outstandin
     let reason = match why {
         WhyOutstanding::Evicted => "evicted, and has not confirmed its erasure",
         WhyOutstanding::Unconfirmed => "has not confirmed that the key file is erased",
+        WhyOutstanding::CopyOnWrite => {
+            "had the key file on a copy-on-write file system, which cannot erase it"
+        }
         WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };
     let (node, kind) = (state.name_in_certificate(id, serial), state.view.nodes[&id].kind);

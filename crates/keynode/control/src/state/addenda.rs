@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants};
-use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, Destroyed, State, invalid};
@@ -18,6 +18,8 @@ pub enum WhyOutstanding {
     Unconfirmed,
     /// It stands for all that the node ran on earlier.
     FormerDisk,
+    /// A key node's volume on which nothing can be overwritten. It may be a former one by now.
+    CopyOnWrite,
 }
 
 pub type Outstanding = (NodeId, WhyOutstanding);
@@ -34,9 +36,18 @@ pub(super) struct Addenda {
     by_serial: OrdMap<u64, Vec<AddendumFacts>>,
     /// The certificates that lack a key node's word, so that its reports need no walk over all.
     unconfirmed: OrdSet<(NodeId, u64)>,
+    /// The key nodes that have had a copy-on-write volume. `None` while they do, and then when they left it.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    copy_on_write: OrdMap<NodeId, Option<Revision>>,
 }
 
 impl Addenda {
+    /// The key nodes whose devices keep any key that existed at `revision`.
+    pub fn unable_to_erase(&self, revision: Revision) -> impl Iterator<Item = NodeId> {
+        let nodes = self.copy_on_write.iter();
+        nodes.filter(move |(_, left)| left.is_none_or(|left| left >= revision)).map(|(id, _)| *id)
+    }
+
     pub fn forget(&mut self, serial: u64, facts: &Destroyed) {
         self.by_serial.remove(&serial);
         facts.outstanding().for_each(|(node, _)| _ = self.unconfirmed.remove(&(node, serial)));
@@ -48,8 +59,12 @@ impl Destroyed {
     pub fn outstanding(&self) -> impl Iterator<Item = Outstanding> {
         let evicted = self.evicted.iter().map(|id| (*id, WhyOutstanding::Evicted));
         let silent = self.issued.iter().flat_map(|issued| &issued.unconfirmed);
+        let kept = self.issued.iter().flat_map(|issued| &issued.copy_on_write);
         let former = self.former_disks.iter().map(|id| (*id, WhyOutstanding::FormerDisk));
-        evicted.chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed))).chain(former)
+        evicted
+            .chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed)))
+            .chain(former)
+            .chain(kept.map(|id| (*id, WhyOutstanding::CopyOnWrite)))
     }
 }
 
@@ -68,6 +83,7 @@ impl State {
 
     /// After each of a key node's reports.
     pub(super) fn note_erased_keys(&mut self, id: NodeId) {
+        self.note_kind_of_volume(id);
         for (_, serial) in
             Vec::from_iter(self.addenda.unconfirmed.range((id, 0)..=(id, u64::MAX)).copied())
         {
@@ -78,8 +94,25 @@ impl State {
         }
     }
 
+    fn note_kind_of_volume(&mut self, id: NodeId) {
+        match self.nodes[&id].keys.overwrites_in_place {
+            Some(false) if self.format() >= FormatVersion::V6 => {
+                self.addenda.copy_on_write.insert(id, None);
+            }
+            Some(true) => self.note_left_volume(id),
+            _ => {}
+        }
+    }
+
+    fn note_left_volume(&mut self, id: NodeId) {
+        if self.addenda.copy_on_write.get(&id) == Some(&None) {
+            self.addenda.copy_on_write.insert(id, Some(self.view.revision));
+        }
+    }
+
     /// An evicted node has erased all that its present disk had.
     pub(super) fn note_erased_disk(&mut self, id: NodeId) {
+        self.note_left_volume(id);
         if self.format() >= FormatVersion::V5 {
             self.destructions.clone().keys().for_each(|serial| self.confirm_erasure(id, *serial));
         }
@@ -94,6 +127,12 @@ impl State {
         let Some(disk) = self.listed_disk(serial, id, false).filter(|_| !may_be_another) else {
             return;
         };
+        if self.destructions[&serial]
+            .outstanding()
+            .any(|it| it == (id, WhyOutstanding::CopyOnWrite))
+        {
+            return;
+        }
         let is_known = |it: &AddendumFacts| it.disk == disk && it.outcome == DiskOutcome::Erased;
         if !self.addenda_of(serial).iter().any(is_known) {
             self.add_addendum(serial, disk, DiskOutcome::Erased);
@@ -163,7 +202,14 @@ impl State {
         actor: &str,
         word: &DestroyedDisk,
     ) -> ControlResult<()> {
-        for (serial, disk) in self.certificates_with(word)? {
+        let mut listed = self.certificates_with(word)?;
+        // One disk is listed twice if its node is also evicted or silent.
+        for (serial, (id, _)) in listed.clone().into_iter().filter(|_| !word.is_former) {
+            let same = (id, WhyOutstanding::CopyOnWrite);
+            let mut disks = self.destructions[&serial].outstanding();
+            listed.extend(disks.find(|it| *it == same).map(|disk| (serial, disk)));
+        }
+        for (serial, disk) in listed {
             if self.addenda_of(serial).iter().all(|known| known.disk != disk) {
                 let (attested_by, statement) = (actor.into(), word.statement.clone());
                 self.add_addendum(serial, disk, DiskOutcome::Destroyed { attested_by, statement });

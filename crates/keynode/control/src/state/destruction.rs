@@ -74,6 +74,9 @@ pub struct Issued {
     /// Whether it says that a key node cannot tell its volume from a clone.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub excepts_clones: bool,
+    /// The key nodes that have had the keys on a copy-on-write volume.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub copy_on_write: Vec<NodeId>,
 }
 
 impl State {
@@ -370,11 +373,17 @@ impl State {
             // A survey that began before the upgrade left no time, and its end is the next one known.
             facts.swept_at.get_or_insert(facts.proof.verified_at);
         }
+        let made = self.tenants[&facts.tenant].versions.get(&facts.versions[0]);
+        let made = made.map(|it| it.made_no_earlier()).unwrap_or_default();
+        let mut copy_on_write = Vec::from_iter(self.addenda.unable_to_erase(made));
+        copy_on_write.retain(|id| self.nodes[id].unerased_since.is_none_or(|left| left >= made));
+        erased_on.retain(|id| !copy_on_write.contains(id));
         let with_sealing = self.view.format >= FormatVersion::V3;
         facts.issued = Some(Issued {
             time: self.now,
             erased_on,
             unconfirmed,
+            copy_on_write,
             heads,
             shared_heads,
             with_sealing,
