@@ -314,6 +314,12 @@ pub struct Condition {
     /// This disk is kept for the catalog, so it gets no groups and gives up those that it has.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub catalog_only: bool,
+    /// It is evicted, and has confirmed that the disk that it left with has no copies.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub has_erased_copies: bool,
+    /// It is evicted, and that only ended a drain.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub was_drained: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,6 +70,7 @@ impl State {
         };
         if node.membership == Membership::Evicted {
             self.nodes[&id].was_drained &= !change.evicts();
+            self.publish_exit(id);
             if !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
                 self.audit(&order.actor, action, About::Cluster, node.name);
                 self.give_up_pairs_of(id);
@@ -149,6 +150,7 @@ impl State {
         });
         self.note_rights(id);
         self.view.nodes[&id].membership = Membership::Leaving;
+        self.publish_exit(id);
         self.abort_moves_to(id);
         if reason != Reason::Silent {
             self.give_up_returns(id);
@@ -174,6 +176,7 @@ impl State {
         if self.nodes[&id].unerased_since.is_none() {
             self.view.nodes[&id].membership = Membership::Member;
         }
+        self.publish_exit(id);
         Ok(())
     }
 
@@ -262,8 +265,27 @@ impl State {
         self.note_rights(id);
         self.give_up_returns(id);
         self.view.nodes[&id].membership = Membership::Evicted;
+        self.publish_exit(id);
         self.audit(actor, "evicted", About::Cluster, self.view.nodes[&id].name.clone());
         self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
+    }
+
+    /// Whether this storage node is evicted, and the disk that it left with has no copies.
+    pub(super) fn has_erased_copies(&self, id: NodeId) -> bool {
+        let record = &self.nodes[&id];
+        self.view.is_evicted(id)
+            && record.unerased_since.is_none()
+            && !record.former_disks.any_since(record.evicted_at)
+    }
+
+    /// Puts in the view how the node left, so that a restore from an older backup learns it.
+    /// Call this whenever that may have changed.
+    pub(super) fn publish_exit(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V6 {
+            let was_drained = self.view.is_evicted(id) && self.nodes[&id].was_drained;
+            let marks = (self.has_erased_copies(id), was_drained);
+            self.change_condition(id, |it| (it.has_erased_copies, it.was_drained) = marks);
+        }
     }
 
     pub fn check_catalogs_erased(&self, id: NodeId, start: Start) -> ControlResult<()> {
@@ -325,6 +347,10 @@ impl State {
             if !self.nodes[&id].stays_out {
                 self.view.nodes[&id].membership = Membership::Member;
             }
+            self.publish_exit(id);
+        } else if self.view.condition(id).has_erased_copies {
+            // A restore has that from another node's disk, on whose word no addendum is signed.
+            self.note_erased_disk(id);
         }
         Ok(())
     }

@@ -215,6 +215,7 @@ impl State {
         let (detail, left) =
             (format!("{}, {which}", self.view.nodes[&id].name), self.next_revision());
         self.nodes[&id].former_disks.note_folder(left);
+        self.publish_exit(id);
         self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
     }
 
@@ -292,6 +293,7 @@ impl State {
         let detail = format!("{}, incarnation {}", node.name, node.incarnation);
         let action = if resumed.is_some() { "node-disk-back" } else { "node-new-disk" };
         self.audit(CLUSTER_ACTOR, action, About::Cluster, detail);
+        self.publish_exit(id);
         self.void_disk_reports(id);
         if was_witness {
             self.unfill(id);

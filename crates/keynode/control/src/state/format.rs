@@ -69,6 +69,7 @@ impl State {
                 self.keep_lists_of_format_4();
                 self.await_key_nodes(self.destructions.clone().keys().copied());
             }
+            self.nodes.clone().keys().for_each(|id| self.publish_exit(*id));
         }
     }
 

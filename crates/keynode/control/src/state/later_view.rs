@@ -172,15 +172,39 @@ impl State {
     }
 
     pub(super) fn take_whole_node(&mut self, id: NodeId, later: &ClusterView) {
+        let had_erased_all = self.view.condition(id).has_erased_all;
         // A departure goes by some marks, and clears others, so they are taken on both sides of it.
         self.take_condition(id, later);
         match later.nodes[&id].kind {
             NodeKind::Storage => self.take_storage_node(id, later),
-            _ if later.is_evicted(id) => self.take_former_key_node(id),
+            _ if later.is_evicted(id) => self.take_former_key_node(id, later),
             _ => {}
         }
         self.take_condition(id, later);
         self.take_node(id, later);
+        self.take_exit(id, later, had_erased_all);
+    }
+
+    /// Whether an evicted storage node was drained, and whether certificates must list its disk.
+    fn take_exit(&mut self, id: NodeId, later: &ClusterView, had_erased_all: bool) {
+        let is_out = later.nodes[&id].kind == NodeKind::Storage && later.is_evicted(id);
+        if is_out && self.format() >= FormatVersion::V6 {
+            let (theirs, revision) = (later.condition(id), self.next_revision());
+            let (was_erased, record) = (self.has_erased_copies(id), &mut self.nodes[&id]);
+            if later.format < FormatVersion::V6 {
+                // That mark outlasts a start on an earlier disk, of which the backup may know.
+                record.unerased_since.take_if(|_| theirs.has_erased_all && !had_erased_all);
+            } else if theirs.has_erased_copies {
+                record.unerased_since = None;
+            } else if was_erased {
+                // It has been a member again since the backup, or has run on another disk.
+                record.unerased_since = Some(revision);
+            }
+            if later.format >= FormatVersion::V6 {
+                record.was_drained = theirs.was_drained;
+            }
+        }
+        self.publish_exit(id);
     }
 
     fn take_condition(&mut self, id: NodeId, later: &ClusterView) {
@@ -224,11 +248,15 @@ impl State {
     }
 
     /// A voter that has started since the restore may be needed for a majority, so Raft drops it first.
-    fn take_former_key_node(&mut self, id: NodeId) {
+    fn take_former_key_node(&mut self, id: NodeId, later: &ClusterView) {
         if self.view.is_evicted(id) {
             return;
         }
         let votes = self.view.nodes[&id].kind == NodeKind::KeyVoter;
+        if !votes && !self.has_started_since_restore(id) && self.format() >= FormatVersion::V6 {
+            // Only its last disk can confirm an erasure.
+            self.take_disk(id, &later.nodes[&id]);
+        }
         if votes && self.has_started_since_restore(id) || !self.has_a_started_voter() {
             self.nodes[&id].stays_out = true;
         } else {
@@ -236,8 +264,8 @@ impl State {
         }
     }
 
-    fn take_storage_node(&mut self, id: NodeId, later: &ClusterView) {
-        let (revision, theirs) = (self.next_revision(), &later.nodes[&id]);
+    fn take_disk(&mut self, id: NodeId, theirs: &Node) {
+        let revision = self.next_revision();
         let (mine, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         if mine.incarnation != theirs.incarnation {
             record.former_disks.take_up(mine.incarnation, theirs.incarnation);
@@ -246,7 +274,12 @@ impl State {
         (mine.incarnation, mine.zone) = (theirs.incarnation, theirs.zone.clone());
         // Only whether it has ever started still counts.
         mine.start = mine.start.max(theirs.start.min(Start(1)));
-        let (before, &Condition { barred, draining, .. }) = (mine.membership, later.condition(id));
+    }
+
+    fn take_storage_node(&mut self, id: NodeId, later: &ClusterView) {
+        let (before, theirs) = (self.view.nodes[&id].membership, &later.nodes[&id]);
+        self.take_disk(id, theirs);
+        let &Condition { barred, draining, .. } = later.condition(id);
         let known = self.view.condition(id);
         if (before, known.barred, known.draining) == (theirs.membership, barred, draining) {
             return;

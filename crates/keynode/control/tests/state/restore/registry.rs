@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use keyfall_control::report::certificate;
-use keyfall_control::state::{Command, KeyOrder};
+use keyfall_control::state::{Command, KeyOrder, State};
 use keyfall_member::Memory;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{Destruction, NodeChange, NodeState};
+use keyfall_proto::standing::Standing;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Timestamp};
 
@@ -132,4 +133,57 @@ fn every_lasting_mark_of_a_node_comes_back() {
         assert_eq!(world.state.view.nodes[id].lasting(), node.lasting());
         assert_eq!(world.state.view.condition(*id), last.condition(*id), "node {id}");
     }
+}
+
+fn send_away(world: &mut World, change: NodeChange, erases: bool) {
+    world.change_node(15, change).unwrap();
+    world.finish_departures();
+    if erases && change == NodeChange::Drain {
+        let empty_at = Some(world.state.view.revision);
+        world.stand(15, Standing { empty_at, ..Standing::default() });
+    } else if erases {
+        let incarnation = world.state.view.nodes[&NodeId(15)].incarnation;
+        world.start(15);
+        assert_eq!(world.state.view.nodes[&NodeId(15)].incarnation, incarnation.next());
+        world.apply(Command::DiskErased(NodeId(15), incarnation.next())).unwrap();
+    }
+    world.kill(15);
+    assert!(world.state.view.is_evicted(NodeId(15)));
+}
+
+/// Whether the next certificate lists the node as unerased, and whether it lists it at all.
+fn listing_after_restore(world: &mut World, backup: &State) -> (bool, bool) {
+    restore_and_start(world, backup);
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    let mut disks = certify(world).disks_outstanding;
+    disks.retain(|disk| disk.node == "node-15");
+    (disks.iter().any(|disk| disk.reason.starts_with("evicted")), !disks.is_empty())
+}
+
+#[test]
+fn a_node_that_left_after_the_backup_is_called_unerased_only_if_it_was() {
+    for change in [NodeChange::Drain, NodeChange::Evict] {
+        for erases in [false, true] {
+            let mut world = World::new(5);
+            let backup = world.state.clone();
+            send_away(&mut world, change, erases);
+            // A restore cannot tell a later incarnation from another disk.
+            let expected = (!erases, !erases || change == NodeChange::Evict);
+            assert_eq!(listing_after_restore(&mut world, &backup), expected, "{change:?}");
+            let was_drained = world.state.view.condition(NodeId(15)).was_drained;
+            assert_eq!(was_drained, change == NodeChange::Drain);
+        }
+    }
+}
+
+#[test]
+fn an_erasure_in_the_backup_does_not_count_for_a_node_that_has_rejoined_and_left_again() {
+    let mut world = World::new(5);
+    send_away(&mut world, NodeChange::Evict, true);
+    let backup = world.state.clone();
+    world.change_node(15, NodeChange::Resume).unwrap();
+    world.start(15);
+    world.finish_group_moves();
+    send_away(&mut world, NodeChange::Evict, false);
+    assert_eq!(listing_after_restore(&mut world, &backup), (true, true));
 }
