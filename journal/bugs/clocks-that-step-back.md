@@ -15,10 +15,10 @@ Scripts: `repro/open/s3-slow_clock_revives_presigned_url`, `repro/open/s3-foundi
 | The highest wall clock of several nodes | Covers only one wrong clock |
 | **Judge each credential as the clocks stood when it was made** | Chosen |
 
-**Fix.** Control notes how far the steady clock is ahead of all wall clocks (`proto/view/clocks.rs`). A key or token keeps the lead of its making. A URL gets the lead at which the clocks first showed its date.
+**Fix.** Control notes how far the steady clock is ahead of most storage nodes' wall clocks (`proto/view/clocks.rs`). The first fix waited for all clocks, and a review showed that one fast key node at the founding then ended every new URL (`break1-one_fast_clock_ends_every_new_url`). A key or token keeps the lead of its making. A URL gets the lead at which the clocks first showed its date.
 
 **Cost.** While the clocks repeat a time that the cluster has already seen, a new URL's life is shorter by the step, since it could be an old one. A key or token that would end within 15 minutes of the step, by the clocks before it, gets no lead.
-One that is made while all clocks are wrongly behind, and lasts longer than that, ends late unless they are corrected first.
+One that is made while most clocks are wrongly behind, and lasts longer than that, ends late unless they are corrected first.
 
 **Left.** As for keys, a step back of most clocks is noticed only as far as it exceeds any [unmeasured time](../unmeasured-time.md). A request with a signed header can still be sent again for longer at a node whose clock is behind.
 

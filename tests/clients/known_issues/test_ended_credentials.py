@@ -13,7 +13,7 @@ import raw
 from cluster import MIB
 
 from .faults import WallClock
-from .lab import Bucket, Lab, in_parallel
+from .lab import STORAGE, VOTERS, Bucket, Lab, in_parallel
 from .verdicts import expect, require, within
 
 
@@ -84,12 +84,19 @@ def test_clocks_that_step_back_revive_no_url_or_key(lab: Lab, all_clocks: bool) 
     expect(not either_works(), "one works again after a restart")
 
 
-def test_a_founding_under_fast_clocks_ends_no_later_credential_early(lab: Lab) -> None:
+@pytest.mark.parametrize("one_stays_fast", [False, True])
+def test_a_founding_under_fast_clocks_ends_no_later_credential_early(
+    lab: Lab, one_stays_fast: bool
+) -> None:
     clock = WallClock(lab)
     clock.shift(8 * 3600)
     lab.plan()
     lab.up(clock.env)
-    lab.dev("down")
+    if one_stays_fast:
+        for name in (*STORAGE[:2], *VOTERS):
+            lab.restart_with(name, {})
+    else:
+        lab.dev("down")
     lab.up()
     bucket = lab.bucket("acme", locked=True)
     hourly, brief = (

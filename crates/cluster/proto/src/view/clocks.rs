@@ -71,19 +71,11 @@ impl ClockHistory {
         self.laps.iter().rfind(counts).map_or(Duration::ZERO, |lap| lap.lead)
     }
 
-    /// The lead to note, if it has changed. It grows only as far as all of `wall_clocks` are behind,
-    /// and shrinks once most are not. They must be in order.
+    /// The lead over the median of `wall_clocks`, which must be in order, if it has changed.
     pub fn new_lead(&self, least_time: Timestamp, wall_clocks: &[Timestamp]) -> Option<Duration> {
-        let lead_over = |time: &Timestamp| {
-            Some(least_time.since(*time)).filter(|lead| *lead > LEAST_STEP).unwrap_or_default()
-        };
-        let over_all = lead_over(wall_clocks.last()?);
-        let over_most = lead_over(&wall_clocks[wall_clocks.len() / 2]);
-        match self.lead() {
-            Some(lead) if over_most + LEAST_STEP < lead => Some(over_most),
-            Some(lead) if over_all <= lead + LEAST_STEP => None,
-            _ => Some(over_all),
-        }
+        let lead = least_time.since(*wall_clocks.get(wall_clocks.len() / 2)?);
+        let has_changed = self.lead().is_none_or(|old| old.abs_diff(lead) > LEAST_STEP);
+        has_changed.then_some(if lead > LEAST_STEP { lead } else { Duration::ZERO })
     }
 
     pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
@@ -127,10 +119,10 @@ mod tests {
     }
 
     #[test]
-    fn the_lead_grows_with_all_clocks_and_shrinks_with_most() {
+    fn the_lead_follows_most_clocks() {
         let after = |hours: [u32; 3]| stepped_back().new_lead(at(103), &hours.map(at));
-        assert_eq!([[95, 95, 95], [1, 1, 95], [95, 95, 200]].map(after), [None; 3]);
-        assert_eq!([[90, 90, 93], [95, 200, 200]].map(after), [10, 0].map(|it| Some(HOUR * it)));
+        assert_eq!([[95, 95, 95], [1, 95, 95], [95, 95, 200]].map(after), [None; 3]);
+        assert_eq!([[93, 93, 95], [95, 200, 200]].map(after), [10, 0].map(|it| Some(HOUR * it)));
     }
 
     #[test]

@@ -255,15 +255,13 @@ impl Service {
                     Err(error) => Err(error.clone()),
                 });
             }
-            self.note_clock_lead(&clocks).await;
+            self.note_clock_lead(&clocks, &serving).await;
         }
     }
 
-    async fn note_clock_lead(&self, clocks: &Clocks) {
-        let lead = self.replica.with(|state| {
-            let up = state.view.nodes.iter().filter(|(_, node)| node.up);
-            state.new_clock_lead(&clocks.all_of(&Vec::from_iter(up.map(|(id, _)| *id)))?)
-        });
+    /// Only the storage nodes' clocks count, since S3's clients must agree with those.
+    async fn note_clock_lead(&self, clocks: &Clocks, serving: &[NodeId]) {
+        let lead = self.replica.with(|state| state.new_clock_lead(&clocks.all_of(serving)?));
         if let Some(lead) = lead {
             // After a failure, the next renewals bring it up again.
             _ = self.propose(Command::ClockLead(lead)).await;

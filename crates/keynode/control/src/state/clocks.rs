@@ -9,7 +9,7 @@ use keyfall_types::{FormatVersion, Timestamp};
 use super::State;
 
 impl State {
-    /// The lead to note, if any. `wall_clocks` has the reading of every node that is up, in order.
+    /// The lead to note, if any. `wall_clocks` has the reading of each storage node that is up, in order.
     pub fn new_clock_lead(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
         // A restored control's steady clock may still leap, as disks bring their readings.
         let is_ready = self.format() >= FormatVersion::V6 && !self.awaits_disks();
