@@ -20,3 +20,4 @@ Scripts: `repro/open/clients-move_near_quota_loses_object`, `repro/open/clients-
 **Cost.** An SDK reports a late failure as a broken connection, without its code, and may try the copy again. Any other client waits in silence, as under 8b37ca8, so its copy fails if that outlasts its own or a proxy's timeout.
 
 **Tests.** `test_no_client_takes_a_failed_copy_for_a_move` (`mc`, rclone, s3cmd and the AWS CLI) and `test_a_long_copy_is_answered_and_logged_as_it_ended` fail on b3f03b15.
+The access log's script now gets no early answer, and its client times out. So it was run with the SDKs' header, and with a longer timeout.
