@@ -173,7 +173,9 @@ impl State {
             (address, zone, node.start.max(self.least_start).next());
         if kind == NodeKind::Storage && self.view.format >= FormatVersion::V6 {
             let evict_after = self.view.settings.evict_after;
-            record.crashes.note_start(self.uptime, record.stopped_cleanly, evict_after);
+            // An eviction ends the node's run. If that counted, it would be evicted again as it rejoins.
+            let was_meant = record.stopped_cleanly || node.membership == Membership::Evicted;
+            record.crashes.note_start(self.uptime, was_meant, evict_after);
         }
         let answer = Registered {
             disk: DiskMark {

@@ -309,3 +309,21 @@ fn a_node_is_sick_from_its_fifth_crash_in_a_row_until_it_has_run_twice_as_long()
     assert!(!is_fit_after(&mut world, MINUTE * 3 / 2, false));
     assert!(is_fit_after(&mut world, MINUTE, false));
 }
+
+#[test]
+fn the_restart_that_an_eviction_forces_is_no_crash() {
+    let mut world = World::new(5);
+    for _ in 0..16 {
+        world.pass(MINUTE);
+        world.start(11);
+        world.stand(11, Standing::default());
+    }
+    world.plan();
+    world.finish_departures();
+    assert_eq!(world.membership(11), Evicted);
+    let incarnation = world.start(11).disk.incarnation;
+    world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
+    world.stand(11, Standing::default());
+    world.plan();
+    assert_eq!(world.membership(11), Member);
+}

@@ -19,10 +19,10 @@ pub struct Crashes {
 }
 
 impl Crashes {
-    pub fn note_start(&mut self, now: Duration, stopped_cleanly: bool, evict_after: Duration) {
+    pub fn note_start(&mut self, now: Duration, stop_was_meant: bool, evict_after: Duration) {
         let long_run = LONG_RUN.min(evict_after / 2);
         let run = self.started_at.replace(now).map(|before| now.saturating_sub(before));
-        (self.count, self.recovery) = match run.filter(|run| *run < long_run && !stopped_cleanly) {
+        (self.count, self.recovery) = match run.filter(|run| *run < long_run && !stop_was_meant) {
             Some(run) => (self.count.saturating_add(1), self.recovery.max(run * 2).min(long_run)),
             None => (0, Duration::ZERO),
         };
