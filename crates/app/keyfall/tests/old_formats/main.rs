@@ -15,6 +15,7 @@ mod migration;
 mod new_features;
 mod purged;
 mod records;
+mod rolling;
 mod strangers;
 
 use std::fs;
