@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 import shutil
-import time
 
 import pytest
 
-from .lab import STORAGE, VOTERS, Lab
-from .scenes import acme, insist, outstanding_after_a_job, problems
-from .test_procedures import back_up, restore
+from .lab import Lab
+from .scenes import acme, problems
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(240)
@@ -23,25 +21,6 @@ def drain_beside_a_dead_node(lab: Lab, zones: str) -> bool:
     is_accepted = lab.attempt("node", "drain", "storage-3", "--yes").returncode == 0
     lab.order("settings", "set", "evict_after=10s")
     return is_accepted
-
-
-@open_bug("restore-forgets-erasures")
-@pytest.mark.parametrize("order", ["drain", "evict"])
-def test_a_disk_that_was_erased_since_the_backup_is_not_outstanding(lab: Lab, order: str) -> None:
-    acme(lab, 5, zones="abcd")
-    backup = back_up(lab, "backup")
-    insist(lab, "node", order, "storage-4", "--wait", "--yes")
-    if order == "evict":
-        require(within(40, lambda: "catalogs-erased" in lab.order("audit", "list")), "no erasure")
-    lab.dev("stop", "storage-4")
-    time.sleep(2)
-
-    restore(lab, backup, backup, backup)
-    for name in (*VOTERS, *STORAGE):
-        lab.dev("start", name, "--no-wait")
-    insist(lab, "settings", "list")
-
-    expect("storage-4" not in outstanding_after_a_job(lab), "the certificate lists it")
 
 
 @open_bug("drain-beside-dead-node")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import shutil
 
-from .lab import STORAGE, Lab
+from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, with_new_key
 from .test_procedures import back_up
 from .test_restores import restore_and_start
@@ -42,3 +42,23 @@ def test_a_restore_keeps_a_revocation_that_no_storage_node_stored(lab: Lab) -> N
     within(40, lambda: owner.must("GET", "0"))
     read = leaked.send("GET", "0")
     expect(read.status == 403, f"the revoked access key gets {read.status}")
+
+
+@open_bug("restore-drops-kms")
+def test_status_warns_if_restored_voters_no_longer_use_the_kms(lab: Lab) -> None:
+    lab.plan()
+    as_delivered = {name: lab.config(name).read_text() for name in VOTERS}
+    for name in VOTERS:
+        with lab.config(name).open("a") as config:
+            config.write('\n[kms]\nwrap = ["base64"]\nunwrap = ["base64", "-d"]\n')
+    lab.up()
+    backup = back_up(lab, "backup")
+    lab.dev("down")
+    for name in VOTERS:
+        lab.config(name).write_text(as_delivered[name])
+        (lab.home(name) / "root.key").unlink()
+
+    restore_and_start(lab, backup)
+
+    warns = within(5, lambda: "kms" in lab.order("status").lower())
+    expect(warns, "every root key lies unwrapped on its disk, and `status` does not say so")

@@ -74,3 +74,17 @@ def test_status_asks_for_a_needed_node_of_several_disks(lab: Lab) -> None:
 
     require(within(40, lambda: b"evicted" in bucket.send("GET").body), "it does not run")
     expect(within(30, lambda: "too-few-nodes" in problems(lab)), "it is not named as needed")
+
+
+@open_bug("partly-done-order-is-denied")
+def test_the_repeat_of_a_partly_done_reprotection_does_not_deny_it(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "busy", "free")
+    lab.order("key", "revoke", "busy", "--yes")
+    both = {"tenants": ["busy", "free"]}
+    require(lab.api("/reprotect", both, ONCE).status == 409, "it was not refused in part")
+    require(lab.attempt("reprotect", "busy", "--yes").returncode, "a second job began")
+
+    repeat = lab.api("/reprotect", both, ONCE)
+
+    expect(b"nothing was done" not in repeat.body, "it denies that it has revoked a key")
