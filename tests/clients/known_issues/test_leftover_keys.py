@@ -62,3 +62,13 @@ def test_status_warns_if_restored_voters_no_longer_use_the_kms(lab: Lab) -> None
 
     warns = within(5, lambda: "kms" in lab.order("status").lower())
     expect(warns, "every root key lies unwrapped on its disk, and `status` does not say so")
+
+
+@open_bug("backup-under-other-root-key")
+def test_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
+    acme(lab)
+    node = ("--node", lab.config("key-1"), "--backup-key", lab.home("key-2") / "root.key")
+
+    done = lab.attempt("backup", "create", lab.scratch / "backup", *node)
+
+    expect(done.returncode, "the next rotation would leave nothing that opens the backup")

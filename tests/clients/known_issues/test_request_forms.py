@@ -109,3 +109,13 @@ def test_a_listing_goes_on_from_a_long_copy_that_was_deleted(lab: Lab) -> None:
     page = bucket.must("GET", f"?versions&key-marker=target&version-id-marker={copied}")
 
     expect(newest.encode() not in page.body, "the page begins again with the newest version")
+
+
+@open_bug("size-in-header-is-misread")
+def test_a_size_with_a_unit_is_no_condition_for_a_delete(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "key", b"12345")
+
+    answer = bucket.send("DELETE", "key", headers={"x-amz-if-match-size": "5GB"})
+
+    expect(answer.status != 204, "5GB matched an object of five bytes")
