@@ -1,11 +1,13 @@
 # Partly done order is denied
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break1-partly_done_reprotect_says_nothing_was_done`.
+A model-run test of recent fixes found it, with `repro/open/break1-partly_done_reprotect_says_nothing_was_done`.
 
-**How it shows.** The repeat of a partly done `reprotect` of several tenants can say that nothing was done. One tenant must have had an open job, and another order about it must have come in between.
+**How it showed.** The repeat of a partly done `reprotect` of several tenants said that nothing was done. One tenant had had an open job, and another order about it had come in between.
 
-**The cause, by reading.** It came with the fix that judges a refused `reprotect` again. `Orders::reopen` marks the order as blocked, so its repeat gets the words for an order that did nothing.
+**Cause.** It came with the fix that judges a refused `reprotect` again. `Orders::reopen` marks the order as blocked, so its repeat got the words for an order that did nothing. It also skipped the wait for the fence, and the new credential key.
 
-**A proposed fix.** Finish the order's steps, and say which tenants it revoked. Nothing was tried yet.
+**Fix.** The repeat takes those steps. Its 400 then counts the tenants whose keys the order revoked, and names the rest. Repeating the first 409 was rejected: it would name a job that may have ended, and invite repeats that can never succeed.
 
-**The test.** `test_the_repeat_of_a_partly_done_reprotection_does_not_deny_it` is expected to fail.
+**Cost.** That refusal waits for the fence, as the first answer does.
+
+**Test.** `test_the_repeat_of_a_partly_done_reprotection_does_not_deny_it` checks the answer, and that no further key is made. No test cuts the first attempt off before those steps.

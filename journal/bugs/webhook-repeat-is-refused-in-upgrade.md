@@ -1,11 +1,15 @@
 # Webhook repeat is refused in upgrade
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break1-webhook_repeat_refused_in_upgrade`.
+A model-run test of recent fixes found it, with `repro/open/break1-webhook_repeat_refused_in_upgrade`.
 
-**How it shows.** Until the format is 6, a repeated `POST /webhook` is refused as if a later order had come. Set the webhook anew. A `reprotect` that the earlier release refused can also get one more false `job-open`.
+**How it showed.** Until the format was 6, a repeated `POST /webhook` was refused as if a later order had come.
 
-**The cause, by reading.** It came with the fix that shows a repeat only its own secret. Format 5 does not store which order set the webhook.
+**Cause.** It came with the fix that shows a repeat only its own secret. Format 5 does not store which order set the webhook.
 
-**A proposed fix.** Derive part of the secret's salt from the order's id. Nothing was tried yet.
+**Fix.** In format 5, half of the secret's salt is the order's id.
 
-**The test.** There is none yet.
+**Cost.** Such a salt has 64 random bits, not 128. The secret is still derived from the credential key.
+
+**Still open.** The earlier release draws the whole salt at random. So the repeat of an order that it took is refused, since nothing tells its secret from a later one's. A `reprotect` that it refused was also seen to get one more false `job-open`. Neither has a test.
+
+**Test.** `test_a_webhook_order_of_format_5_shows_its_repeat_only_its_own_secret` fails without the fix.

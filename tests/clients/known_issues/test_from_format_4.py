@@ -11,32 +11,11 @@ import pytest
 
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import insist, problems
-from .stored import FOURTH_VOTER, unpack_format
+from .stored import FOURTH_VOTER, run_in_format, unpack_and_renew
 from .test_procedures import back_up
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
-
-
-def unpack_and_renew(lab: Lab) -> None:
-    unpack_format(lab, 4)
-    lab.order("pki", "renew", "--dir", lab.directory)
-
-
-def run_in_format_4(lab: Lab) -> None:
-    """The format stays while the fourth voter has not run this release."""
-    unpack_and_renew(lab)
-    for name in (*VOTERS, *STORAGE):
-        lab.dev("start", name, "--no-wait")
-
-    def goes_on_without_it() -> bool:
-        for name in VOTERS:
-            lab.attempt("node", "skip-recovery", name, "--yes")
-        return all(map(lab.is_ready, VOTERS)) and "audit-waits" not in problems(lab)
-
-    require(within(60, goes_on_without_it), "control has no leader")
-    require(within(60, lambda: all(map(lab.is_ready, STORAGE))), "the storage nodes did not start")
-    require(lab.admin("status")["format"] == 4, "the format has risen")
 
 
 def start(lab: Lab, *names: str) -> None:
@@ -60,7 +39,7 @@ def restore_four_voters(lab: Lab, backup: Path) -> None:
 
 @open_bug("upgrade-beside-dead-voter")
 def test_an_upgrade_beside_a_dead_key_voter_serves(lab: Lab) -> None:
-    unpack_and_renew(lab)
+    unpack_and_renew(lab, 4)
 
     for name in (*VOTERS, *STORAGE):
         lab.dev("start", name, "--no-wait")
@@ -71,7 +50,7 @@ def test_an_upgrade_beside_a_dead_key_voter_serves(lab: Lab) -> None:
 
 @open_bug("learner-never-starts-after-restore")
 def test_a_key_learner_starts_after_a_restore_from_format_4(lab: Lab) -> None:
-    run_in_format_4(lab)
+    run_in_format(lab, 4)
     lab.order("node", "add", "learner=127.75.70.1", "--role=key-learner", "--dir", lab.directory)
     start(lab, "learner")
     restore_four_voters(lab, back_up(lab, "backup"))
@@ -87,7 +66,7 @@ def test_a_key_learner_starts_after_a_restore_from_format_4(lab: Lab) -> None:
 
 @open_bug("old-backup-loses-exposure-list")
 def test_a_restore_from_format_4_keeps_the_last_exposure_list(lab: Lab) -> None:
-    unpack_and_renew(lab)
+    unpack_and_renew(lab, 4)
     end_upgrade(lab)
     serial = str(lab.admin("certificate", "show", "finished")["serial"])
     insist(lab, "exposure", "finished", "--serial", serial)
@@ -101,7 +80,7 @@ def test_a_restore_from_format_4_keeps_the_last_exposure_list(lab: Lab) -> None:
 
 @open_bug("upgrade-drops-open-jobs-list")
 def test_a_certificate_whose_job_is_open_at_the_upgrade_keeps_its_list(lab: Lab) -> None:
-    run_in_format_4(lab)
+    run_in_format(lab, 4)
     lab.bucket("acme").store(3)
     lab.order("key", "rotate", "acme")
     lab.order("key", "revoke", "acme", "--yes")
@@ -116,7 +95,7 @@ def test_a_certificate_whose_job_is_open_at_the_upgrade_keeps_its_list(lab: Lab)
 
 @open_bug("upgraded-audit-ignores-trust-syncs")
 def test_the_audit_heeds_trust_syncs_right_after_the_upgrade(lab: Lab) -> None:
-    run_in_format_4(lab)
+    run_in_format(lab, 4)
     end_upgrade(lab)
     lab.order("settings", "set", "trust_syncs=true")
     time.sleep(6)
@@ -131,7 +110,7 @@ def test_the_audit_heeds_trust_syncs_right_after_the_upgrade(lab: Lab) -> None:
 
 @open_bug("restore-undoes-old-drain")
 def test_a_node_that_was_drained_in_format_4_stays_out_after_a_restore(lab: Lab) -> None:
-    run_in_format_4(lab)
+    run_in_format(lab, 4)
     lab.order("node", "add", "storage-4=127.75.70.1@d", "--dir", lab.directory)
     start(lab, "storage-4")
     backup = back_up(lab, "backup")
@@ -151,7 +130,7 @@ def test_a_new_token_adds_no_setting_that_format_4_does_not_know(lab: Lab) -> No
     def settings() -> set[str]:
         return set(tomllib.loads((lab.directory / "cluster.toml").read_text())["settings"])
 
-    run_in_format_4(lab)
+    run_in_format(lab, 4)
 
     lab.order("admin-token", "add", "dana", "--dir", lab.directory)
 

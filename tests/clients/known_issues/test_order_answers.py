@@ -76,7 +76,6 @@ def test_status_asks_for_a_needed_node_of_several_disks(lab: Lab) -> None:
     expect(within(30, lambda: "too-few-nodes" in problems(lab)), "it is not named as needed")
 
 
-@open_bug("partly-done-order-is-denied")
 def test_the_repeat_of_a_partly_done_reprotection_does_not_deny_it(lab: Lab) -> None:
     lab.found()
     lab.order("tenant", "create", "busy", "free")
@@ -88,3 +87,7 @@ def test_the_repeat_of_a_partly_done_reprotection_does_not_deny_it(lab: Lab) -> 
     repeat = lab.api("/reprotect", both, ONCE)
 
     expect(b"nothing was done" not in repeat.body, "it denies that it has revoked a key")
+    expect(repeat.status == 400, f"it was overtaken, and got {repeat.status}")
+    expect(rb"1 tenant(s), but not those of [\"busy\"]" in repeat.body, f"it says {repeat.body!r}")
+    for tenant in both["tenants"]:
+        expect(len(lab.admin("key", "list", tenant)) == 2, f"{tenant} got another key")

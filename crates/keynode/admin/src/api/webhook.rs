@@ -52,14 +52,21 @@ pub(super) async fn set(
     caller: Caller,
     Json(NewWebhook { url, ca_pem }): Json<NewWebhook>,
 ) -> Answer<WebhookCredentials> {
-    let credential_version = caller.member()?.view().credential_version();
-    let secret = WebhookSecret { credential_version, salt: rand::random() };
+    let view = caller.member()?.view();
+    let (mut salt, id) = (rand::random::<[u8; 16]>(), caller.order.id.to_le_bytes());
+    if view.format < FormatVersion::V6 {
+        // Format 5 does not store which order set the webhook, so half of the salt says it.
+        salt[..id.len()].copy_from_slice(&id);
+    }
+    let secret = WebhookSecret { credential_version: view.credential_version(), salt };
     let order = Some(caller.order.id);
     let webhook = Webhook { url: url.clone(), ca_pem, secret, order };
     Receiver::new(&webhook).await.map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
     let _done = caller.change_webhook(WebhookChange::Set(webhook)).await?;
     // A repeated order has kept the salt that it first came with.
-    let is_own = |stored: &Webhook| stored.secret == secret || stored.order == order;
+    let is_own = |stored: &Webhook| {
+        stored.secret == secret || stored.order == order || stored.secret.salt.starts_with(&id)
+    };
     let stored = caller.control(GetWebhook).await?.0.webhook.filter(is_own).ok_or_else(|| {
         let why = "a later order may have changed the webhook; to get a secret, set it again with a \
                    new Idempotency-Key";

@@ -359,10 +359,15 @@ impl Service {
         } else {
             vec![tenants.clone()]
         };
-        self.commit_key_parts(&order, parts, &change).await?;
+        let outcome = self.commit_key_parts(&order, parts, &change).await;
         let state = self.replica.state();
+        // What an earlier copy revoked needs the steps below, even if the rest is refused.
+        let refusal = match outcome {
+            Ok(()) => None,
+            Err(error) => Some(state.refusal_of_the_rest(&order, &tenants).ok_or(error)?),
+        };
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
-        if change == (KeyOrder::Reprotect { again: false }) {
+        if refusal.is_none() && change == (KeyOrder::Reprotect { again: false }) {
             let refused = state.left_out_by(&order, &tenants);
             if !refused.is_empty() && state.format() >= FormatVersion::V6 {
                 self.commit(Command::RefuseReprotection((order.clone(), tenants.clone()))).await?;
@@ -385,7 +390,7 @@ impl Service {
         if is_incident {
             self.replace_credential_key().await?;
         }
-        Ok(changes)
+        refusal.map_or(Ok(changes), Err)
     }
 
     async fn destroy_keys(

@@ -235,6 +235,24 @@ impl State {
         }
     }
 
+    /// The answer to an order that was overtaken after it had revoked the keys of only some `tenants`.
+    pub fn refusal_of_the_rest(&self, order: &Order, tenants: &[TenantId]) -> Option<ControlError> {
+        let (number, record) = self.orders.get(order)?;
+        if record.refusal != Some(Refusal::Blocked) || !self.is_overtaken(number, record.subject) {
+            return None;
+        }
+        let rest = self.left_out_by(order, tenants);
+        let names = Vec::from_iter(rest.iter().map(|id| &self.view.tenants[id].name));
+        let revoked = tenants.len() - rest.len();
+        (revoked > 0).then(|| {
+            ControlError::Invalid(format!(
+                "this order was given before, and revoked the keys of {revoked} tenant(s), but not \
+                 those of {names:?}; a later order has overtaken it, so give it anew for those \
+                 alone if it still stands"
+            ))
+        })
+    }
+
     /// An order may wait for minutes after the key node that took it has checked its token.
     pub(super) fn check_token(&self, Order { actor, token_hash, .. }: &Order) -> ControlResult<()> {
         let is_another =
