@@ -73,11 +73,15 @@ def test_a_restore_does_not_add_to_that_of_another_cluster(lab: Lab) -> None:
     for cluster, folder in (other, theirs), (lab, ours):
         cluster.found()
         cluster.order("tenant", "create", "acme")
+        cluster.order("admin-token", "add", folder.name, "--dir", cluster.directory)
         require(not backup(cluster, "create", folder, "key-1").returncode, "no backup")
         cluster.dev("down")
     data = lab.data("key-1")
     shutil.rmtree(data)
-    require(not backup(lab, "restore", theirs, "key-1", "--control").returncode, "no slip")
+    # Both clusters' first tokens have one name, so a restore of theirs refuses our first token.
+    config = str(lab.directory / "admin-ours.toml")
+    slip = backup(lab, "restore", theirs, "key-1", "--control", "--config", config)
+    require(not slip.returncode, f"no slip: {slip.stderr}")
     before = key_files(data)
 
     for options in ["--control"], []:
