@@ -1,6 +1,6 @@
 # Archived export is refused
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break3-archived_export_is_refused`.
+**This is open.** A model-run test of recent fixes found it, with `break3-archived_export_is_refused`.
 
 **How it shows.** `evidence verify` can call true evidence NOT valid once its receipt's signer has left. This happens if the audit was archived before that, even after a `pki attest`. See `--also` in audit.
 

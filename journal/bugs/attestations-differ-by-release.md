@@ -1,6 +1,6 @@
 # Attestations differ by release
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break3-true_evidence_of_release_is_refused`.
+**This is open.** A model-run test of recent fixes found it, with `break3-true_evidence_of_release_is_refused`.
 
 **How it shows.** Attestations do not carry between 0.2 and this release. With an old one, `evidence verify` refuses true evidence whose signer has left, until you run `pki attest`. The commands of 0.2 cannot read a new one that lists exports, even before the format has risen.
 

@@ -1,6 +1,6 @@
 # Backup under other root key
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break3-backup_under_other_voters_root_key`.
+**This is open.** A model-run test of recent fixes found it, with `break3-backup_under_other_voters_root_key`.
 
 **How it shows.** `backup create` accepts another voter's root key as the backup key. After `root-key rotate`, nothing opens that backup, though it is listed as current.
 

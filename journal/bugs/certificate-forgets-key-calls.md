@@ -1,6 +1,6 @@
 # Certificate forgets key calls
 
-**This is open.** A model-run test of the core found it, with `repro/open/core-certificate_forgets_key_calls`.
+**This is open.** A model-run test of the core found it, with `core-certificate_forgets_key_calls`.
 
 **How it shows.** A certificate's `key_calls` omits those from before a storage node's last start.
 

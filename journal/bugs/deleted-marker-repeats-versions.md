@@ -1,6 +1,6 @@
 # Deleted marker repeats versions
 
-**This is open.** A model-run test of S3 clients found it, with `repro/open/clients-deleted_marker_lists_versions_twice`.
+**This is open.** A model-run test of S3 clients found it, with `clients-deleted_marker_lists_versions_twice`.
 
 **How it shows.** A listing repeats versions if it goes on from the id of a deleted one that a long copy had made. Use `NextVersionIdMarker`.
 

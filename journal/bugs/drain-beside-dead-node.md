@@ -1,6 +1,6 @@
 # Drain beside dead node
 
-**This is open.** A model-run test of the core found it, with `repro/open/core-drain_beside_dead_node_crowds_zones` and `repro/open/core-drain_beside_dead_node_stops_rebuild_and_jobs`.
+**This is open.** A model-run test of the core found it, with `core-drain_beside_dead_node_crowds_zones` and `core-drain_beside_dead_node_stops_rebuild_and_jobs`.
 
 **How it shows.** A drain beside a dead node that is not yet evicted is accepted when it should be refused. With four storage nodes, the rebuild and every job then wait until you `node resume`. With more, groups can get two copies in one zone.
 

@@ -1,6 +1,6 @@
 # Full node is never sick
 
-**This is open.** A model-run test of the core found it, with `repro/open/core-full_node_with_failing_disk_holds_jobs`.
+**This is open.** A model-run test of the core found it, with `core-full_node_with_failing_disk_holds_jobs`.
 
 **How it shows.** A full storage node whose disk also fails is never evicted, and jobs wait for it. Evict it by hand.
 

@@ -1,6 +1,6 @@
 # Import follows no second hold
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break3-import_follows_no_second_hold`.
+**This is open.** A model-run test of recent fixes found it, with `break3-import_follows_no_second_hold`.
 
 **How it shows.** Once a client has changed a version's hold, no later import follows a new hold in the source. It is reported. Set the hold by hand.
 

@@ -1,6 +1,6 @@
 # A late reply left data keys in freed memory
 
-Script: `repro/open/core-late_key_reply_stays_in_memory`. Found by a model-run test of the core.
+Script: `core-late_key_reply_stays_in_memory`. Found by a model-run test of the core.
 
 **How it showed.** Key nodes stalled for a moment while storage nodes fetched keys in bulk. After a later job, up to 227 of 2,600 data keys of the destroyed versions were in a storage node's memory.
 

@@ -1,6 +1,6 @@
 # Leaders clock hides reads
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break2-slow_key_leader_hides_gap`.
+**This is open.** A model-run test of recent fixes found it, with `break2-slow_key_leader_hides_gap`.
 
 **How it shows.** A wrong clock on control's leader can make `read` wrongly false. If it is behind, a dead gateway's gap ends too early. By a reading of the code, if it is ahead, the revocation is dated late, and without `--leaked-at` the first reads after it are missed.
 

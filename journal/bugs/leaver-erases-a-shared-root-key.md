@@ -1,6 +1,6 @@
 # A key node that left erased the root key file of all
 
-External scripts: `repro/open/operator-leaver_erases_shared_root_key`. Found by a model-run test of the operator's tools.
+External scripts: `operator-leaver_erases_shared_root_key`. Found by a model-run test of the operator's tools.
 
 **How it showed.** The voters' root keys were links to one file. One voter was evicted, and after the next stop no voter could open its key files.
 

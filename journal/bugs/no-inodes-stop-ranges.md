@@ -1,6 +1,6 @@
 # No inodes stop ranges
 
-**This is open.** A model-run test of the core found it, with `repro/open/core-no_inodes_and_a_split_stop_reads`.
+**This is open.** A model-run test of the core found it, with `core-no_inodes_and_a_split_stop_reads`.
 
 **How it shows.** Storage nodes whose volumes have no free inode restart without end once a range splits. Reads then stop.
 

@@ -1,6 +1,6 @@
 # No inodes stop revocation
 
-**This is open.** A model-run test of the core found it, with `repro/open/core-no_inodes_stop_revocation_and_job`.
+**This is open.** A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_job`.
 
 **How it shows.** No key can be revoked while most key voters' volumes have no free inode. `status` gives no warning. A storage node with no free inode holds up jobs.
 

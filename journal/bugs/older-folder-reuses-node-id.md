@@ -1,6 +1,6 @@
 # Older folder reuses node id
 
-**This is open.** A model-run test of the operator's procedures found it, with `repro/open/operator-older_cluster_folder_reuses_node_ids`.
+**This is open.** A model-run test of the operator's procedures found it, with `operator-older_cluster_folder_reuses_node_ids`.
 
 **How it shows.** `node add` in an older copy of the cluster's folder gives the new host a member's name and id. It takes that member's place at its next restart.
 

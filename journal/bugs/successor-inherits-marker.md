@@ -1,6 +1,6 @@
 # Successor inherits marker
 
-**This is open.** A model-run test of recent fixes found it, with `repro/open/break3-successor_inherits_marker`.
+**This is open.** A model-run test of recent fixes found it, with `break3-successor_inherits_marker`.
 
 **How it shows.** A key node that takes over a dead one's root key file can neither rotate nor erase it. Remove the marker that `root-key rotate` names.
 

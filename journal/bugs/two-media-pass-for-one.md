@@ -1,6 +1,6 @@
 # Two media pass for one
 
-**This is open.** A model-run test of the operator's procedures found it, with `repro/open/operator-two_media_at_one_path`.
+**This is open.** A model-run test of the operator's procedures found it, with `operator-two_media_at_one_path`.
 
 **How it shows.** Two backup media that take turns at one path count as one. The backup is listed as current while the absent medium has a destroyed key. Give each its own path.
 
