@@ -414,10 +414,18 @@ impl Repair {
     ) -> Result<BTreeSet<ChunkId>, RepairError> {
         let (mut lists, mut unlisted) = (Vec::new(), Vec::new());
         for &peer in takers {
-            lists.push((peer, self.list_sound(peer, id, slices).await?));
+            // An evicted node may ask for no list, so it has only the word that its offer was taken.
+            let sound = match self.member.is_evicted() {
+                true => None,
+                false => Some(self.list_sound(peer, id, slices).await?),
+            };
+            lists.push((peer, sound));
         }
         for copy in copies {
-            let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
+            let holders = lists.iter().filter(|(_, sound)| match sound {
+                Some(sound) => sound.contains(&(*copy).into()),
+                None => self.store.has(id, copy.chunk),
+            });
             if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
                 unlisted.push(copy.chunk);
             }
