@@ -1,6 +1,6 @@
 //! Runs the rounds and the clearances of `core::recovery` (rule 11).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -19,6 +19,9 @@ use crate::{Absence, ReplicaId, engine};
 
 /// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
 const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = PROBE_TIMEOUT_TICKS - 2;
+
+/// Operators are advised to abandon the voters that are awaited, so one late answer must name nobody.
+const ROUNDS_BEFORE_AWAITED: u32 = 5;
 
 /// Stands for whichever replica the node may have.
 fn any_replica_on(node: NodeId) -> ReplicaId {
@@ -124,7 +127,7 @@ impl Replica {
     }
 
     async fn ask_until_complete(&self) -> Result<Round, Refusal> {
-        let (mut keep, mut failed_rounds) = (None, 0);
+        let (mut keep, mut failed_rounds, mut last_heard) = (None, 0, BTreeMap::new());
         let starts = &self.context.queues.starts;
         loop {
             let skip = self.skip_recovery.swap(false, Ordering::SeqCst);
@@ -153,6 +156,12 @@ impl Replica {
                 let mut waiting_for = round.silent_voters();
                 waiting_for.extend(round.unsearched_nodes().into_iter().map(any_replica_on));
                 failed_rounds += 1;
+                last_heard.extend(round.heard_voters().into_iter().map(|it| (it, failed_rounds)));
+                last_heard.retain(|_, heard| *heard + ROUNDS_BEFORE_AWAITED > failed_rounds);
+                let is_long_silent = |voter: &ReplicaId| !last_heard.contains_key(voter);
+                if waiting_for.iter().any(is_long_silent) {
+                    waiting_for.retain(is_long_silent);
+                }
                 if failed_rounds == 30 {
                     tracing::warn!(group = %self.key, ?waiting_for, "cannot vote until more voters answer");
                 }

@@ -47,6 +47,22 @@ async fn a_silent_voter_that_no_order_names_is_still_awaited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_late_answer_does_not_name_a_voter_beside_the_dead() {
+    let cluster = after_a_power_cut(Cluster::new(0), 5, &[1]).await;
+    cluster.cut(3, &[2]);
+    for tenth in 0..40 {
+        if tenth == 12 {
+            cluster.network.heal();
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(cluster.group(2).status().waiting_for, [founder(1)].into());
+    }
+    cluster.cut(3, &[2]);
+    seconds(10).await;
+    assert_eq!(cluster.group(2).status().waiting_for, [1, 3].map(founder).into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minority_does_not_recover_by_abandoning_the_rest() {
     let cluster = after_a_power_cut(Cluster::new(0), 5, &[1, 2, 3]).await;
     cluster.give_up(1..=3, Absence::Abandoned);
