@@ -1,0 +1,9 @@
+# Two tests that failed by chance
+
+**`a_storage_node_that_missed_a_forgotten_key_does_not_speak_for_the_others`** failed in 6 of 12 runs. The refusal advised `node resume`, where the test wanted `node abandon`.
+
+The test took a voter's image, and stopped the storage node two seconds later. Since format 6, control notes once, soon after the founding, how the clocks stand. In a failed run the node's last stored view was from between those two steps, and was longer by that note. So the node rightly proved that control had lost something, and control began a recall. Both refusals are right, each for its own case.
+
+The test now forces each case. In one the node stops before the image. In the other, `nor_does_one_that_proves_the_loss_of_an_earlier_order`, it stores a later order first.
+
+**The status page's tests** failed once in CI, whose output was cut. Eleven runs on a busy machine passed. Two runs on two crowded cores failed alike: the page showed the loaded node as limping, so the test found two red nodes where it wanted one, and later tests found its job unfinished. That this was CI's failure is inferred. The test now passes over a limping node, and still wants exactly one other red node. Each test also closes its pages, which went on asking the cluster every second.
