@@ -1,11 +1,13 @@
-# Page exposure differs
+# The page's exposure list differed from the command's
 
-**This is open.** A model-run test of the status page in Chromium found it. It has no script.
+A model-run test of the status page in Chromium found it. It has no script.
 
-**How it shows.** The page's exposure list can differ from the command's. It misses reads that only the audit has, and it is always the newest job's without saying so. Its summary outlasts `reprotect --again`. Use `keyfall exposure`.
+**How it showed.** The page's list missed reads that only the audit has. It was always the newest job's, without saying so, and its summary outlasted `reprotect --again`.
 
-**The cause, by reading.** `findReads` uses only the access log, where the command also asks `/reads/audited`. The summary is kept for as long as the job's number stays.
+**The cause.** The page had its own copy of the rule for what counts as a read, and applied it to the access log alone. The summary was kept for as long as the job's number stayed.
 
-**A proposed fix.** Use the command's sources, name the job, and drop the summary when the job widens. Nothing was tried yet.
+**The fix.** That copy is gone. The page asks for the same ids as the command, from `reads/logged` and `reads/audited`. A browser has no BLAKE3, so each page of the list now carries its versions' ids. Each certificate has a button for its own list, and the summary names its job and goes when the active key changes. The page leaves a list from before format 4 to the command, and says that only the command checks a list's hashes.
 
-**The test.** `test_the_page_counts_reads_that_only_the_audit_has` and `test_the_summary_of_an_exposure_goes_when_its_job_widens` are expected to fail.
+**The cost.** 22 bytes for each version of a page that is not packed.
+
+**The tests.** `test_the_page_counts_reads_that_only_the_audit_has`, `test_the_summary_of_an_exposure_goes_when_its_job_widens`, and "a key's fingerprint leads to its tenant" in `page.test.js`.

@@ -209,6 +209,7 @@ paths:
                 properties:
                   job: { type: integer }
                   packed: { type: [string, "null"], description: "With `packed=true`, in place of `versions`: a dense form that only the `keyfall` command reads" }
+                  read_ids: { type: [string, "null"], description: "In base64, 16 bytes for each of `versions`: the id that `reads/logged` gives if it was read" }
                   lacks_marks: { type: boolean, description: "An old release ended the job, so a version may be late and not be marked" }
                   predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
                   since: { type: [string, "null"], format: date-time, description: "On the first page: the leak, or else the revocation" }
@@ -415,7 +416,7 @@ paths:
         - { $ref: "#/components/parameters/OfTenant" }
         - { $ref: "#/components/parameters/Limit" }
         - { name: orders, in: query, description: Leave out the uses of keys, schema: { type: boolean } }
-        - { name: text, in: query, description: "Must be in the actor, the action or the detail", schema: { type: string } }
+        - { name: text, in: query, description: "Each word must be in the time, actor, action, key version or detail", schema: { type: string } }
         - { name: cursor, in: query, description: The previous page's `next`, schema: { type: string } }
       responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/access-log:

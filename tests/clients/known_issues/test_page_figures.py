@@ -6,7 +6,7 @@ from .lab import Lab
 from .scenes import acme, lines
 from .test_certified_disks import certify_without_storage_4
 from .test_status_page import await_text, page_of
-from .verdicts import expect, open_bug, require
+from .verdicts import expect, require
 
 
 def begin_paused_job(lab: Lab) -> None:
@@ -14,7 +14,6 @@ def begin_paused_job(lab: Lab) -> None:
     lab.order("key", "revoke", "acme", "--yes")
 
 
-@open_bug("page-exposure-differs", strict=False)
 def test_the_page_counts_reads_that_only_the_audit_has(lab: Lab) -> None:
     """The gateway must die before it has stored its records."""
     bucket = acme(lab, 3).through("storage-3")
@@ -31,7 +30,6 @@ def test_the_page_counts_reads_that_only_the_audit_has(lab: Lab) -> None:
     expect("3 have been read" in shown, shown)
 
 
-@open_bug("page-exposure-differs")
 def test_the_summary_of_an_exposure_goes_when_its_job_widens(lab: Lab) -> None:
     bucket = acme(lab, 3)
     begin_paused_job(lab)
@@ -46,7 +44,6 @@ def test_the_summary_of_an_exposure_goes_when_its_job_widens(lab: Lab) -> None:
     expect("3 object versions" not in shown, f"5 are exposed, and it says: {shown}")
 
 
-@open_bug("page-shows-outdated-figures")
 def test_a_destroyed_disk_is_not_shown_as_outstanding(lab: Lab) -> None:
     certify_without_storage_4(lab)
     shredded = ("--node", "storage-4", "--statement", "Shredded", "--yes")

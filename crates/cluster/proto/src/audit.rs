@@ -94,7 +94,7 @@ pub struct NewestAudit {
 pub struct AuditFilter {
     /// Leaves out the uses of keys, and their refusals.
     pub orders_only: bool,
-    /// Found in the actor, the action, the purpose or the detail, in any case.
+    /// Each of its words is found in some field, in any case.
     pub text: String,
     /// Only entries with a lower [`AuditLine::rank`].
     pub before: Option<(Timestamp, u64, String)>,
@@ -103,16 +103,22 @@ pub struct AuditFilter {
 impl AuditFilter {
     pub fn passes(&self, line: &AuditLine) -> bool {
         let is_use = line.action.ends_with("-unwrap") || line.action == "refused";
-        let has_text = |field: &&String| field.to_lowercase().contains(&self.text.to_lowercase());
         let purpose = line.purpose.map(|purpose| format!("{purpose:?}")).unwrap_or_default();
         // As the status page shows them.
         let time = line.time.to_string().replace('T', " ");
         let version = line.version.map(|version| format!("version {version}")).unwrap_or_default();
+        let fields = [&time, &line.actor, &line.action, &version, &purpose, &line.detail];
+        let is_found = |term: &String| fields.iter().any(|it| it.to_lowercase().contains(term));
         !(self.orders_only && is_use)
             && self.before.as_ref().is_none_or(|before| line.rank() < *before)
-            && [&time, &line.actor, &line.action, &version, &purpose, &line.detail]
-                .iter()
-                .any(has_text)
+            && self.terms().iter().all(is_found)
+    }
+
+    /// A number stays with the word before it, as in `version 1`, since any date would match it alone.
+    fn terms(&self) -> Vec<String> {
+        let words = Vec::from_iter(self.text.split_whitespace());
+        let terms = words.chunk_by(|_, next| next.parse::<u64>().is_ok());
+        terms.map(|words| words.join(" ").to_lowercase()).collect()
     }
 }
 

@@ -61,6 +61,12 @@ export function table(head, rows, whenEmpty) {
   return element("table", {}, row("th", head), ...rows.map((cells) => row("td", cells)));
 }
 
+/**
+ * A small file is saved before the second click of a double click comes.
+ * @type {(action: () => unknown) => (click: MouseEvent) => void}
+ */
+export const onFirstClick = (action) => (click) => void (click.detail < 2 && action());
+
 /** @type {(text: string, tone: Tone) => HTMLElement} */
 export const badge = (text, tone) => element("span", { className: `badge ${tone}` }, text);
 

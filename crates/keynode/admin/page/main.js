@@ -1,8 +1,8 @@
 // Signs in, then asks the admin API for the state of the cluster every second. It changes nothing.
 
-import { byId, bytes, element, quoted, show, withCommands } from "./dom.js";
+import { byId, element, onFirstClick, quoted, show, withCommands } from "./dom.js";
 import { showNodes } from "./nodes.js";
-import { Reads } from "./reads.js";
+import { idsIn, Reads } from "./reads.js";
 import { showTimeline } from "./timeline.js";
 import * as views from "./views.js";
 
@@ -11,7 +11,6 @@ const ANSWER_TIMEOUT_MS = 20_000;
 const HEALTH_TIMEOUT_MS = 1500;
 const OLD_AFTER_MS = 4000;
 const MAX_EXPOSED = 500_000;
-const MAX_LOGGED = 5_000_000;
 const JOBS_SHOWN = 5;
 const AUDIT_ENTRIES = 15;
 /** For what may be costly, such as a search for orders in the audit. */
@@ -49,7 +48,7 @@ let waitingSinceMs = Date.now();
  * @type {Health | undefined}
  */
 let health;
-/** @type {{tenant?: string, job?: number | null}} */
+/** @type {{tenant?: string, job?: number | null, active_version?: number}} */
 let current = {};
 /**
  * The tenant that is shown while the address names none.
@@ -149,51 +148,57 @@ async function saveCertificate({ tenant, serial }, html) {
   }
 }
 
-/**
- * What is not searched counts as a gap: a deleted tenant's log, or the rest of a long one.
- * @type {(tenant: string, since: string | null) => Promise<Reads>}
- */
-async function findReads(tenant, since) {
-  const reads = new Reads();
-  for (let cursor = "", records = 0; since !== null && records < MAX_LOGGED;) {
-    const query = new URLSearchParams({ since, cursor });
-    /** @type {AccessLogPage | undefined} */
-    const page = await get(`/tenants/${encodeURIComponent(tenant)}/access-log?${query}`).catch(unlessNotFound);
-    if (!page) break;
-    reads.note(page);
-    if (page.next === null) return reads;
-    [cursor, records] = [page.next, records + page.records.length];
+/** @type {(tenant: string, since: string, listed: ListedVersion[]) => Promise<Reads>} */
+async function findReads(tenant, since, listed) {
+  const reads = new Reads(listed);
+  for (const source of ["logged", "audited"]) {
+    for (let /** @type {string | null} */ cursor = ""; cursor !== null;) {
+      const path = `/tenants/${encodeURIComponent(tenant)}/reads/${source}`;
+      /** @type {ReadIds | undefined} */
+      const page = await get(`${path}?${new URLSearchParams({ since, cursor })}`).catch(unlessNotFound);
+      // A deleted tenant has no access log.
+      reads.note(page ?? { ids: "", has_gaps: true, next: null });
+      cursor = page?.next ?? null;
+    }
   }
-  reads.hasGaps = true;
   return reads;
 }
 
 /**
- * The browser holds the whole list, so a long one is left to the command line.
- * @param {string} tenant
+ * The list of this certificate's job, or else of the newest. The browser holds all of it, so a long one is left to
+ * the command line.
+ * @type {(tenant: string, serial?: number) => Promise<string>}
  */
-async function saveExposure(tenant) {
-  /** @type {ExposurePage["versions"]} */
-  const versions = [];
-  let job;
-  let /** @type {string | null} */ since = null;
-  for (let /** @type {string | null} */ cursor = ""; cursor !== null;) {
-    /** @type {ExposurePage} */
-    const page = await get(`/tenants/${encodeURIComponent(tenant)}/exposure?${new URLSearchParams({ cursor })}`);
-    if (versions.push(...page.versions) > MAX_EXPOSED) {
-      return `The list is too long for a browser. Run \`keyfall exposure ${quoted(tenant)}\`.`;
-    }
-    [cursor, job, since] = [page.next, page.job, since ?? page.since];
+async function saveExposure(tenant, serial) {
+  const command = `\`keyfall exposure ${quoted(tenant)}${serial ? ` --serial ${serial}` : ""}\``;
+  /** @type {(cursor: string) => Promise<ExposurePage>} */
+  const pageAt = (cursor) =>
+    get(`/tenants/${encodeURIComponent(tenant)}/exposure?cursor=${cursor}${serial ? `&serial=${serial}` : ""}`);
+  let page = await pageAt("");
+  const { since, lacks_marks, predates_restore } = page;
+  if (since === null || lacks_marks) return `This job is from before an upgrade. Run ${command}.`;
+  /** @type {ListedVersion[]} */
+  const listed = [];
+  for (; ; page = await pageAt(page.next)) {
+    const ids = idsIn(page.read_ids);
+    listed.push(
+      ...page.versions.map((version, nth) => ({ version, ids: [ids[nth] ?? [], version.chunks ?? []].flat() })),
+    );
+    if (listed.length > MAX_EXPOSED) return `The list is too long for a browser. Run ${command}.`;
+    if (page.next === null) break;
   }
-  const reads = await findReads(tenant, since);
-  const lines = versions.map((version) => ({ ...version, read: reads.include(version) }));
+  const reads = await findReads(tenant, since, listed);
+  const lines = listed.map((one) => ({ ...one.version, read: reads.include(one) }));
   const href = URL.createObjectURL(new Blob(lines.map((line) => `${JSON.stringify(line)}\n`)));
-  element("a", { href, download: `exposure-${tenant}-job-${job}.jsonl` }).click();
-  const [size, held] = [versions.reduce((sum, one) => sum + one.size, 0), versions.filter((one) => one.held).length];
-  const read = lines.filter((line) => line.read).length;
-  const doubt = reads.hasGaps ? ` More may have been read: see \`keyfall exposure ${quoted(tenant)}\`.` : "";
-  const exposed = `${versions.length} object versions were exposed, with ${bytes(size)}.`;
-  return `${exposed} Of those, ${held} were held, and ${read} have been read since.${doubt}`;
+  element("a", { href, download: `exposure-${tenant}-${serial ? `certificate-${serial}` : "newest"}.jsonl` }).click();
+  return [
+    views.exposureSentence(lines, serial),
+    lines.some(({ read }) => read === null) ? "The access log has gaps, so more may have been read." : [],
+    predates_restore ? "Control was restored since, so the audit may have lost reads." : [],
+    `Only ${command} checks a list against its certificate.`,
+  ]
+    .flat()
+    .join(" ");
 }
 
 /**
@@ -202,8 +207,9 @@ async function saveExposure(tenant) {
  */
 async function askOnce(question) {
   const asked = current;
-  if (asked.tenant === undefined) return;
+  if (asked.tenant === undefined || byId("questions").hasAttribute("disabled")) return;
   show("data", "Asking the catalog…");
+  byId("data").scrollIntoView({ block: "nearest" });
   byId("questions").toggleAttribute("disabled", true);
   const answer = await question(asked.tenant).catch((/** @type {Error} */ error) => error.message);
   byId("questions").toggleAttribute("disabled", false);
@@ -211,17 +217,17 @@ async function askOnce(question) {
 }
 
 /**
- * Clears what was shown of another tenant or job.
+ * Clears what was shown of another tenant or job, or before a further revocation widened the job.
  * @param {TenantStatus} status
  */
-function turnTo({ tenant, job }) {
-  if (current.tenant === tenant && current.job === job) return;
+function turnTo({ tenant, job, active_version }) {
+  if (current.tenant === tenant && current.job === job && current.active_version === active_version) return;
   if (current.tenant !== tenant) {
     show("audit", element("p", { className: "muted" }, "Reading the audit…"));
     audit.asked = undefined;
     if (current.tenant !== undefined) byId("job").scrollIntoView({ block: "nearest" });
   }
-  current = { tenant, job };
+  current = { tenant, job, active_version };
   show("data");
 }
 
@@ -294,7 +300,8 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
   const query = new URLSearchParams({ tenant, orders, text, cursor, limit: String(AUDIT_ENTRIES) });
   const asked = JSON.stringify([String(query), phase, active_version, steering]);
   if (asked === audit.asked && Date.now() - (audit.askedMs ?? 0) < SLOW_REFRESH_MS) return;
-  Object.assign(audit, { asked, askedMs: Date.now() });
+  const askedAt = new Date();
+  Object.assign(audit, { asked, askedMs: askedAt.getTime() });
   /** @type {[AuditPage | Error, unknown[]]} */
   const [page, archived] = await Promise.all([
     get(`/audit/newest?${query}`).catch((error) => error),
@@ -304,7 +311,7 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
   if (page instanceof Error) return show("audit", element("p", { className: "alert" }, page.message));
   audit.next = page.next;
   [newer.disabled, older.disabled] = [audit.cursors.length === 0, page.next === null];
-  views.showAudit(page.entries, tenant, archived.length > 0, text !== "");
+  views.showAudit(page.entries, askedAt, tenant, archived.length > 0, text !== "");
 }
 
 /** @param {() => boolean} overtaken */
@@ -331,7 +338,7 @@ async function load(overtaken) {
   views.showAttention(cluster, jobs, open.length);
   if (cluster) views.showCluster(cluster);
   byId("summary").hidden = byId("node-card").hidden = !cluster;
-  tenantPage = views.showTenants([...tenants, ...deleted], filter, chosen, tenantPage);
+  tenantPage = views.showTenants([...tenants, ...deleted], filter, chosen, tenantPage, !cluster);
   views.showFoundKey(foundKey, views.isFingerprint(filter));
   showNodes(nodes, details?.[0], nodeFilter.value);
   byId("tenant").hidden = !details;
@@ -344,7 +351,9 @@ async function load(overtaken) {
     );
     showTimeline(timeline);
     views.showKeys(keys);
-    views.showCertificates(certificates, saveCertificate);
+    views.showCertificates(certificates, saveCertificate, (serial) =>
+      askOnce((tenant) => saveExposure(tenant, serial)),
+    );
     turnTo(job);
     loadAudit(job);
   }
@@ -405,8 +414,7 @@ nodeFilter.addEventListener("input", refresh);
 byId("count").addEventListener("click", () =>
   askOnce(async (tenant) => views.usageSentence(await get(`/tenants/${encodeURIComponent(tenant)}/usage`))),
 );
-// A short list is saved before the second click of a double click comes.
-byId("exposure").addEventListener("click", ({ detail: clicks }) => clicks < 2 && askOnce(saveExposure));
+byId("exposure").onclick = onFirstClick(() => askOnce(saveExposure));
 auditKind.addEventListener("change", () => searchAudit([]));
 auditText.addEventListener("input", () => searchAudit([]));
 newer.addEventListener("click", () => searchAudit(audit.cursors.slice(0, -1)));

@@ -9,7 +9,7 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const binary = process.env.KEYFALL ?? join(import.meta.dirname, "../../../../target/debug/keyfall");
@@ -49,6 +49,9 @@ before(async () => {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
 });
+
+// An open page goes on asking every second.
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
 after(async () => {
   await browser?.close();
@@ -126,7 +129,8 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
   await page.locator("#attention").getByText(progress).waitFor({ state: "detached" });
   assert.equal(await page.evaluate(() => String(getSelection())), "keyfall node evict storage-7");
   assert.match(progress, /to go on the nodes that are sweeping/);
-  assert.match(await page.locator(".node.bad").innerText(), /storage-7\s+down/);
+  // On a busy machine another node may truly be limping.
+  assert.match(await page.locator(".node.bad", { hasNotText: "limping" }).innerText(), /storage-7\s+down/);
   await page.getByLabel("Kind of entry").selectOption("all");
   await page.locator("#audit").getByText("custodian-unwrap").first().waitFor();
   if (process.env.SCREENSHOT)
@@ -197,7 +201,8 @@ test("on a phone, who revoked a key and when is found behind any number of newer
   await page.getByLabel("Find entries").fill("REVOKE");
   await audit.getByText("sweep-resume").first().waitFor({ state: "detached" });
   assert.match(await audit.innerText(), /admin\s+revoke\s+version 2.*admin\s+revoke\s+version 1/s);
-  await page.getByLabel("Find entries").fill("version 1");
+  assert.match(await audit.innerText(), /^As of \d\d:\d\d:\d\d UTC/);
+  await page.getByLabel("Find entries").fill("version 1 admin");
   await audit.getByText("version 2", { exact: true }).first().waitFor({ state: "detached" });
   assert.match(await audit.innerText(), /revoke\s+version 1/);
   await page.getByLabel("Find entries").fill(revokedAt);
@@ -232,7 +237,15 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
   await page.getByLabel("Find a tenant").fill("0".repeat(32));
   await page.getByText("has that fingerprint").waitFor();
-  assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-job-2.jsonl"]);
+  assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-newest.jsonl"]);
+
+  const [earlier] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Exposure" }).last().click(),
+  ]);
+  await page.locator("#data").getByText("The job of certificate 1 lists 0 object versions").waitFor();
+  assert.equal(earlier.suggestedFilename(), "exposure-acme-certificate-1.jsonl");
+  assert.doesNotMatch(await page.locator("#data").innerText(), /may have been read/);
 });
 
 test("on a phone a blocked job comes first, and a name finds its own tenant", async () => {

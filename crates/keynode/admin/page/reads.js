@@ -1,36 +1,42 @@
-// Which object versions clients have read since a leak, as `keyfall exposure` finds that in the access log.
+// Which object versions clients have read since a leak. The key node decides what counts as a read.
 
-/** @type {(object: LoggedObject, modified: string | null) => string} */
-const identify = ({ bucket, key, version_id }, modified) => JSON.stringify([bucket, key, version_id, modified]);
+const ID_BYTES = 16;
 
-/** @param {AccessRecord} record */
-function readBy(record) {
-  const { operation, status } = record;
-  if (operation === "GetObject") return status < 300 ? record : undefined;
-  // A copy that failed, or whose client hung up, may have been made all the same.
-  const isCopy = (operation === "CopyObject" || operation === "UploadPartCopy") && (status < 300 || status >= 499);
-  return isCopy ? record.objects.at(-1) : undefined;
+/**
+ * In hexadecimal, as a version names its chunks.
+ * @param {string} base64
+ */
+export function idsIn(base64) {
+  const digits = Array.from(atob(base64), (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0"));
+  return Array.from({ length: digits.length / ID_BYTES }, (_, nth) =>
+    digits.slice(nth * ID_BYTES, (nth + 1) * ID_BYTES).join(""),
+  );
 }
 
 export class Reads {
   /** @type {Set<string>} */
-  #versions = new Set();
+  #unread;
   hasGaps = false;
 
-  /** @param {AccessLogPage} page */
-  note({ records, gaps }) {
-    this.hasGaps ||= gaps.length > 0;
-    for (const record of records) {
-      const object = readBy(record);
-      if (object) this.#versions.add(identify(object, record.modified));
-    }
+  /**
+   * Only these versions' ids are kept, so a log of any length fits.
+   * @param {ListedVersion[]} versions
+   */
+  constructor(versions) {
+    this.#unread = new Set(versions.flatMap(({ ids }) => ids));
+  }
+
+  /** @param {ReadIds} page */
+  note({ ids, has_gaps }) {
+    this.hasGaps ||= has_gaps;
+    for (const id of idsIn(ids)) this.#unread.delete(id);
   }
 
   /**
    * Null if no read is known, but one may be in a gap.
-   * @param {ExposedVersion} version
+   * @param {ListedVersion} version
    */
-  include(version) {
-    return this.#versions.has(identify(version, version.modified)) || (this.hasGaps ? null : false);
+  include({ ids }) {
+    return ids.some((id) => !this.#unread.has(id)) || (this.hasGaps ? null : false);
   }
 }

@@ -100,6 +100,7 @@ interface CertificateSummary {
   versions: number[];
   destroyed_at: string;
   disks_outstanding: number;
+  disks_accounted_for: number;
 }
 
 interface AuditEntry {
@@ -159,36 +160,31 @@ interface Usage {
   quota: { bytes: number | null; objects: number | null; requests_per_s?: number; bytes_per_s?: number };
 }
 
-interface LoggedObject {
-  bucket: string | null;
-  key: string | null;
-  version_id: string | null;
-}
-
-interface AccessRecord extends LoggedObject {
-  operation: string | null;
-  status: number;
-  modified: string | null;
-  objects: LoggedObject[];
-}
-
-interface AccessLogPage {
-  records: AccessRecord[];
-  gaps: unknown[];
+interface ReadIds {
+  ids: string;
+  has_gaps: boolean;
   next: string | null;
 }
 
-interface ExposedVersion extends LoggedObject {
-  modified: string;
+interface ExposedVersion {
   size: number;
   held: boolean;
+  chunks: string[] | null;
 }
 
 interface ExposurePage {
-  job: number;
   next: string | null;
   since: string | null;
+  lacks_marks: boolean;
+  predates_restore: boolean;
   versions: ExposedVersion[];
+  read_ids: string;
+}
+
+/** With each id by which a read of it is known. */
+interface ListedVersion {
+  version: ExposedVersion;
+  ids: string[];
 }
 
 interface FoundKey {

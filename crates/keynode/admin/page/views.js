@@ -1,6 +1,19 @@
 // Each function shows one answer of the API.
 
-import { badge, bytes, byId, counted, duration, element, quoted, show, table, time, withCommands } from "./dom.js";
+import {
+  badge,
+  bytes,
+  byId,
+  counted,
+  duration,
+  element,
+  onFirstClick,
+  quoted,
+  show,
+  table,
+  time,
+  withCommands,
+} from "./dom.js";
 
 const TENANTS_SHOWN = 15;
 const SLOWEST_SHOWN = 3;
@@ -139,9 +152,9 @@ export function showCluster(s) {
 
 /**
  * Returns the page that it shows, which is the last if there are too few.
- * @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined, page: number) => number}
+ * @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined, page: number, isLimited: boolean) => number}
  */
-export function showTenants(tenants, filter, chosen, page) {
+export function showTenants(tenants, filter, chosen, page, isLimited) {
   const wanted = filter.trim().toLowerCase();
   const isExact = (/** @type {TenantSummary} */ { tenant }) => Number(tenant.toLowerCase() === wanted);
   const found = tenants
@@ -151,7 +164,8 @@ export function showTenants(tenants, filter, chosen, page) {
   const rows = found
     .slice(first, first + TENANTS_SHOWN)
     .map((one) => [tenantLink(one.tenant, chosen), String(one.active_version || ""), phaseBadge(one, one.paused)]);
-  const none = tenants.length ? "No tenant has such a name." : "None yet. Run keyfall tenant create NAME.";
+  const noneAtAll = isLimited ? "This token's tenant is deleted." : "None yet. Run keyfall tenant create NAME.";
+  const none = tenants.length ? "No tenant has such a name." : noneAtAll;
   show("tenants", table(["Name", "Active key", "Job"], rows, isFingerprint(wanted) ? "" : none));
   show("tenants-shown", `${first + 1} to ${first + rows.length} of ${found.length}`);
   byId("tenant-pages").hidden = found.length <= TENANTS_SHOWN;
@@ -245,32 +259,47 @@ export function showKeys(keys) {
   show("keys", table(["Version", "State", "Fingerprint", "Since (UTC)", "Revoked (UTC)"], rows, "None."));
 }
 
-/** @type {(all: CertificateSummary[], save: (certificate: CertificateSummary, html: boolean) => void) => void} */
-export function showCertificates(all, save) {
+/** @param {CertificateSummary} certificate */
+function outstandingBadge({ disks_outstanding, disks_accounted_for }) {
+  const left = disks_outstanding - disks_accounted_for;
+  if (left > 0) return badge(`${counted(left, "disk")} outstanding`, "warn");
+  return disks_accounted_for ? badge(`${counted(disks_accounted_for, "disk")} accounted for later`, "muted") : "";
+}
+
+/**
+ * @param {CertificateSummary[]} all
+ * @param {(certificate: CertificateSummary, html: boolean) => void} save
+ * @param {(serial: number) => void} saveExposure
+ */
+export function showCertificates(all, save, saveExposure) {
   const rows = all.map((certificate) => [
     String(certificate.serial),
     certificate.versions.join(", "),
+    element("span", {}, time(certificate.destroyed_at), " ", outstandingBadge(certificate)),
     element(
       "span",
       {},
-      time(certificate.destroyed_at),
-      " ",
-      certificate.disks_outstanding
-        ? badge(`${counted(certificate.disks_outstanding, "disk")} outstanding`, "warn")
-        : "",
-    ),
-    element(
-      "span",
-      {},
-      element("button", { onclick: () => save(certificate, false) }, "JSON"),
-      element("button", { onclick: () => save(certificate, true) }, "Print"),
+      element("button", { onclick: onFirstClick(() => save(certificate, false)) }, "JSON"),
+      element("button", { onclick: onFirstClick(() => save(certificate, true)) }, "Print"),
+      element("button", { onclick: onFirstClick(() => saveExposure(certificate.serial)) }, "Exposure"),
     ),
   ]);
   show("certificates", table(["No.", "Versions", "Destroyed (UTC)", "Save"], rows, "No key has been destroyed."));
 }
 
-/** @type {(newest: AuditEntry[], tenant: string, hasArchive: boolean, isSearch: boolean) => void} */
-export function showAudit(newest, tenant, hasArchive, isSearch) {
+/** @type {(versions: (ExposedVersion & {read: boolean | null})[], serial?: number) => string} */
+export function exposureSentence(versions, serial) {
+  const job = serial ? `The job of certificate ${serial}` : "The newest job";
+  const size = bytes(versions.reduce((sum, one) => sum + one.size, 0));
+  const [held, read] = [versions.filter((one) => one.held).length, versions.filter((one) => one.read).length];
+  return (
+    `${job} lists ${counted(versions.length, "object version")} as exposed, with ${size}. ` +
+    `Of those, ${held} are held, and ${read} have been read since.`
+  );
+}
+
+/** @type {(newest: AuditEntry[], asOf: Date, tenant: string, hasArchive: boolean, isSearch: boolean) => void} */
+export function showAudit(newest, asOf, tenant, hasArchive, isSearch) {
   const command = `keyfall audit list ${quoted(tenant)}`;
   const advice = hasArchive
     ? `For all that the cluster has: \`${command}\`. Older entries are in the archive: add \`--archive DIR\``
@@ -285,6 +314,7 @@ export function showAudit(newest, tenant, hasArchive, isSearch) {
   ]);
   show(
     "audit",
+    element("p", { className: "muted" }, `As of ${time(asOf.toISOString()).slice(11)} UTC.`),
     table(
       ["Time (UTC)", "Actor", "Action", "Key", "", "Detail"],
       rows,

@@ -126,11 +126,14 @@ impl Sampler {
             let all: Histogram = in_window.clone().map(|(_, waits)| kind(waits)).sum();
             (all.count() > 0).then(|| all.percentile_us(99))
         };
+        // Then an earlier sample has all its bytes.
+        let had_ended =
+            since.at > *job_began && since.jobs.get(&tenant).is_none_or(|it| it.id != job);
         let sample = Sample {
             from: since.time,
             until: now.time,
             measured_ms: (now.at - since.at).as_millis() as u64,
-            bytes: now.bytes_since(since, state, tenant, job),
+            bytes: if had_ended { 0 } else { now.bytes_since(since, state, tenant, job) },
             read_p99_us: p99_us(|waits| &waits.reads),
             write_p99_us: p99_us(|waits| &waits.writes),
         };

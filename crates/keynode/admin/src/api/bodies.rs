@@ -307,6 +307,9 @@ pub struct ExposedVersions {
     /// In place of `versions`, if that was asked for.
     #[serde(default)]
     pub packed: Option<PackedVersions>,
+    /// For each of `versions`, the id under which the access log's [`ReadIds`] would have it.
+    #[serde(default)]
+    pub read_ids: Option<Base64>,
     /// The job ended before format 4, so a version may be late and not be marked.
     #[serde(default)]
     pub lacks_marks: bool,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use keyfall_proto::access_log::version_digest;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::exposure::{
     ExposedPage, ExposedVersion, Exposure, FindExposureList, ListExposed,
@@ -16,7 +17,7 @@ use keyfall_types::{FormatVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use super::bodies::{ApiError, ErrorCode, ExposedVersions, PackedVersions};
+use super::bodies::{ApiError, Base64, ErrorCode, ExposedVersions, PackedVersions};
 use super::caller::Caller;
 use super::evidence::tenant_id;
 
@@ -95,6 +96,7 @@ pub async fn page(
         job,
         versions,
         packed: None,
+        read_ids: None,
         lacks_marks,
         predates_restore,
         since,
@@ -106,9 +108,14 @@ pub async fn page(
     // Dozens of pages are written at once, and leases share this runtime.
     let written = tokio::task::spawn_blocking(move || {
         page.packed = packed.then(|| PackedVersions::new(&std::mem::take(&mut page.versions)));
+        page.read_ids = (!packed).then(|| Base64(page.versions.iter().flat_map(read_id).collect()));
         Json(page).into_response()
     });
     written.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))
+}
+
+fn read_id(version: &ExposedVersion) -> [u8; 16] {
+    version_digest(&version.bucket, &version.key, &version.version_id, version.modified)
 }
 
 fn storage_nodes(view: &ClusterView) -> impl Iterator<Item = NodeId> {

@@ -68,6 +68,18 @@ fn a_job_has_its_own_waits_and_all_its_bytes_up_to_its_last_second() {
 }
 
 #[test]
+fn a_job_is_counted_once_in_whichever_second_it_ends() {
+    for seconds in 15..25 {
+        let mut leader = Leader::of_a_new_job();
+        leader.run(seconds, 5);
+        leader.world.prove();
+        leader.run(15, 5);
+        let bytes: u64 = leader.timeline().samples.iter().map(|it| it.bytes).sum();
+        assert_eq!(bytes, 300, "after {seconds} s");
+    }
+}
+
+#[test]
 fn a_new_leader_keeps_the_spike_and_the_progress_and_names_the_gap() {
     let mut leader = Leader::of_a_new_job();
     leader.run(1, 60);
