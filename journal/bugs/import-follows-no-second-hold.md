@@ -1,11 +1,15 @@
-# Import follows no second hold
+# An import followed no second hold
 
-**This is open.** A model-run test of recent fixes found it, with `break3-import_follows_no_second_hold`.
+Found by a model-run test of recent fixes.
 
-**How it shows.** Once a client has changed a version's hold, no later import follows a new hold in the source. It is reported. Set the hold by hand.
+**How it showed.** The source lifted a hold, and the operator lifted it in Keyfall too. When the source held the version again, the import only reported that.
 
-**The cause, by reading.** It came with the fix that keeps clients' changes. Their mark stays for good, and bars even a change that only adds protection.
+**Cause.** The mark of a client's change stayed for good.
 
-**A proposed fix.** Drop the mark once both stores agree. Nothing was tried yet.
+**Fix.** A run that finds the hold lifted in Keyfall and absent in the source tells the range, which drops the mark. The source's next hold is then a new one. The range lets no import lift a hold by that request.
 
-**The test.** There is none yet.
+**Not chosen.** Following every hold, which would undo a client's lifting.
+
+**Cost.** One more write in each run for each version whose hold a client has lifted. If no run falls between the two holds, nothing tells them apart, and the second is still only reported.
+
+**Test.** `test_a_new_hold_is_followed_after_both_stores_lifted_one` failed before the fix.

@@ -17,7 +17,7 @@ from typing import Any
 import pytest
 
 import seaweedfs
-from cluster import Cluster, Tenant, refused, run
+from cluster import Cluster, Tenant, eventually, refused, run
 from minio import KEYS, PASSWORD, USER, Minio
 from source_buckets import HELD, Source, retained
 
@@ -304,5 +304,119 @@ def test_a_later_run_undoes_no_clients_delete(
     for version in versions:
         s3.delete_object(**version)
     s3.delete_bucket(Bucket=source.name)
-    assert minio.run_import(tenant, source.option)[1] == []
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
     source.assert_same_in(tenant)
+
+
+def test_a_later_run_undoes_no_deletion_of_a_bucket(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    version = source.put("gone")
+    minio.run_import(tenant, source.option)
+    s3.delete_object(**version)
+    s3.delete_bucket(Bucket=source.name)
+
+    [problem] = minio.run_import(tenant, source.option)[1]
+    assert "--undelete" in problem["problem"]
+    assert s3.list_buckets()["Buckets"] == []
+    s3.create_bucket(Bucket=source.name)
+    assert minio.run_import(tenant, source.option)[1] == [problem]
+    assert s3.list_objects_v2(Bucket=source.name)["KeyCount"] == 0
+
+    for options in (["--undelete"], []):
+        assert minio.run_import(tenant, source.option, *options)[1] == []
+    source.assert_same_in(tenant)
+
+
+def test_a_later_run_puts_back_no_setting_that_a_client_removed(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    expire_after(source, 30)
+    source.s3.put_bucket_tagging(
+        Bucket=source.name, Tagging={"TagSet": [{"Key": "a", "Value": "1"}]}
+    )
+    assert minio.run_import(tenant, source.option, "--final")[1] == []
+    s3.delete_bucket_lifecycle(Bucket=source.name)
+    s3.delete_bucket_tagging(Bucket=source.name)
+
+    _, problems = minio.run_import(tenant, source.option, "--final", "--undelete")
+
+    assert [it["problem"].split()[1] for it in problems] == ["tagging", "lifecycle"]
+    with refused("NoSuchLifecycleConfiguration"):
+        s3.get_bucket_lifecycle_configuration(Bucket=source.name)
+    with refused("NoSuchTagSet"):
+        s3.get_bucket_tagging(Bucket=source.name)
+
+
+def test_a_later_run_revives_nothing_that_a_rule_deleted(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    source.put("gone")
+    minio.run_import(tenant, source.option)
+    rule: Any = {"Status": "Enabled", "Filter": {}}
+    rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
+    s3.put_bucket_lifecycle_configuration(
+        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
+    )
+    eventually(lambda: s3.list_objects_v2(Bucket=source.name)["KeyCount"] == 0)
+    s3.delete_bucket_lifecycle(Bucket=source.name)
+
+    counts, problems = minio.run_import(tenant, source.option)
+
+    assert (counts["versions_copied"], [it["key"] for it in problems]) == (0, ["gone"])
+
+
+def test_an_uncopied_older_write_undoes_no_clients_change(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    gone, tagged = source.put("gone"), source.put("tagged")
+    minio.run_import(tenant, source.option)
+    put_all(source, ["gone", "tagged"])
+    tags: Any = [{"Key": "state", "Value": "final"}]
+    s3.put_object_tagging(**tagged, Tagging={"TagSet": tags})
+    s3.delete_object(**gone)
+
+    counts, problems = minio.run_import(tenant, source.option)
+
+    assert (counts["versions_copied"], {it["key"] for it in problems}) == (0, {"gone", "tagged"})
+    assert s3.get_object_tagging(**tagged)["TagSet"] == tags
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
+    source.assert_same_in(tenant)
+
+
+def test_a_new_hold_is_followed_after_both_stores_lifted_one(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.with_new_key("--release-locks").client()
+    version = source.put("held", **HELD)
+    minio.run_import(tenant, source.option)
+    for store in (source.s3, s3):
+        store.put_object_legal_hold(**version, LegalHold={"Status": "OFF"})
+    counts, problems = minio.run_import(tenant, source.option)
+    assert (counts["versions_updated"], problems) == (0, [])
+    source.s3.put_object_legal_hold(**version, LegalHold={"Status": "ON"})
+
+    assert minio.run_import(tenant, source.option)[1] == []
+
+    assert s3.get_object_legal_hold(**version)["LegalHold"] == {"Status": "ON"}
+
+
+def test_what_seaweedfs_took_under_suspended_versioning_is_current(
+    weed: Minio, tenant: Tenant
+) -> None:
+    source = Source(weed, locked=False)
+    for status in ("Enabled", "Suspended"):
+        config: Any = {"Status": status}
+        source.s3.put_bucket_versioning(Bucket=source.name, VersioningConfiguration=config)
+        source.put("a", Body=status.encode())
+
+    assert weed.run_import(tenant, source.option, "--verify")[1] == []
+
+    assert tenant.client().get_object(Bucket=source.name, Key="a")["Body"].read() == b"Suspended"
+
+
+def test_a_history_that_seaweedfs_cuts_short_arrives_whole(weed: Minio, tenant: Tenant) -> None:
+    source = Source(weed, locked=True)
+    put_all(source, [f"logs/{n}" for n in range(990)])
+    for _ in range(30):
+        source.put("logs.txt")
+
+    counts, problems = weed.run_import(tenant, source.option)
+
+    assert (problems, counts["versions_copied"]) == ([], 1020)

@@ -15,9 +15,9 @@ pub const MODIFIED: &str = "x-amz-keyfall-import-modified";
 pub const ETAG: &str = "x-amz-keyfall-import-etag";
 /// The id that the key's latest version must have. Empty if it must have none.
 pub const AFTER: &str = "x-amz-keyfall-import-after";
-/// Optional. The version is made even if a client has deleted it.
+/// Optional. The version, or the bucket, is made even if a client has deleted it.
 pub const UNDELETE: &str = "x-amz-keyfall-import-undelete";
-/// The error code for what would undo a client's change to an imported version.
+/// The error code for what would undo a client's change to an imported version or a bucket.
 pub const CHANGED_BY_CLIENT: &str = "ChangedByClient";
 /// How the id of an import's multipart upload ends, so that a later import can abort it.
 pub const UPLOAD_ID_END: [u8; 4] = *b"impt";

@@ -9,8 +9,8 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 
 use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{
-    BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle, Phase,
-    Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes, reconciling, settings,
+    Author, BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle,
+    Phase, Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes, reconciling, settings,
     uploads,
 };
 
@@ -46,6 +46,9 @@ pub(crate) fn change_home(
         (_, HomeChange::Adopt(state)) => {
             return Ok(reconciling::adopt(rows, clock, bucket, state).into());
         }
+        (home, HomeChange::Authored((author, change))) => {
+            return change_home_as(rows, clock, bucket, home, author, *change);
+        }
         (Some(home), change) => {
             let home = next_home(home, &change)?;
             match change {
@@ -77,6 +80,29 @@ pub(crate) fn change_home(
     Ok(home.into())
 }
 
+fn change_home_as(
+    rows: &mut dyn RowsMut,
+    clock: Clock,
+    bucket: &BucketName,
+    home: Option<Home>,
+    author: Author,
+    change: HomeChange,
+) -> Reply {
+    let was_deleted = home.is_none() && rows.get(Table::FormerHomes, &bucket.home().0).is_some();
+    let changes = client_changes::of_bucket(rows, bucket, was_deleted, author, &change)?;
+    let answer = match (home, change) {
+        // A refusal could not take the deletion off the bucket's changes.
+        (Some(home), HomeChange::Create { object_lock: false })
+            if author == Author::Undeleter && home.installed =>
+        {
+            home.into()
+        }
+        (_, change) => change_home(rows, clock, bucket, change)?,
+    };
+    settings::set(rows, bucket, &changes);
+    Ok(answer)
+}
+
 fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
     let BucketState { epoch: current, mut phase, mut config } = home.state;
     match *change {
@@ -87,7 +113,10 @@ fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
         HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
             phase = Phase::Open;
         }
-        HomeChange::Installed { .. } | HomeChange::NotEmpty { .. } | HomeChange::Adopt(_) => {}
+        HomeChange::Installed { .. }
+        | HomeChange::NotEmpty { .. }
+        | HomeChange::Adopt(_)
+        | HomeChange::Authored(_) => {}
         _ if !home.installed => return Err(Refusal::BucketChanging),
         HomeChange::Create { .. } => return Err(Refusal::BucketExists),
         HomeChange::SetVersioning { enabled: true } => config.versioning = Versioning::Enabled,

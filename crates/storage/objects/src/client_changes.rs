@@ -1,4 +1,4 @@
-//! Remembers what clients have done to imported versions, so that no later import undoes it.
+//! Remembers what clients have done to imported versions and to buckets, so that no later import undoes it.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::rows::{load, row_key, scan_span, store};
 use crate::uploads::ROWS_PER_COMMAND;
-use crate::{Amendment, Author, Etag, Origin, Refusal, Rows, RowsMut, Table, Version};
+use crate::{
+    Amendment, Author, BucketName, Etag, HomeChange, Origin, Refusal, Rows, RowsMut, Table,
+    Version, settings,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -16,7 +19,13 @@ pub(crate) enum Change {
     LegalHold,
     Retention,
     Deletion,
+    Versioning,
+    ObjectLock,
+    Lifecycle,
+    Cors,
 }
+
+pub(crate) type Changes = BTreeSet<Change>;
 
 impl Change {
     pub fn of(amendment: &Amendment) -> Self {
@@ -24,6 +33,17 @@ impl Change {
             Amendment::Tags(_) => Self::Tags,
             Amendment::LegalHold(_) => Self::LegalHold,
             Amendment::Retention { .. } => Self::Retention,
+        }
+    }
+
+    fn of_setting(change: &HomeChange) -> Option<Self> {
+        match change {
+            HomeChange::SetVersioning { .. } => Some(Self::Versioning),
+            HomeChange::SetObjectLock(_) => Some(Self::ObjectLock),
+            HomeChange::SetTags(_) => Some(Self::Tags),
+            HomeChange::SetLifecycle(_) => Some(Self::Lifecycle),
+            HomeChange::SetCors(_) => Some(Self::Cors),
+            _ => None,
         }
     }
 }
@@ -52,7 +72,7 @@ impl Imported {
         Self { key: row_key(at, &id.0), content }
     }
 
-    fn changes(&self, rows: &dyn Rows) -> BTreeSet<Change> {
+    fn changes(&self, rows: &dyn Rows) -> Changes {
         let row: Option<(Content, _)> = load(rows, Table::ClientChanges, &self.key);
         row.filter(|(content, _)| *content == self.content).unwrap_or_default().1
     }
@@ -71,11 +91,60 @@ impl Imported {
         }
     }
 
+    pub fn is_changed(&self, rows: &dyn Rows) -> bool {
+        !self.changes(rows).is_empty()
+    }
+
+    /// The source agrees with a client's `change`, so whatever it does next is the later change.
+    pub fn settle(self, rows: &mut dyn RowsMut, change: Change) {
+        let mut changes = self.changes(rows);
+        if changes.remove(&change) {
+            store(rows, Table::ClientChanges, self.key, &(self.content, changes));
+        }
+    }
+
     pub fn forget(self, rows: &mut dyn RowsMut) {
         if rows.get(Table::ClientChanges, &self.key).is_some() {
             rows.delete(Table::ClientChanges, &self.key);
         }
     }
+}
+
+/// Clients have deleted or overwritten what the key had before this date, so also what the source
+/// wrote before it and no import has copied. Only a key that has had an imported version has one.
+pub(crate) fn cleared_at(rows: &dyn Rows, at: &Position) -> Option<Timestamp> {
+    load(rows, Table::ClientChanges, &at.0)
+}
+
+pub(crate) fn note_cleared(rows: &mut dyn RowsMut, at: &Position, date: Timestamp) {
+    if cleared_at(rows, at) < Some(date) {
+        store(rows, Table::ClientChanges, at.0.to_vec(), &date);
+    }
+}
+
+/// What clients will have changed of a bucket after `change`, unless that is an import's and would
+/// undo one. `was_deleted` says that the bucket did exist and does not now.
+pub(crate) fn of_bucket(
+    rows: &dyn Rows,
+    bucket: &BucketName,
+    was_deleted: bool,
+    author: Author,
+    change: &HomeChange,
+) -> Result<Changes, Refusal> {
+    let mut changes: Changes = settings::get(rows, bucket).unwrap_or_default();
+    // A client's next bucket of that name keeps this, since the deleted versions are forgotten.
+    changes.extend(was_deleted.then_some(Change::Deletion));
+    let creation = matches!(change, HomeChange::Create { .. }).then_some(Change::Deletion);
+    let setting = Change::of_setting(change);
+    match author {
+        Author::Client => changes.extend(setting),
+        Author::Undeleter if creation.is_some() => _ = changes.remove(&Change::Deletion),
+        _ if setting.or(creation).is_some_and(|it| changes.contains(&it)) => {
+            return Err(Refusal::ChangedByClient);
+        }
+        _ => {}
+    }
+    Ok(changes)
 }
 
 /// For a bucket that is deleted. Returns whether none is left.

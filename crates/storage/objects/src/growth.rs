@@ -14,15 +14,18 @@ pub enum Growth {
 
 pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
     match command {
-        Command::Home(_, HomeChange::SetTags(tags))
-        | Command::Object(_, ObjectChange::Amend { amendment: Amendment::Tags(tags), .. })
+        Command::Home(_, change) => match change.without_author() {
+            HomeChange::SetTags(tags) if !tags.is_empty() => Growth::Data,
+            HomeChange::SetCors(rules) if !rules.is_empty() => Growth::Data,
+            HomeChange::Create { .. } => Growth::Data,
+            _ => Growth::None,
+        },
+        Command::Object(_, ObjectChange::Amend { amendment: Amendment::Tags(tags), .. })
             if !tags.is_empty() =>
         {
             Growth::Data
         }
-        Command::Home(_, HomeChange::SetCors(rules)) if !rules.is_empty() => Growth::Data,
-        Command::Home(_, HomeChange::Create { .. })
-        | Command::Object(
+        Command::Object(
             _,
             ObjectChange::Put { .. }
             | ObjectChange::PutPart { .. }

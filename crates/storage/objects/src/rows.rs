@@ -41,9 +41,11 @@ pub enum Table {
     Exposed,
     /// The id of a version that does not start with its sequence number; that number.
     Sequences,
-    /// A byte that names the setting; a bucket's lifecycle or CORS rules, beside its home.
+    /// A byte that names the setting; a bucket's lifecycle or CORS rules, or what clients have changed
+    /// of it, beside its home.
     Settings,
     /// The id of an imported version; what clients have changed of it, or that one has deleted it.
+    /// Or nothing; the date before which clients have done away with all of the key's versions.
     ClientChanges,
 }
 

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::client_changes::Changes;
 use crate::rows::{load, row_key, store};
 use crate::{BucketName, CorsRule, Lifecycle, Refusal, Rows, RowsMut, Table, buckets};
 
@@ -17,6 +18,10 @@ impl Setting for Lifecycle {
 
 impl Setting for Vec<CorsRule> {
     const BYTE: u8 = 1;
+}
+
+impl Setting for Changes {
+    const BYTE: u8 = 2;
 }
 
 pub(crate) fn get<T: Setting>(rows: &dyn Rows, bucket: &BucketName) -> Result<T, Refusal> {
@@ -36,4 +41,5 @@ pub(crate) fn set<T: Setting>(rows: &mut dyn RowsMut, bucket: &BucketName, value
 pub(crate) fn clear(rows: &mut dyn RowsMut, bucket: &BucketName) {
     set(rows, bucket, &Lifecycle::default());
     set(rows, bucket, &Vec::<CorsRule>::new());
+    set(rows, bucket, &Changes::new());
 }

@@ -3,11 +3,11 @@
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
-use crate::client_changes::{Change, Imported};
+use crate::client_changes::{self, Change, Imported};
 use crate::{
     Amendment, Assembly, Attributes, Author, Body, BucketConfig, Changed, Clock, Commit, Condition,
-    Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table,
-    Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
+    Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Origin, Refusal, Reply, RowsMut,
+    Table, Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -135,6 +135,7 @@ impl<'a> Writer<'a> {
         } else if let Some(only) = current {
             check_conditions(&commit.conditions, &only)?;
             self.rows.delete(Table::Current, &self.at.0);
+            self.note_removal(&only, commit.author);
             self.release(&only, commit);
         }
         Ok(self.report(None))
@@ -151,6 +152,7 @@ impl<'a> Writer<'a> {
         check_conditions(&commit.conditions, &version)?;
         // The steady clock shows that every replica knows the row that saves the search.
         history::remove(self.rows, &self.at, &version, self.clock.steady.is_some());
+        self.note_removal(&version, commit.author);
         self.release(&version, commit);
         Ok(self.report(Some(&version)))
     }
@@ -161,6 +163,15 @@ impl<'a> Writer<'a> {
         }
         let mut version = history::find(self.rows, &self.at, id)?;
         let (imported, change) = (Imported::of(&self.at, &version), Change::of(&amendment));
+        // An import lifts no hold. It only says that the source has none.
+        if author == Author::Import && amendment == Amendment::LegalHold(false) {
+            if lock_of(&version).legal_hold == Some(true) {
+                return Err(Refusal::Locked);
+            } else if let Some(imported) = imported {
+                imported.settle(self.rows, change);
+            }
+            return Ok(self.report(Some(&version)));
+        }
         imported.iter().try_for_each(|it| it.check(self.rows, author, change))?;
         let object = version.object.as_mut().ok_or(Refusal::DeleteMarker(version.id))?;
         let Attributes { tags, lock, .. } = &mut object.attributes;
@@ -207,11 +218,57 @@ impl<'a> Writer<'a> {
         {
             Err(Refusal::IdTaken)
         } else {
-            Imported::arriving(&self.at, id, origin).check(
-                self.rows,
-                commit.author,
-                Change::Deletion,
-            )
+            self.check_undoes_nothing(id, origin, commit.author)
+        }
+    }
+
+    fn check_undoes_nothing(
+        &self,
+        id: VersionId,
+        origin: &Origin,
+        author: Author,
+    ) -> Result<(), Refusal> {
+        Imported::arriving(&self.at, id, origin).check(self.rows, author, Change::Deletion)?;
+        let is_before = |date| Some(origin.modified) < date;
+        let replaces_changed = || {
+            let old = history::find(self.rows, &self.at, Some(id)).ok();
+            old.and_then(|it| Imported::of(&self.at, &it))
+                .is_some_and(|it| it.is_changed(self.rows))
+        };
+        let undoes = match author {
+            Author::Other | Author::Client => false,
+            Author::Undeleter => is_before(self.clients_latest()),
+            Author::Import => {
+                is_before(self.clients_latest())
+                    || is_before(client_changes::cleared_at(self.rows, &self.at))
+                    || replaces_changed()
+            }
+        };
+        if undoes { Err(Refusal::ChangedByClient) } else { Ok(()) }
+    }
+
+    /// The date of the latest version, unless that was imported.
+    fn clients_latest(&self) -> Option<Timestamp> {
+        let latest = history::latest(self.rows, &self.at);
+        latest.filter(|it| it.imported_id.is_none()).map(|it| it.modified)
+    }
+
+    fn note_removal(&mut self, version: &Version, author: Author) {
+        if author != Author::Client {
+            return;
+        } else if let Some(imported) = Imported::of(&self.at, version) {
+            imported.note(self.rows, author, Change::Deletion);
+        } else if client_changes::cleared_at(self.rows, &self.at).is_none() {
+            return;
+        }
+        // The version that covered this one may go too, and its date must outlast it.
+        let date =
+            match version.id == VersionId::NULL && self.bucket.versioning != Versioning::Enabled {
+                true => Some(self.clock.now),
+                false => self.clients_latest(),
+            };
+        if let Some(date) = date {
+            client_changes::note_cleared(self.rows, &self.at, date);
         }
     }
 
@@ -277,20 +334,24 @@ impl<'a> Writer<'a> {
 
     /// No lock is in the way: a bucket with Object Lock always has versioning enabled, and an import has looked.
     fn drop_null_version(&mut self, current: &mut Option<Version>, commit: &Commit) {
-        if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
-            self.release(&null, commit);
+        let null = if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
+            null
         } else if self.bucket.versioning != Versioning::Never
             && let Ok(null) = history::find(self.rows, &self.at, Some(VersionId::NULL))
         {
             history::take_from_history(self.rows, &self.at, &null);
-            self.release(&null, commit);
+            null
+        } else {
+            return;
+        };
+        // An ordinary overwrite is spared the search, since no import replaces what it writes.
+        if null.imported_id.is_some() {
+            self.note_removal(&null, commit.author);
         }
+        self.release(&null, commit);
     }
 
     fn release(&mut self, version: &Version, commit: &Commit) {
-        if let Some(imported) = Imported::of(&self.at, version) {
-            imported.note(self.rows, commit.author, Change::Deletion);
-        }
         if let Some(exposure) = &commit.exposure {
             exposed::remember(self.rows, &self.at, exposure, version);
         }

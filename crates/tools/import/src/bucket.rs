@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use keyfall_proto::import::{CHANGED_BY_CLIENT, UNDELETE};
 use keyfall_s3_client::{Client, Entry, Error, Method, Request, Response, element};
 
 use crate::history::id_of;
@@ -50,6 +51,21 @@ async fn setting_with(
     Ok(setting.texts(element)?.pop().filter(|text| !text.is_empty()).zip(Some(setting)))
 }
 
+async fn create(target: &Client, name: &str, undeletes: bool) -> Result<(), Failure> {
+    match target.create_bucket(name).await {
+        Ok(()) => Ok(()),
+        Err(error) if error.code() != CHANGED_BY_CLIENT => Err(Target(error)),
+        // Not in the first request, since the previous release refuses the header.
+        Err(_) if undeletes => {
+            let again = Request::new(Method::PUT, name, "").header(UNDELETE, "true");
+            target.send(again).await.map(drop).map_err(Target)
+        }
+        Err(_) => Err(Failure::not_carried(
+            "a client has deleted it in Keyfall; to copy it again, give `--undelete`",
+        )),
+    }
+}
+
 impl Bucket {
     /// Creates it, with the source's versioning and Object Lock. What Keyfall has set already stays.
     pub async fn prepare(import: Arc<Import>, target: Client, name: &str) -> Result<Self, Failure> {
@@ -63,7 +79,7 @@ impl Bucket {
             let status = element("Status", &status);
             format!("<VersioningConfiguration>{status}</VersioningConfiguration>").into()
         });
-        target.create_bucket(name).await.map_err(Target)?;
+        create(&target, name, import.options.undeletes).await?;
         for (kind, wanted) in [(versioning, status), (locking, locks.map(|(_, it)| it.body.into()))]
         {
             if let Some(wanted) = wanted

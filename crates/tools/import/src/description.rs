@@ -29,6 +29,8 @@ pub(crate) struct Description {
     pub metadata: BTreeMap<String, String>,
     pub tags: BTreeMap<String, String>,
     pub is_held: bool,
+    /// The store says outright that there is no hold, as Keyfall does once a client has lifted one.
+    pub is_hold_off: bool,
     pub retention: Option<Retention>,
     pub not_carried: Option<&'static str>,
 }
@@ -65,6 +67,7 @@ impl Description {
         Ok(Self {
             metadata: metadata(headers)?,
             tags,
+            is_hold_off: hold.as_deref() == Some("OFF"),
             is_held: hold.is_some_and(|hold| hold.eq_ignore_ascii_case("ON")),
             retention: retention(mode.as_deref(), until.as_deref())?,
             not_carried: NOT_CARRIED

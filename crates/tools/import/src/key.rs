@@ -15,8 +15,9 @@ use crate::history::{Fate, fates, id_of, is_same};
 use crate::listing;
 use crate::retry::Failure::{self, Source, Target};
 
-const DELETED_BY_CLIENT: &str =
-    "a client has deleted it in Keyfall; to copy it again, give `--undelete`";
+const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall, or has changed its key; to \
+                             copy it all the same, give `--undelete`";
+const TOO_LATE: &str = "it was not copied, since Keyfall has a later version of the key";
 
 struct Key {
     bucket: Arc<Bucket>,
@@ -95,9 +96,7 @@ impl Key {
         {
             let state = match fate {
                 Fate::Present => State::Present,
-                Fate::TooLate => State::Failed(Failure::not_carried(
-                    "it was not copied, since Keyfall has a later version of the key",
-                )),
+                Fate::TooLate => State::Failed(Failure::not_carried(TOO_LATE)),
                 Fate::Appended => {
                     match (Append { bucket, target, version, after: latest.map(id_of) }).run().await
                     {
@@ -109,7 +108,9 @@ impl Key {
                             State::Copied(not_carried)
                         }
                         Err(Target(error)) if error.code() == CHANGED_BY_CLIENT => {
-                            State::Failed(Failure::not_carried(DELETED_BY_CLIENT))
+                            let undeletes = bucket.import.options.undeletes;
+                            let why = if undeletes { TOO_LATE } else { UNDOES_CLIENT };
+                            State::Failed(Failure::not_carried(why))
                         }
                         Err(failure) if failure.may_pass() => return Err(failure),
                         Err(failure) => {
@@ -134,6 +135,9 @@ impl Key {
             );
             let ((wanted, wanted_bytes), (held, held_bytes)) =
                 (wanted.map_err(Source)?, held.map_err(Target)?);
+            if held.is_hold_off && !wanted.is_held {
+                self.say_source_has_no_hold(&target, version).await?;
+            }
             self.update(&target, version, &wanted, &held).await?;
             if wanted_bytes != held_bytes {
                 return Err(Failure::not_carried("its bytes differ"));
@@ -164,6 +168,20 @@ impl Key {
         }
         let description = Description::of_answer(side, version, &download.headers).await?;
         Ok((description, Some(hasher.finalize())))
+    }
+
+    /// Keyfall then knows the source's next hold for a new one, and not the one that a client lifted.
+    async fn say_source_has_no_hold(
+        &self,
+        target: &Client,
+        version: &Entry,
+    ) -> Result<(), Failure> {
+        let put = self.bucket.target(target).request(Method::PUT, version).query("legal-hold", "");
+        match target.send(put.digested_body("<LegalHold><Status>OFF</Status></LegalHold>")).await {
+            // It is denied before format 6, and if a client has just set a hold.
+            Err(error) if error.code() != "AccessDenied" => Err(Target(error)),
+            _ => Ok(()),
+        }
     }
 
     async fn update(

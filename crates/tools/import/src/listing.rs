@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use keyfall_s3_client::{Client, Entry, Error, Marker};
 
 use crate::bucket::Bucket;
+use crate::history::id_of;
 use crate::retry::Failure::{Source, Target};
 
 /// How many longer keys a store may list before the one that is the prefix itself.
@@ -26,6 +27,23 @@ pub(crate) fn keys(
     store: Store,
     prefix: &str,
 ) -> impl Stream<Item = Result<Vec<Entry>>> {
+    as_listed(bucket, store, prefix).and_then(move |(versions, may_be_cut)| async move {
+        let alone = match store {
+            Store::Source if may_be_cut && bucket.is_versioned => {
+                of_key_in_source(bucket, &versions[0].key).await?
+            }
+            _ => None,
+        };
+        Ok(alone.filter(|it| it.len() >= versions.len()).unwrap_or(versions))
+    })
+}
+
+/// With each key, whether the end of a page may have cost it versions.
+fn as_listed(
+    bucket: &Bucket,
+    store: Store,
+    prefix: &str,
+) -> impl Stream<Item = Result<(Vec<Entry>, bool)>> {
     let (import, name) = (&*bucket.import, &*bucket.name);
     let next_page = move |state: Option<(Option<Marker>, Vec<Entry>)>| async move {
         let Some((from, mut entries)) = state else { return anyhow::Ok(None) };
@@ -43,18 +61,42 @@ pub(crate) fn keys(
         entries.extend(interleaved(page.entries));
         let of_keys = entries.chunk_by(|a, b| a.key == b.key);
         let mut keys: Vec<_> = of_keys.map(<[Entry]>::to_vec).collect();
+        // SeaweedFS fills a page folder by folder and then sorts it, so any key may be the one cut short.
+        let names = || entries.iter().map(|it| &it.key);
+        let filled_last = names().max_by(|a, b| a.split('/').cmp(b.split('/')));
+        let edges = [
+            names().next().filter(|_| from.is_some()),
+            filled_last.filter(|_| page.next.is_some()),
+        ];
         // The last key may go on in the next page.
         let state = page.next.map(|next| (Some(next), keys.pop().unwrap_or_default()));
-        keys.iter_mut().for_each(|versions| versions.reverse());
-        Ok(Some((stream::iter(keys.into_iter().map(Ok)), state)))
+        let finish = |mut versions: Vec<Entry>| {
+            versions.reverse();
+            if matches!(store, Store::Source) {
+                place_null_version(&mut versions);
+            }
+            let may_be_cut = edges.contains(&Some(&versions[0].key));
+            Ok((versions, may_be_cut))
+        };
+        Ok(Some((stream::iter(Vec::from_iter(keys.into_iter().map(finish))), state)))
     };
     stream::try_unfold(Some((None, Vec::new())), next_page).try_flatten()
 }
 
 /// The source's versions of one key, oldest first.
 pub(crate) async fn of_key_in_source(bucket: &Bucket, key: &str) -> Result<Option<Vec<Entry>>> {
-    let near = keys(bucket, Store::Source, key).take(MOST_KEYS_BEFORE);
+    let near = as_listed(bucket, Store::Source, key).map_ok(|it| it.0).take(MOST_KEYS_BEFORE);
     pin!(near.try_filter(|versions| ready(versions[0].key == key))).try_next().await
+}
+
+/// SeaweedFS lists it as the oldest, even if it was written while versioning was suspended.
+fn place_null_version(versions: &mut [Entry]) {
+    let Some(at) = versions.iter().position(|it| id_of(it) == "null") else { return };
+    let (null, after) = (&versions[at], &versions[at + 1..]);
+    let is_latest = null.is_latest && !after.iter().any(|it| it.is_latest);
+    let is_older = |it: &&Entry| is_latest || !it.is_latest && it.modified_ms < null.modified_ms;
+    let older = after.iter().take_while(is_older).count();
+    versions[at..=at + older].rotate_left(1);
 }
 
 fn place(entry: &Entry) -> (&str, bool, Reverse<i64>) {
@@ -103,6 +145,21 @@ pub(crate) async fn of_key(
 mod tests {
     use super::*;
     use crate::history::tests::version;
+
+    #[test]
+    fn a_null_version_that_is_listed_as_the_oldest_takes_its_place() {
+        for (second, is_latest, place) in
+            [(1, false, 0), (3, false, 1), (9, false, 1), (4, true, 2)]
+        {
+            let null = Entry { is_latest, ..version("null", second) };
+            let last = Entry { is_latest: !is_latest, ..version("b", 4) };
+            let mut right = vec![version("a", 2), last];
+            let mut listed = [vec![null.clone()], right.clone()].concat();
+            right.insert(place, null);
+            place_null_version(&mut listed);
+            assert_eq!(listed, right);
+        }
+    }
 
     #[test]
     fn markers_that_are_listed_apart_take_their_places_again() {

@@ -1,5 +1,6 @@
 //! Copies a bucket's settings where Keyfall has none, and compares them where it has.
 
+use keyfall_proto::import::CHANGED_BY_CLIENT;
 use keyfall_s3_client::{Client, Element, Error, Method, Request, Response};
 
 use crate::bucket::Bucket;
@@ -50,7 +51,12 @@ pub(crate) async fn set(
     xml: Vec<u8>,
 ) -> Result<(), Failure> {
     let request = Request::new(Method::PUT, bucket, "").query(name, "").digested_body(xml);
-    target.send(request).await.map(drop).map_err(Target)
+    match target.send(request).await {
+        Err(error) if error.code() == CHANGED_BY_CLIENT => {
+            Err(Failure::not_carried(format!("a client has changed its {name} in Keyfall")))
+        }
+        answer => answer.map(drop).map_err(Target),
+    }
 }
 
 pub(crate) async fn carry_all(bucket: &Bucket) -> anyhow::Result<()> {

@@ -38,7 +38,7 @@ pub struct Args {
     /// The source is no longer in use: also copy its lifecycle rules, which then begin to delete
     #[arg(long = "final")]
     is_final: bool,
-    /// Also copy again the versions that clients have deleted in Keyfall
+    /// Also copy again the buckets and versions that clients or rules have deleted in Keyfall
     #[arg(long)]
     undelete: bool,
     /// A setting of the buckets that need not be in Keyfall as it is in the source

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_objects::{
-    Aging, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle, ObjectChange,
-    Query, buckets_with_lifecycle,
+    Aging, Author, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle,
+    ObjectChange, Query, buckets_with_lifecycle,
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::Quota;
@@ -188,15 +188,16 @@ impl Expirer {
     async fn expire(&self, name: ObjectName, expiry: Expiry) -> Result<(), Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
+        let has_format_6 = member.view().format >= FormatVersion::V6;
         let commit = Commit {
+            author: if has_format_6 { Author::Client } else { Author::Other },
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
             ..Commit::default()
         };
         // Before format 6, only the search is as strict.
-        let aging =
-            if member.view().format >= FormatVersion::V6 { expiry.aging } else { Aging::WholeDays };
+        let aging = if has_format_6 { expiry.aging } else { Aging::WholeDays };
         let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
         if self.catalog.write(Command::Object(name, change)).await?.is_ok() {
             self.expired.inc();

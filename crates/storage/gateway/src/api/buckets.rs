@@ -1,6 +1,6 @@
 //! Buckets and their versioning.
 
-use keyfall_objects::{HomeChange, Refusal, Versioning};
+use keyfall_objects::{BucketName, HomeChange, Refusal, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -96,11 +96,8 @@ impl Caller {
         let input = request.input;
         let bucket = self.bucket(&input.bucket);
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
-        match self
-            .backend
-            .change_bucket(self.warrant(), &bucket, HomeChange::Create { object_lock })
-            .await
-        {
+        let create = HomeChange::Create { object_lock }.by(self.author_with(&request.headers));
+        match self.backend.change_bucket(self.warrant(), &bucket, create).await {
             Err(Failure::Refused(Refusal::BucketExists))
                 if self.backend.region == CLASSIC_REGION =>
             {
@@ -120,6 +117,10 @@ impl Caller {
             outcome => outcome?,
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", input.bucket)) }))
+    }
+
+    pub(super) async fn configure(&self, bucket: &BucketName, change: HomeChange) -> S3Result {
+        Ok(self.backend.change_bucket(self.warrant(), bucket, change.by(self.author())).await?)
     }
 
     pub(super) async fn head_bucket(
@@ -179,9 +180,7 @@ impl Caller {
             _ => return Err(s3_error!(MalformedXML, "The status must be Enabled or Suspended.")),
         };
         let bucket = self.bucket(&request.input.bucket);
-        self.backend
-            .change_bucket(self.warrant(), &bucket, HomeChange::SetVersioning { enabled })
-            .await?;
+        self.configure(&bucket, HomeChange::SetVersioning { enabled }).await?;
         Ok(S3Response::new(PutBucketVersioningOutput::default()))
     }
 }

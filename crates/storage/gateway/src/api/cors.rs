@@ -67,7 +67,7 @@ impl Caller {
     async fn set_cors(&self, bucket: &str, rules: Vec<CorsRule>) -> S3Result {
         self.require_format_5("CORS")?;
         let (bucket, change) = (self.bucket(bucket), HomeChange::SetCors(rules));
-        Ok(self.backend.change_bucket(self.warrant(), &bucket, change).await?)
+        self.configure(&bucket, change).await
     }
 }
 

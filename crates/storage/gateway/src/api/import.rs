@@ -18,6 +18,13 @@ impl Caller {
         }
     }
 
+    pub(super) fn author_with(&self, headers: &HeaderMap) -> Author {
+        match self.author() {
+            Author::Import if headers.contains_key(UNDELETE) => Author::Undeleter,
+            author => author,
+        }
+    }
+
     /// `commit`, with the origin that `headers` give, if any.
     pub(super) fn with_origin(&self, commit: Commit, headers: &HeaderMap) -> S3Result<Commit> {
         if ![VERSION_ID, MODIFIED, ETAG, AFTER].iter().any(|name| headers.contains_key(*name)) {
@@ -41,7 +48,7 @@ impl Caller {
             after: convert::parse_version(text_header(headers, AFTER))?,
         };
         let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
-        let author = if headers.contains_key(UNDELETE) { Author::Other } else { commit.author };
+        let author = self.author_with(headers);
         Ok(Commit { chosen_id, author, origin: Some(origin.into()), ..commit })
     }
 }

@@ -97,7 +97,7 @@ impl Caller {
         let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
         recorded.map_err(|error| unavailable("audit", error))?;
         let change = HomeChange::SetLifecycle(lifecycle);
-        Ok(self.backend.change_bucket(self.warrant(), &bucket, change).await?)
+        self.configure(&bucket, change).await
     }
 
     /// Says when a current object expires, if the bucket's rules of `epoch` cover it.

@@ -4,8 +4,8 @@ use std::pin::pin;
 
 use http::{HeaderMap, StatusCode};
 use keyfall_objects::{
-    Amendment, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
-    Retention, RetentionMode, Wanted,
+    Amendment, Author, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period,
+    Refusal, Retention, RetentionMode, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockChange;
@@ -74,7 +74,7 @@ impl Caller {
             self.record_lock_change(self.backend.home(&bucket).await?.created, default).await?;
         }
         let change = HomeChange::SetObjectLock(default);
-        self.backend.change_bucket(self.warrant(), &bucket, change).await?;
+        self.configure(&bucket, change).await?;
         Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))
     }
 
@@ -151,12 +151,14 @@ impl Caller {
         let input = request.input;
         let on = (input.legal_hold.and_then(|hold| parse_hold(hold.status?.as_str())))
             .ok_or_else(|| s3_error!(MalformedXML, "The status must be ON or OFF."))?;
-        if !on && !self.rights.release_locks {
+        // The range lets no import lift a hold.
+        let lifts = !on && self.author() != Author::Import;
+        if lifts && !self.rights.release_locks {
             return Err(s3_error!(AccessDenied, "This access key may not lift legal holds."));
         }
         let name = self.object(&input.bucket, &input.key);
         let mut version = input.version_id;
-        if !on {
+        if lifts {
             let recorded = self.record_release(&name, version.as_deref(), false).await?;
             version = Some(convert::version_text(recorded));
         }

@@ -65,9 +65,7 @@ impl Caller {
         request: S3Request<PutBucketTaggingInput>,
     ) -> Reply<PutBucketTaggingOutput> {
         let tags = HomeChange::SetTags(from_elements(request.input.tagging, MAX_BUCKET_TAGS)?);
-        self.backend
-            .change_bucket(self.warrant(), &self.bucket(&request.input.bucket), tags)
-            .await?;
+        self.configure(&self.bucket(&request.input.bucket), tags).await?;
         Ok(S3Response::new(PutBucketTaggingOutput::default()))
     }
 
@@ -76,9 +74,7 @@ impl Caller {
         request: S3Request<DeleteBucketTaggingInput>,
     ) -> Reply<DeleteBucketTaggingOutput> {
         let none = HomeChange::SetTags(Pairs::new());
-        self.backend
-            .change_bucket(self.warrant(), &self.bucket(&request.input.bucket), none)
-            .await?;
+        self.configure(&self.bucket(&request.input.bucket), none).await?;
         Ok(S3Response::new(DeleteBucketTaggingOutput::default()))
     }
 }

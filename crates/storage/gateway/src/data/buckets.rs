@@ -39,8 +39,10 @@ impl Backend {
         bucket: &BucketName,
         change: HomeChange,
     ) -> Result<(), Failure> {
-        let is_for_ranges =
-            matches!(change, HomeChange::SetVersioning { .. } | HomeChange::SetObjectLock(_));
+        let is_for_ranges = matches!(
+            change.without_author(),
+            HomeChange::SetVersioning { .. } | HomeChange::SetObjectLock(_)
+        );
         let home: Home =
             self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
         // A range may have gone back unnoticed, so a setting that is repeated reaches all of them again.

@@ -48,8 +48,11 @@ fn taken_by(operation: &str) -> &'static [&'static str] {
             &[BYPASS, ORIGIN, "if-match x-amz-if-match-last-modified-time x-amz-if-match-size"]
         }
         "DeleteObjects" | "PutObjectRetention" => &[BYPASS],
-        "CreateBucket" => &["x-amz-acl x-amz-bucket-namespace x-amz-bucket-object-lock-enabled \
-            x-amz-object-ownership"],
+        "CreateBucket" => &[
+            "x-amz-acl x-amz-bucket-namespace x-amz-bucket-object-lock-enabled \
+            x-amz-object-ownership",
+            keyfall_proto::import::UNDELETE,
+        ],
         "PutBucketAcl" | "PutObjectAcl" => &["x-amz-acl"],
         "PutBucketLifecycleConfiguration" => &["x-amz-transition-default-minimum-object-size"],
         "PutObjectLockConfiguration" => &["x-amz-bucket-object-lock-token"],

@@ -73,6 +73,18 @@ pub enum HomeChange {
     /// A state that the home may have lost in a rebuild. Ignored unless its epoch is above the home's.
     #[serde(with = "keyfall_types::only_v6")]
     Adopt(BucketState),
+    #[serde(with = "keyfall_types::only_v6")]
+    Authored((Author, Box<HomeChange>)),
+}
+
+impl HomeChange {
+    pub fn by(self, author: Author) -> Self {
+        if author == Author::Other { self } else { Self::Authored((author, self.into())) }
+    }
+
+    pub fn without_author(&self) -> &Self {
+        if let Self::Authored((_, change)) = self { change } else { self }
+    }
 }
 
 /// Answered by [`crate::Changed`].
@@ -195,15 +207,18 @@ pub struct Commit {
     pub author: Author,
 }
 
-/// Who makes a change, which matters if the version was imported.
+/// Who makes a change, which matters to later imports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Author {
-    /// The cluster itself, an import that may undelete, or anybody before format 6.
+    /// The cluster itself, or anybody before format 6.
     #[default]
     Other,
+    /// Or a lifecycle rule.
     Client,
     /// It may undo nothing that a client has done.
     Import,
+    /// An import that may bring back what clients have deleted.
+    Undeleter,
 }
 
 /// What an imported version was in the other store. It gets no default retention, and lifecycle rules

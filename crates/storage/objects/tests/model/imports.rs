@@ -60,3 +60,90 @@ fn a_null_version_replaces_only_one_that_was_imported_and_is_not_locked() {
         .unwrap();
     assert_eq!(ranges.import("null", "null"), Err(Refusal::IdTaken));
 }
+
+impl Ranges {
+    /// Appends a version that the source wrote at `ms`.
+    fn import_as(&mut self, author: Author, id: &str, ms: u64) -> Result<(), Refusal> {
+        let after = self.list(Listed::Versions, "", "", 9).first().map(|it| match it.item {
+            Item::Version { id, .. } => id,
+            _ => unreachable!(),
+        });
+        let origin = Origin { id: id.into(), modified: Timestamp(ms), etag: None, after };
+        let (chosen_id, origin) = (version_named(id), Some(origin.into()));
+        let commit = Commit { chosen_id, origin, author, ..self.commit() };
+        let (body, attributes) = (self.body(&[10]), Attributes::default());
+        self.change("a", ObjectChange::Put { body, attributes, commit }).map(drop)
+    }
+
+    fn delete_as_client(&mut self, version: Option<VersionId>, ms: u64) -> Option<VersionId> {
+        self.set_time(ms);
+        let commit = Commit { author: Author::Client, ..self.commit() };
+        let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
+        self.change("a", delete).unwrap().version
+    }
+
+    fn amend_as(&mut self, author: Author, amendment: Amendment) -> Result<(), Refusal> {
+        self.change("a", ObjectChange::Amend { version: None, amendment, author }).map(drop)
+    }
+}
+
+const UNDOES: Result<(), Refusal> = Err(Refusal::ChangedByClient);
+
+#[test]
+fn an_older_write_of_the_source_undoes_no_clients_tags_or_delete() {
+    let mut ranges = Ranges::with_bucket(false);
+    ranges.import_as(Author::Import, "null", 1000).unwrap();
+    ranges.amend_as(Author::Client, Amendment::Tags(Pairs::new())).unwrap();
+    assert_eq!(ranges.import_as(Author::Import, "null", 2000), UNDOES);
+    ranges.delete_as_client(None, 3000);
+    assert_eq!(ranges.import_as(Author::Import, "null", 2000), UNDOES);
+    ranges.put("a", Lock::default()).unwrap();
+    ranges.delete_as_client(None, 5000);
+    assert_eq!(ranges.import_as(Author::Import, "null", 4000), UNDOES);
+    ranges.import_as(Author::Import, "null", 6000).unwrap();
+}
+
+#[test]
+fn a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up() {
+    let mut ranges = Ranges::with_bucket(true);
+    ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+    let marker = ranges.delete_as_client(None, 2500);
+    for author in [Author::Import, Author::Undeleter] {
+        assert_eq!(ranges.import_as(author, SECOND, 2400), UNDOES);
+    }
+    ranges.delete_as_client(version_named(FIRST), 8000);
+    ranges.delete_as_client(marker, 9000);
+    assert_eq!(ranges.import_as(Author::Import, SECOND, 2400), UNDOES);
+    ranges.import_as(Author::Import, SECOND, 2600).unwrap();
+}
+
+#[test]
+fn an_import_lifts_no_hold_and_sets_a_lifted_one_only_after_the_source_had_none() {
+    let mut ranges = Ranges::with_bucket(true);
+    ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+    let mut hold = |author, on| ranges.amend_as(author, Amendment::LegalHold(on));
+    hold(Author::Import, true).unwrap();
+    for _ in 0..2 {
+        assert_eq!(hold(Author::Import, false), Err(Refusal::Locked));
+        hold(Author::Client, false).unwrap();
+        assert_eq!(hold(Author::Import, true), UNDOES);
+        hold(Author::Import, false).unwrap();
+        hold(Author::Import, true).unwrap();
+    }
+}
+
+#[test]
+fn an_import_changes_no_setting_that_a_client_has_changed() {
+    let mut ranges = Ranges::with_bucket(false);
+    for change in [
+        HomeChange::SetTags(Pairs::new()),
+        HomeChange::SetCors(Vec::new()),
+        HomeChange::SetLifecycle(Lifecycle::default()),
+        HomeChange::SetVersioning { enabled: true },
+        HomeChange::SetObjectLock(None),
+    ] {
+        let mut set = |author| ranges.change_bucket(change.clone().by(author)).map(drop);
+        let outcomes = [Author::Import, Author::Client, Author::Import].map(&mut set);
+        assert_eq!(outcomes, [Ok(()), Ok(()), UNDOES]);
+    }
+}
