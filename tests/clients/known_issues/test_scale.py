@@ -12,7 +12,7 @@ from .verdicts import expect, require
 
 def test_a_voters_memory_grows_in_step_with_key_versions(lab: Lab) -> None:
     lab.found()
-    lab.order("tenant", "create", *(f"tenant-{n}" for n in range(10)))
+    lab.order("tenant", "create", *(f"tenant-{n}" for n in range(30)))
     status = Path(f"/proc/{lab.process('key-1')['pid']}/status")
 
     def resident_mib() -> int:
@@ -20,7 +20,7 @@ def test_a_voters_memory_grows_in_step_with_key_versions(lab: Lab) -> None:
 
     before = resident_mib()
     with closing(lab.connect("key-1")) as connection:
-        for _ in range(900):
+        for _ in range(300):
             answer = lab.api("/rotate", {"tenants": "all"}, through=connection)
             require(answer.status == 200, "a rotation was refused")
 
