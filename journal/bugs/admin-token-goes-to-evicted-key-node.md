@@ -11,3 +11,5 @@ Found by a model-run test of the operator's tools.
 **Cost.** None. A config outside the folder names the node until its owner copies `endpoints`, as the manual says.
 
 **Test.** `test_no_admin_config_in_the_folder_names_an_evicted_key_node`. It was seen to fail without the fix and to pass with it.
+
+**Expected failure.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` shows what is left. A mock with the evicted identity gets the token from each command.

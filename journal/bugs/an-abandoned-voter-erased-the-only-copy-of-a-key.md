@@ -32,3 +32,5 @@ A node that cannot open its files, as without its root key, keeps them but hands
 **Tests.** `a_voter_that_has_left_keeps_a_forgotten_key_until_it_can_hand_it_over`, on real processes. The voter returns while every storage node is down, so nothing else knows the key.
 `a_voter_that_has_left_hands_over_a_key_that_the_others_have_lost` has the second case. Both failed on a binary from before this fix and
 [control's](control-goes-back-after-abandon.md): the first never saw the keys kept, and the second never saw them handed over and erased.
+
+**Expected failure.** `test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks` shows what is left. It puts back the roster from before the rotation in place of timing a power cut. The voter erases the key once every storage node is heard, and not while they are down.

@@ -16,3 +16,5 @@ So a creation takes effect when its home is written, and a deletion when its las
 **Left.** A change of versioning or of the default retention still reaches the ranges one by one while its request runs. To hide that, every range would have to stop writes first. `docs/s3.md` says so.
 
 **Test.** `a_bucket_that_spans_ranges_comes_and_goes_for_all_its_keys_at_once` stops a deletion and a creation after their first range. Without the fix it got `NoSuchKey` after `NoSuchBucket`.
+
+**Expected failure.** `versioning_begins_for_all_of_a_buckets_keys_at_once` shows what is left. A change stops after its first range. A write to the first key then gets a version id, and a later one to the last key gets none.

@@ -22,3 +22,5 @@ This was not reproduced. `half_the_nodes_can_be_evicted_while_a_zone_takes_no_ca
 A first version passed on the earlier code too. By reading, a range with a dead voter and two barred ones waits for `--share-names`, which `status` then advises.
 
 **Open.** Control marks nobody at format 4.
+
+**Expected failure.** `a_node_that_takes_no_calls_is_marked_in_format_4` shows what is left. It has the missing mark, and not the evictions that follow from it.

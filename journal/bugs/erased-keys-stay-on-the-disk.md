@@ -13,3 +13,5 @@ External scripts: `repro/open/assume-erased_keys_stay_on_the_disk`. Found by a m
 **What is left.** A crash between a rotation's rename and its overwrite leaves the old root key in a free block. The key files that it sealed are overwritten all the same.
 
 **Test.** The three tests in `test_erasure_on_devices.py` failed before the fix. The first searches the device. The script demands that the certificate call the key erased on btrfs, so it can no longer be set up; a copy that demands either the erasure or the listing holds.
+
+**Expected failure.** `test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device` shows what is left. On ext4, the old key is still on the device after a second, whole rotation.

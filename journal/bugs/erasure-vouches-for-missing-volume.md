@@ -15,3 +15,5 @@ The node now also judges each volume by its last note, of whichever incarnation.
 **Cost.** If the real volume comes back after the stand-in, it gets no addendum by itself: an admin attests it. Control does this only from format 5, since voters of two releases must reach the same state. A copy of the files that was made after the node's last stamp still passes for the volume.
 
 **Test.** `an_erasure_says_nothing_of_a_volume_that_was_missing_or_old` showed three false addenda and no outstanding disk before the change. `a_disk_that_starts_anew_without_a_folder_stays_outstanding` failed too.
+
+**Expected failure.** `test_erasing_a_copy_of_a_volume_does_not_vouch_for_the_original` shows what is left. An evicted node starts on a `cp -a` of its `segments/`, and the certificate gets an addendum.

@@ -27,3 +27,5 @@ Without the list, or for a later certificate, the command says that only the sig
 
 **Tests.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate` fails with the release before the fix, and passes unchanged.
 `voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_other` shows the same made-up certificate pass before the attestation and fail after it.
+
+**Expected failure.** `test_an_evicted_node_learns_of_no_later_tenant` shows what is left. An evicted node that runs still gets each view, and stores the name of a later tenant.

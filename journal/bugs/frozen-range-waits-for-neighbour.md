@@ -25,3 +25,5 @@ while the neighbour's agreement is on its way, and reads for a minute. It failed
 It also passed without the new leader's question, which only saves moves.
 
 What is left has no test on processes. It takes a pause between two steps that are microseconds apart, and nothing outside the node shows that moment. Only the two phases above would close it.
+
+**Expected failure.** `a_range_that_froze_late_serves_while_its_neighbour_has_no_majority` shows what is left. It commits the freeze by hand, as the paused leader would.

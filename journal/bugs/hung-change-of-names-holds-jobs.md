@@ -12,3 +12,5 @@ A sweep under a limit is watched too. It may stand still for 30 s more than 256 
 **Left.** The watch still sums all sweeps, so one that hangs outside a call to the disk is named only once the others have ended.
 
 **Tests.** Both cases of `test_a_job_ends_beside_a_disk_that_hangs_in_a_change_of_names` failed before the fix. `a_sweep_hangs_once_its_limit_no_longer_explains_that_it_stands_still` has the watch.
+
+**Expected failure.** `a_sweep_that_hangs_is_named_while_another_goes_on` shows what is left. It gives the watch the figures of two sweeps, of which one stands still.

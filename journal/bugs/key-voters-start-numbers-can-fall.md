@@ -39,3 +39,5 @@ and `whoever_answers_a_recovery_must_store_the_starts` demands the loss without 
 - The first test showed no loss. A voter votes only for one that it has cleared, so it must be able to call the original, and not just hear from it.
 - A copy whose disk went back seemed to need nobody's help. The others had stored the original's number in their own recoveries, so the original must start later than they do.
 - The fix hid the check that a restart proof keeps the others' starts, since the log has them too. The model's flaw now drops them from both, and `rule_11_a_proof_is_void_once_another_start_has_run` also runs key voters that may store nothing.
+
+**Expected failure.** `a_key_voters_copy_outranks_its_original_in_format_4` shows what is left. It has the same steps, with voters that may store nothing.

@@ -21,3 +21,5 @@ Opening the audit removes the note before anything is acknowledged.
 - A kill in the first start after a reboot, before the audit opens. The proof is then only on the disk.
 
 **Tests.** `test_a_voter_that_is_killed_after_it_registers_keeps_its_audits_proof` failed before the fix. The two in `audit/src/proof.rs` check that any other start still voids the proof.
+
+**Expected failure.** `a_crash_during_a_registration_beside_a_dead_voter_does_not_make_the_audit_wait` shows what is left. It has the first case, in the simulation. A follower's registration is relayed, so that is the answer which the test must hold back.

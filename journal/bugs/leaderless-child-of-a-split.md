@@ -23,3 +23,5 @@ recovery already come from the same peers, and one check then serves the slow sp
 **Tests.** `a_founder_that_is_slow_to_split_needs_no_word_from_a_node_that_is_down`, `a_founder_that_slept_through_a_split_recovers_only_if_it_has_crashed`
 and `a_split_that_was_logged_before_a_clean_stop_is_still_new_after_it`, each seen to fail without the fix and pass with it. The model has both rules.
 Both scripts held.
+
+**Expected failure.** `a_child_elects_a_leader_though_no_running_voter_knows_its_parent` shows what is left. It takes the parent out of the one running voter's replica by hand. With the parent left in, the same steps elect a leader.

@@ -25,3 +25,5 @@ So it erases only what it would have erased as it left.
 **Tests.** `test_an_evicted_key_node_erases_its_keys_after_a_start_without_them` failed before the fix.
 `an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used` expected the files to stay. It now expects that only beside a stranger's file, and still no addendum.
 The test in `keys/src/leftovers.rs` has each reason to keep a file.
+
+**Expected failure.** `test_an_evicted_key_node_reports_a_late_erasure` shows what is left. The key files go, and no addendum follows.

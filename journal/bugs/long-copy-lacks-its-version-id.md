@@ -11,3 +11,5 @@ Script: `repro/open/limits-long_copy_beside_versioning_change`. It was a noted l
 **Cost.** That copy fails, and must be sent again.
 
 **Test.** `a_write_that_was_announced_with_no_id_never_gets_one`. The script wants `OperationAborted` from the client, which now sees [a broken answer](failed-copy-passes-for-success.md). So it was run with that code taken from the node's log.
+
+**Expected failure.** `test_a_long_copy_outlasts_a_change_of_versioning` shows what is left. The copy ends with `OperationAborted`.

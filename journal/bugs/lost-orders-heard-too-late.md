@@ -53,3 +53,5 @@ So `status` and the audit name them (`state/recall/lost_views.rs`).
 With control's and Raft's files put back as they were, ten of the eleven tests in `control/tests/state/restore/lost_ends.rs` failed. The eleventh covers what the late recall did already.
 On real processes `with_trusted_syncs_control_recalls_again_after_it_has_lost_its_first_recall` timed out, and `objects_outlast_moves_of_their_groups_that_control_recalls_too_late` found no word of the moves.
 The scripts `u1_twice_follow_advice`, `s3_same_image_twice`, `v2_repeat` and `r1_one_down_follow_advice` hold, and in `v2_repeat` the two leaders had different terms.
+
+Two tests on control's test cluster are expected to fail. `an_order_outlasts_an_abandoned_voter_and_an_old_disk` loses a setting, and `a_dead_storage_node_holds_up_no_revocation_after_an_abandonment` shows the cost above.

@@ -9,3 +9,5 @@ Found by a model that compared the reference pages with 8b37ca8. One read counte
 **Left.** A read is not counted if that first voter fails to answer, or if a custodian lies. `key_shares_total` and the audit do not depend on the mark.
 
 **Test.** `the_voters_together_count_each_read_under_a_revoked_key_once` failed before the fix.
+
+**Expected failure.** `test_a_read_is_counted_though_its_first_voter_is_silent` shows what is left. With one voter taking no calls, 39 of 60 reads were counted.

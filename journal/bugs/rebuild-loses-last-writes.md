@@ -10,3 +10,5 @@ gave 404 after `rebuild-ranges`, though the runbook said that a node that was up
 **Fix.** The runbook now says that the last second's writes can be lost. The code is unchanged: to close that window, every write would have to wait for all five voters.
 
 **Test.** None. The script still shows the loss.
+
+**Expected failure.** `a_rebuild_keeps_the_writes_that_its_remaining_voter_had_not_received` shows what is left. In the simulation, the remaining voter is cut off during a write, which is `NoSuchKey` after the rebuild.

@@ -13,3 +13,5 @@ External script: `known-refused_deletion_deletes`. Found by a model-run test of 
 **Test.** `a_lock_that_the_orders_count_missed_ends_the_deletion_with_nothing_lost`. It fails without the fix and passes with it, and the script holds.
 
 **What failed on the way.** A model-run test of the fix put control's clock behind. The counts went by the node's clock, the deletes by the lower of that and control's, so objects still went before the refusal. Both now use the lower: `a_deletion_counts_a_retention_by_the_clocks_that_its_deletes_go_by`. A clock that steps back after the second count can still stop a deletion halfway.
+
+**Expected failure.** `a_clock_that_steps_back_does_not_stop_a_deletion_half_way` shows what is left. The deletion is called off after an unlocked object has gone.

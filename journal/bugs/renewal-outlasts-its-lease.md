@@ -28,3 +28,5 @@ That covers a new leader that has yet to commit the lease's end. The least time 
 `no_renewal_from_before_a_lease_ended_shows_its_node_as_settled` fails in its first case without the note, and in its second without the age.
 
 **What no rule changes.** A node that is cut off just after a timely renewal shows as settled for three fifths of a lease. A late renewal now counts for no more than that one.
+
+**Expected failure.** `a_node_that_is_cut_off_is_not_called_settled` shows what is left. It asks a fifth of a lease after the cut.

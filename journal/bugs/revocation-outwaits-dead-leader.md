@@ -11,3 +11,5 @@ External script: `known-revocation_over_six_seconds`. Found by a model-run test 
 **Cost.** A few bytes in each renewal.
 
 **Test.** `a_revocation_does_not_outwait_a_dead_leader_that_had_stored_the_fence` fails without the fix and passes with it. The script holds.
+
+**Expected failure.** `a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence` shows what is left. A leader that cannot store the fence goes on renewing, and dies after 3 s. The revocation takes 8 s.

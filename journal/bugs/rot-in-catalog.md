@@ -19,3 +19,5 @@ Mending the block's rows from a peer would need no change of voters, but fails o
 **Cost.** One read of the catalog at each start. A range of three has two voters while it refills.
 
 **Tests.** The three about blocks in `catalog/tests/ranges/damage.rs` fail with the fix switched off, and pass with it. The script holds.
+
+**Expected failure.** `rot_in_different_rows_on_every_voter_is_mended` shows what is left. Each voter has another bad block, and after two minutes they are not all mended.

@@ -23,3 +23,5 @@ seen to fail without the fix and pass with it. The second replaces a test that p
 The last part has `stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write_alone` and `a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write`.
 `most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost` used to wait until both stand-ins were witnesses, and now waits until they have every copy.
 The two new tests were seen to fail with the fix switched off. The script still holds.
+
+**Expected failure.** `test_no_write_is_acknowledged_on_bare_mount_points_alone` shows what is left. Two of three nodes miss their mounts in turn, the third stops, and a write gets 200.

@@ -13,3 +13,5 @@ went by the certificate alone. Whoever had seen a storage node's token could rea
 `a_voter_is_told_that_its_token_was_used_on_another_host`, and the files `net/tests/net/hosts.rs` and `control/tests/state/pins.rs`.
 The second failed once, since it stopped a node within half a second of a delivery, before the node had spent the token. It now waits for that.
 With `Pins::admit` made to admit everyone, all three tests of `net/tests/net/hosts.rs` failed.
+
+**Expected failure.** `peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key` shows what is left. The voters send their view to another holder of that token. Control does refuse to let that one start as the node. A lone voter that was starting did not answer such a holder in 60 s.

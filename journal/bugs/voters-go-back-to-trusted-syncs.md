@@ -13,3 +13,5 @@ Found by reading.
 **Left.** If the setting was turned off while most storage nodes were down, those that stored it may all be silent.
 
 **Test.** `a_majority_that_went_back_to_trusted_syncs_elects_no_leader_by_them` fails without the fix.
+
+**Expected failure.** `voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw` shows what is left, in the simulation.

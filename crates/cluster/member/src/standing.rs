@@ -411,4 +411,22 @@ mod tests {
             assert_eq!(member.shared.standing().troubles.contains_key(&Work::Sweep), is_sick);
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "open bug: hung-change-of-names-holds-jobs"]
+    async fn a_sweep_that_hangs_is_named_while_another_goes_on() {
+        let (mut view, [hung, running]) = (ClusterView::default(), [1, 2].map(TenantId));
+        view.tenants.extend([hung, running].map(|id| (id, Arc::new(Tenant::default()))));
+        let (member, _control) = Member::fake(NodeId(1), view);
+        for bytes_done in 0..8 {
+            let progress = SweepProgress { bytes_done, ..SweepProgress::default() };
+            member.update_load(|load| {
+                load.sweeps = vec![(hung, SweepProgress::default()), (running, progress)]
+            });
+            member.shared.standing();
+            sleep(STALL / 2).await;
+        }
+        let is_named = member.shared.standing().troubles.contains_key(&Work::Sweep);
+        assert!(is_named, "open bug: hung-change-of-names-holds-jobs");
+    }
 }

@@ -30,9 +30,19 @@ pub fn simulate(story: impl Future<Output = ()>) {
         let test = thread::current();
         let mut alone = Command::new(env::current_exe().expect("a test knows its program"));
         alone.args(["--exact", test.name().expect("a test's thread has its name")]);
-        let output = alone.env(IS_ALONE, "").output().expect("a test can run its program");
+        let output = alone
+            .arg("--show-output")
+            .env(IS_ALONE, "")
+            .output()
+            .expect("a test can run its program");
         let [log, errors] =
             [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-        assert!(log.contains("test result: ok. 1 passed"), "{log}{errors}");
+        let has_passed = log.contains("test result: ok. 1 passed");
+        // An open bug's test passes by a panic, which is repeated here only if it was the right one.
+        let should_panic = log.contains(" - should panic ...");
+        assert!(has_passed != should_panic, "{log}{errors}");
+        if !has_passed {
+            eprintln!("{log}{errors}");
+        }
     }
 }

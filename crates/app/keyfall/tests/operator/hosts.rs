@@ -120,3 +120,21 @@ fn a_voter_is_told_that_its_token_was_used_on_another_host() {
     cluster.run(&format!("join {token} --dir other"));
     assert_says(cluster.try_run("server --config other/keyfall.toml"), 1, &["already used"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "open bug: used-token-stays-an-identity"]
+async fn peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key() {
+    let cluster = Cluster::up(3);
+    let token = cluster.run("node token storage-1 --dir .");
+    cluster.dev("stop storage-1");
+    cluster.run(&format!("join {token} --dir other"));
+    cluster.run(&format!("join {token} --dir nodes/storage-1"));
+    let key = cluster.dir().join("nodes/storage-1/identity/host.key");
+    fs::remove_file(&key).unwrap();
+    fs::create_dir(key.with_added_extension("draft")).unwrap();
+    cluster.dev("start storage-1");
+    cluster.wait_until_settled();
+    assert!(!key.try_exists().unwrap(), "not set up");
+    let is_served = answers_to(&cluster, "other").await.contains(&None);
+    assert!(!is_served, "open bug: used-token-stays-an-identity");
+}

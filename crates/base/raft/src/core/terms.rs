@@ -42,4 +42,13 @@ mod tests {
         let [first, second] = [NOW, SECONDS_LATER].map(|now| term_after_gap(heard, now));
         assert!(is_gap_in_terms(heard, first.min(second)) && first.abs_diff(second) >= 2000);
     }
+
+    #[test]
+    #[should_panic = "open bug: returning-voter-undoes-writes"]
+    fn a_gap_outranks_a_forgotten_one_though_the_clocks_went_back() {
+        let date = Timestamp(1 << 40);
+        let [forgotten, later] =
+            [date, Timestamp(date.0 - 600_000)].map(|now| term_after_gap(2, now));
+        assert!(later > forgotten, "open bug: returning-voter-undoes-writes");
+    }
 }

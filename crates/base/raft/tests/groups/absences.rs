@@ -128,3 +128,23 @@ async fn voters_that_forgot_two_changes_of_members_elect_no_second_leader() {
     assert!(matches!(leaders(&cluster)[..], [4 | 5]), "{:?}", leaders(&cluster));
     assert_eq!(cluster.commands(4, GROUP), ["first", "a", "b"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: traceless-rollback-undoes-writes"]
+async fn a_commit_outlasts_an_old_disk_beside_an_abandoned_voter() {
+    let mut cluster = Cluster::of(3).await;
+    let old = cluster.copy_disk(2).await;
+    cluster.crash(3).await;
+    cluster.commit("b").await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.replace_disk(2, &old);
+    cluster.give_up([1], Absence::Abandoned);
+    cluster.start(2).await;
+    cluster.start(3).await;
+    assert_eq!(
+        cluster.converge(GROUP).await,
+        ["first", "a", "b"],
+        "open bug: traceless-rollback-undoes-writes"
+    );
+}

@@ -146,6 +146,7 @@ enum Meanwhile {
     ItsDiskGoesBack,
     LogsMoveToNewFiles,
     FormatRises,
+    FormatStaysAt4,
 }
 
 /// All but node 2's original lose power, and the copy's clock goes back. The copy and node 1 then
@@ -153,7 +154,8 @@ enum Meanwhile {
 async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     let mut cluster = Cluster::of_key_nodes(0);
     cluster.date = Timestamp(1000);
-    cluster.may_store_starts.store(meanwhile != Meanwhile::FormatRises, Ordering::SeqCst);
+    let is_format_4 = matches!(meanwhile, Meanwhile::FormatRises | Meanwhile::FormatStaysAt4);
+    cluster.may_store_starts.store(!is_format_4, Ordering::SeqCst);
     let mut cluster = cluster.found(3).await;
     let old_disk = cluster.copy_disk(2).await;
     // Neither that disk nor the others' own recoveries know of the original's start.
@@ -242,4 +244,11 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
     let suffices =
         |vouch| source.is_current(&[vouch, &third].map(|it| (it, Default::default())), u64::MAX);
     assert!(suffices(&copy) && !suffices(&original));
+}
+
+/// This shows an open bug: key-voters-start-numbers-can-fall.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it commits in the place of b"]
+async fn a_key_voters_copy_outranks_its_original_in_format_4() {
+    cut_power_beside_an_original(Meanwhile::FormatStaysAt4).await;
 }

@@ -81,7 +81,7 @@ pub struct Journal {
     name: String,
     state: Mutex<(Applied, Vec<Bytes>)>,
     owner: Weak<Journals>,
-    parent: Mutex<Option<(GroupKey, u64)>>,
+    pub parent: Mutex<Option<(GroupKey, u64)>>,
     pub applies: AtomicU64,
     /// Each apply takes this long.
     pub delay: Mutex<Duration>,

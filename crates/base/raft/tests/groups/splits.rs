@@ -332,3 +332,24 @@ async fn a_split_that_was_logged_before_a_clean_stop_is_still_new_after_it() {
     cluster.open(2, true).await.unwrap();
     assert_child_serves(&cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: leaderless-child-of-a-split"]
+async fn a_child_elects_a_leader_though_no_running_voter_knows_its_parent() {
+    for knows_parent in [true, false] {
+        let (mut cluster, child) = (Cluster::of(3).await, GroupKey(2));
+        cluster.stop(3).await;
+        cluster.commit(SPLIT).await;
+        cluster.leader(child).await.propose("c".into()).await.unwrap();
+        cluster.commit_many(200).await;
+        seconds(2).await;
+        // As if it had got the child as a snapshot.
+        cluster.journal(2, child).unwrap().parent.lock().take_if(|_| !knows_parent);
+        cluster.crash(1).await;
+        cluster.open(3, true).await.unwrap();
+        seconds(60).await;
+        let is_led = cluster.find_leader(child).is_some();
+        assert!(is_led || !knows_parent, "not set up");
+        assert!(is_led, "open bug: leaderless-child-of-a-split");
+    }
+}

@@ -435,3 +435,37 @@ fn an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hasten
         }
     }
 }
+
+#[test]
+#[should_panic = "open bug: disks-clean-before-eviction"]
+fn a_certificate_of_format_4_dates_clean_disks_after_the_eviction_that_it_waited_for() {
+    let mut world = World::in_format(5, u32::MAX, keyfall_types::FormatVersion::V4);
+    world.kill(15);
+    world.reprotect();
+    world.prove();
+    world.pass(Duration::from_secs(10));
+    world.change_node(15, NodeChange::Evict).unwrap();
+    let still_a_member_at = world.now;
+    world.finish_departures();
+    world.pass_surveys();
+    world.report_keys(&KEY_NODES);
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let swept_at = report::certificate(&world.state, 1).unwrap().swept_at;
+    assert!(swept_at >= still_a_member_at, "open bug: disks-clean-before-eviction");
+}
+
+#[test]
+#[should_panic = "open bug: write-offs-are-capped"]
+fn a_whole_group_of_a_large_tenant_can_be_written_off() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let disks = world.state.nodes_to_search().map(|(id, node)| (id, node.incarnation)).collect();
+    let chunks = (0..20_000_u128).map(|it| keyfall_types::ChunkId(it.to_le_bytes())).collect();
+    let search = keyfall_proto::write_off::FruitlessSearch { tenant: TENANT, chunks, disks };
+    let change = keyfall_proto::operator::Administration::WriteOff(search);
+    let administer = keyfall_proto::operator::Administer { order: order(), change };
+    let outcome = world.apply(Command::Administer(administer));
+    let is_capped = outcome.as_ref().is_err_and(|it| it.to_string().contains("at most"));
+    assert!(!is_capped, "open bug: write-offs-are-capped");
+    outcome.unwrap();
+}

@@ -264,3 +264,21 @@ fn where_stalls_are_rare_a_few_more_give_no_grade() {
     });
     assert_eq!(watch.world.state.view.condition(NodeId(BAD)).restlessness, 0);
 }
+
+#[test]
+#[should_panic = "open bug: busy-limping-node-is-never-evicted"]
+fn a_node_that_limps_for_an_hour_turns_sick_though_it_is_busy() {
+    let busy = |id| Observations { is_busy: id == BAD, ..one_waited_for(900)(id) };
+    let [(BAD, is_sick)] = Watch::in_zones(3).after(3600, busy)[..] else { panic!("not set up") };
+    assert!(is_sick, "open bug: busy-limping-node-is-never-evicted");
+}
+
+/// Only the mark keeps its silence from counting against its partners.
+#[test]
+#[should_panic = "open bug: deaf-zone-evicts-sound-nodes"]
+fn a_node_that_takes_no_calls_is_marked_in_format_4() {
+    let world = World::in_format(NODES, 3, FormatVersion::V4);
+    let marked =
+        Watch { world, ..Watch::in_zones(3) }.after(60, one_waited_for(PeerWaits::UNANSWERED));
+    assert!(!marked.is_empty(), "open bug: deaf-zone-evicts-sound-nodes");
+}

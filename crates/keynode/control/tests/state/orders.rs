@@ -196,3 +196,20 @@ fn a_refusal_that_quotes_a_long_input_is_kept_only_in_part() {
     }
     assert!(bytes(&world) < before + 2000);
 }
+
+#[test]
+#[should_panic = "open bug: forgotten-order-applies-again"]
+fn a_clients_repeat_does_not_apply_again_once_its_order_has_left_the_table() {
+    let mut world = World::new(3);
+    let first = keyed(&world);
+    world.apply(steer(first.clone(), Steer::Pause)).unwrap();
+    world.apply(steer(keyed(&world), Steer::Resume)).unwrap();
+    for _ in 0..ORDERS_KEPT + 10 {
+        let change = Administration::Note { action: "note".into(), detail: String::new() };
+        let note = Command::Administer(Administer { order: keyed(&world), change });
+        world.state.apply(world.now, note).unwrap();
+    }
+    let repeat = Order { taken_at: Some(world.state.view.revision), ..first };
+    _ = world.state.apply(world.now, steer(repeat, Steer::Pause));
+    assert!(!is_paused(&world), "open bug: forgotten-order-applies-again");
+}

@@ -182,3 +182,17 @@ async fn runs_that_are_deleted_while_their_node_runs_are_written_again() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: rot-in-catalog"]
+async fn rot_in_different_rows_on_every_voter_is_mended() {
+    let (mut cluster, _) = sealed(Settings::default()).await;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        flip_bit(&cluster, node, 5 + 10 * node.0 as usize);
+        cluster.open_node(node, true).await.unwrap();
+    }
+    sleep(Duration::from_mins(2)).await;
+    let waits = nodes(1..=3).into_iter().any(|node| cluster.ranges(node).has_waiting_replica());
+    assert!(!waits, "open bug: rot-in-catalog");
+}

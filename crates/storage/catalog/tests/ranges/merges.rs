@@ -161,3 +161,23 @@ async fn ranges_merge_though_control_places_them_apart() {
     assert_eq!(all_versions(&cluster.catalog).await.len(), 10);
     cluster.stop().await;
 }
+
+/// As if its leader had been paused, while the neighbour moved away, just before the freeze.
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: frozen-range-waits-for-neighbour"]
+async fn a_range_that_froze_late_serves_while_its_neighbour_has_no_majority() {
+    let (mut cluster, right) = small_neighbours_apart().await;
+    let left = cluster.ranges_on(NodeId(1)).remove(0);
+    for node in nodes(1..=2) {
+        cluster.kill(node).await;
+    }
+    let read = || {
+        let (name, bytes) = (bucket().object("z"), Wanted::Nothing);
+        cluster.catalog.read(Query::Version { name, version: None, bytes })
+    };
+    assert!(read().await.is_ok(), "not set up");
+    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
+    cluster.ranges(NodeId(5)).replica(right).commit(&freeze).await.unwrap();
+    sleep(Duration::from_mins(1)).await;
+    assert!(read().await.is_ok(), "open bug: frozen-range-waits-for-neighbour");
+}

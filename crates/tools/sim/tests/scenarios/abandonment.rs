@@ -457,3 +457,71 @@ fn a_job_ends_after_one_order_though_a_zone_and_another_node_are_lost() {
         eventually("the evictions", is_whole).await;
     });
 }
+
+#[test]
+#[should_panic = "open bug: voters-go-back-to-trusted-syncs"]
+fn voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        let voters = [2, 3].map(|id| scene.cluster.node(NodeId(id)));
+        scene.trust_syncs(true).await;
+        scene.come_to_rest().await;
+        let images = voters.each_ref().map(|voter| voter.drive.lock().image());
+        scene.nodes[1..].iter().for_each(|node| node.crash(&scene.cluster, Crash::PowerLoss));
+        scene.trust_syncs(false).await;
+        for (voter, image) in voters.iter().zip(images) {
+            voter.swap_drive(&scene.cluster, image.repaired());
+        }
+        scene.cut_power(&[NodeId(1), scene.nodes[0].id]);
+        sleep(A_WHILE).await;
+        let why = ask_itself(&voters[0], WhyNoVote).await.unwrap();
+        assert!(why.is_some(), "open bug: voters-go-back-to-trusted-syncs");
+    });
+}
+
+/// Kills the node after control has registered its start, and before it hears so.
+async fn crash_while_registering(scene: &Scene, node: &Arc<Node>) {
+    let (cluster, id) = (&scene.cluster, node.id);
+    let start = || cluster.state().view.nodes[&id].start;
+    let earlier = start();
+    node.crash(cluster, Crash::Kill);
+    cluster.network.watch(move |it| {
+        let is_its_answer = it.to == id && it.is_reply && it.method.ends_with("register");
+        Duration::from_millis(500) * u32::from(is_its_answer)
+    });
+    node.start(cluster);
+    eventually("its registration", || start() > earlier).await;
+    node.crash(cluster, Crash::Kill);
+    cluster.network.watch(|_| Duration::ZERO);
+    node.start(cluster);
+}
+
+#[test]
+#[should_panic = "open bug: crash-at-registration-voids-proof"]
+fn a_crash_during_a_registration_beside_a_dead_node_stops_no_range() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        scene.nodes[2].crash(&scene.cluster, Crash::PowerLoss);
+        crash_while_registering(&scene, &scene.nodes[1]).await;
+        eventually("its start", || scene.nodes[1].has_lease()).await;
+        assert!(scene.serves_within(LONG).await, "open bug: crash-at-registration-voids-proof");
+    });
+}
+
+#[test]
+#[should_panic = "open bug: killed-start-voids-audit-proof"]
+fn a_crash_during_a_registration_beside_a_dead_voter_does_not_make_the_audit_wait() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        scene.cluster.node(NodeId(3)).crash(&scene.cluster, Crash::PowerLoss);
+        sleep(A_WHILE).await;
+        // The answer must cross the network, so the other voter must lead.
+        let status = || operator::ask(&scene.cluster, keyfall_proto::operator::GetClusterStatus);
+        let (first, leader) = (scene.cluster.node(NodeId(1)), status().await.unwrap().leader);
+        let follower = if first.name() == leader { scene.cluster.node(NodeId(2)) } else { first };
+        crash_while_registering(&scene, &follower).await;
+        sleep(LONG).await;
+        let waits = status().await.unwrap().problems.iter().any(|it| it.kind == "audit-waits");
+        assert!(!waits, "open bug: killed-start-voids-audit-proof");
+    });
+}

@@ -220,3 +220,26 @@ fn a_change_whose_request_was_dropped_ends_unasked() {
         assert!(send(&scene, 0, put()).await.unwrap().meta.version_id.is_some());
     });
 }
+
+#[test]
+#[should_panic = "open bug: bucket-exists-in-part"]
+fn versioning_begins_for_all_of_a_buckets_keys_at_once() {
+    simulate(async {
+        let mut shape = Shape::of(3);
+        shape.settings.range_split_bytes = 16 << 10;
+        let scene = Scene::shaped(shape).await;
+        let put = |key: &str| {
+            send(&scene, 0, request(Method::PUT, &name(PLAIN_BUCKET, key)).digested_body(""))
+        };
+        for number in 0..60 {
+            put(&format!("m{number:0>900}")).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        let home =
+            begin_change(&scene, PLAIN_BUCKET, HomeChange::SetVersioning { enabled: true }).await;
+        assert!(install_at(&scene, None, &home).await.is_some(), "the bucket has one range");
+        let is_versioned = async |key| put(key).await.unwrap().meta.version_id.is_some();
+        assert!(is_versioned("a").await, "not set up");
+        assert!(is_versioned("z").await, "open bug: bucket-exists-in-part");
+    });
+}

@@ -105,3 +105,26 @@ fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
+
+#[test]
+#[should_panic = "open bug: refused-deletion-deletes"]
+fn a_clock_that_steps_back_does_not_stop_a_deletion_half_way() {
+    simulate(async {
+        let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "free"));
+        let cluster = &scene.cluster;
+        scene.put(&object).await;
+        retain(&scene, "kept", Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(10)).await;
+        // The deletes begin only once the nodes have heard control's new time.
+        let method = <EmptyTenant as keyfall_net::Request>::METHOD;
+        cluster.network.watch(move |it| Duration::from_secs(4) * u32::from(it.method == method));
+        let begin = DeletionStep::Begin(Order::by("sim"), tenant());
+        cluster.commit(Command::DeleteTenant(begin)).await.unwrap();
+        eventually("the count", || cluster.state().tenants[&tenant()].access_keys.is_empty()).await;
+        cluster.key_nodes().iter().for_each(|node| node.wall.set_ahead_ms(-600_000));
+        sleep(LONG).await;
+        let is_called_off = cluster.state().view.tenants[&tenant()].deletion.is_none();
+        let is_half_done = is_called_off && scene.chunks_of(&object).await.is_empty();
+        assert!(!is_half_done, "open bug: refused-deletion-deletes");
+    });
+}

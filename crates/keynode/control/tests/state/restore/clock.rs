@@ -44,7 +44,10 @@ fn restore_with(world: &mut World, backup: &State, id: u32, disk: &Stopped) {
 /// Node 13 ran a day longer than node 11. A first restore heard only 11, and a second only 13.
 /// Returns the backup, and node 11's disk with whatever retentions were set in between.
 fn restored_twice() -> (World, State, Stopped) {
-    let mut world = World::new(3);
+    restore_twice(World::new(3))
+}
+
+fn restore_twice(mut world: World) -> (World, State, Stopped) {
     world.pass(DAY);
     let (backup, early) = (world.state.clone(), stopped(&world));
     world.pass(DAY);
@@ -111,4 +114,15 @@ fn a_late_disk_of_the_era_that_was_heard_leaves_the_clock_alone() {
     hear(&mut world, 11, &early);
     assert_eq!(Some(world.state.steady_now()), late.reading);
     world.start(11);
+}
+
+#[test]
+#[should_panic = "open bug: second-restore-moves-clock"]
+fn two_restores_in_format_4_gain_no_time() {
+    let (mut world, _, disk) =
+        restore_twice(World::in_format(3, u32::MAX, keyfall_types::FormatVersion::V4));
+    world.pass(HOUR * 2);
+    hear(&mut world, 11, &disk);
+    let ran = world.state.steady_now().since(disk.reading.unwrap());
+    assert!(ran <= HOUR * 2, "open bug: second-restore-moves-clock");
 }

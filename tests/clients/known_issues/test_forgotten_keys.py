@@ -1,0 +1,92 @@
+"""Keys that only an abandoned voter has, or only the voters that were lost."""
+
+from __future__ import annotations
+
+import shutil
+
+import pytest
+
+from cluster import run
+
+from .lab import STORAGE, Bucket, Lab
+from .scenes import acme, insist, problems
+from .test_procedures import back_up
+from .test_restores import restore_and_start
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(180)
+
+
+def active_key(lab: Lab) -> tuple[int, str]:
+    key = lab.admin("key", "list", "acme")[-1]
+    return key["version"], key["fingerprint"]
+
+
+def forget_a_key(bucket: Bucket) -> tuple[int, str]:
+    """Only the abandoned key-1 has the key that is returned. The disks that knew of it are away."""
+    lab, image = bucket.lab, bucket.lab.scratch / "image"
+    lab.dev("stop", "storage-3")
+    lab.kill("key-3")
+    lab.kill("key-2")
+    run("cp", "-a", lab.data("key-2"), image)
+    lab.start("key-2")
+    insist(lab, "key", "rotate", "acme")
+    key = active_key(lab)
+    within(30, lambda: bucket.store(1))
+    for name in ("key-1", "key-2", *STORAGE):
+        lab.cut_power(name)
+    shutil.rmtree(lab.data("key-2"))
+    image.rename(lab.data("key-2"))
+    for name in ("key-2", "key-3"):
+        lab.dev("start", name, "--no-wait")
+
+    def abandon() -> str:
+        lab.attempt("node", "abandon", "key-1", *STORAGE, "--yes")
+        return lab.order("tenant", "list")
+
+    within(60, abandon)
+    require(active_key(lab) != key, "control knows the key")
+    for name in STORAGE[:2]:
+        lab.data(name).rename(lab.scratch / name)
+    for name in STORAGE:
+        lab.dev("start", name, "--no-wait")
+    return key
+
+
+@open_bug("forgotten-keys-number-is-reused")
+def test_a_forgotten_keys_number_is_not_used_again(lab: Lab) -> None:
+    number, _ = forget_a_key(acme(lab))
+
+    insist(lab, "key", "rotate", "acme")
+
+    expect(active_key(lab)[0] > number, "two keys have one number")
+
+
+@open_bug("an-abandoned-voter-erased-the-only-copy-of-a-key")
+def test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks(lab: Lab) -> None:
+    bucket, keys = acme(lab), lab.data("key-1") / "keys"
+    lab.settle()
+    roster = (keys / "roster").read_bytes()
+    _, fingerprint = forget_a_key(bucket)
+    (keys / "roster").write_bytes(roster)  # As if the power had failed before it was saved again.
+    require(any(keys.glob(f"*{fingerprint}*")), "it never had the key")
+
+    lab.dev("start", "key-1", "--no-wait")
+
+    verdicts = ("has erased its keys", "keeping the keys, since no voter has this one")
+    require(within(40, lambda: any(it in lab.log("key-1") for it in verdicts)), "it is undecided")
+    expect(any(keys.glob(f"*{fingerprint}*")), "it erased the key's only file")
+
+
+@open_bug("job-waits-for-no-backup")
+def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab) -> None:
+    bucket, backup = acme(lab, 1), back_up(lab, "backup")
+    lab.order("reprotect", "acme", "--yes")
+
+    restore_and_start(lab, backup)
+
+    def is_read() -> bool:
+        return bucket.send("GET", "0").status == 200
+
+    require(within(40, lambda: "key-lost" in problems(lab) or is_read()), "nothing is served")
+    expect(is_read(), "an object that is older than the backup is lost")

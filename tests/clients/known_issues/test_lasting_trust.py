@@ -1,0 +1,103 @@
+"""What former nodes, spent tokens and strangers can still get or do."""
+
+from __future__ import annotations
+
+import shutil
+import ssl
+import threading
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from urllib.parse import urlsplit
+
+import pytest
+
+import raw
+
+from .faults import WallClock
+from .lab import Lab, in_parallel
+from .scenes import acme, lines
+from .test_former_key_nodes import evict
+from .test_keys_and_dates import sign_ahead
+from .verdicts import expect, open_bug, require, within
+
+
+@open_bug("admin-token-goes-to-evicted-key-node")
+def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(lab: Lab) -> None:
+    lab.found()
+    for file in ("admin.toml", "ca.pem"):
+        shutil.copy(lab.directory / file, lab.scratch)
+    port, seen = urlsplit(lab.process("key-1")["admin_url"]).port, list[str]()
+    lab.dev("stop", "key-1")
+    evict(lab, "key-1")
+
+    class FormerNode(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            seen.append(str(self.headers))
+            self.send_error(503)
+
+    identity = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    identity.load_cert_chain(lab.home("key-1") / "identity/node.pem")
+    with HTTPServer(("127.0.0.1", port), FormerNode) as server:
+        server.socket = identity.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        # The first command could learn of the eviction from the others.
+        for _ in range(2):
+            seen.clear()
+            lab.attempt("node", "list", "--config", lab.scratch / "admin.toml")
+        server.shutdown()
+
+    expect(lab.token not in "".join(seen), "the evicted node's host got the token")
+
+
+@open_bug("slow-clock-accepts-old-signature")
+def test_a_node_whose_clock_is_behind_refuses_an_old_signature(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bucket, clock = acme(lab, 1), WallClock(lab)
+    clock.shift(-600)
+    lab.restart_with("storage-1", clock.env)
+    within(30, lambda: bucket.must("GET", "0"))
+    sign_ahead(monkeypatch, -1200)
+    require(bucket.through("storage-2").send("GET", "0").status == 403, "it is not too old")
+
+    is_served = within(5, lambda: bucket.send("GET", "0").status == 200)
+
+    expect(not is_served, "a request that was signed 20 minutes ago is served")
+
+
+@open_bug("evicted-nodes-keep-some-trust")
+def test_an_evicted_node_learns_of_no_later_tenant(lab: Lab) -> None:
+    lab.found(zones="abcd")
+    lab.order("node", "evict", "storage-4", "--wait", "--yes")
+
+    lab.order("tenant", "create", "made-after-the-eviction")
+
+    def has_the_name() -> bool:
+        views = lab.data("storage-4").glob("last-view*")
+        return any(b"made-after-the-eviction" in file.read_bytes() for file in views)
+
+    expect(not within(20, has_the_name), "the name is on its disk")
+
+
+@open_bug("flood-displaces-access-log")
+def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(lab: Lab) -> None:
+    bucket = acme(lab, 1)
+    lab.restart_with("storage-1", {})  # That closes the file with the record.
+    lab.order("settings", "set", "access_log_bytes=64KiB")
+
+    def is_logged() -> bool:
+        return any(it.get("operation") == "PutObject" for it in lines(lab, "access-log", "acme"))
+
+    def send_unsigned(_: int) -> None:
+        with closing(raw.connect(bucket.tenant)) as connection:
+            for _ in range(200):
+                connection.request("GET", "/data/0")
+                connection.getresponse().read()
+
+    def is_displaced() -> bool:
+        in_parallel(send_unsigned, range(4))
+        return not is_logged()
+
+    require(within(30, is_logged), "the write has no record")
+
+    expect(not within(60, is_displaced), "refused requests have displaced the tenant's record")

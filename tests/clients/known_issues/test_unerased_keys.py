@@ -1,0 +1,107 @@
+"""Keys and ciphertext that outlast an erasure, and volumes that pass for others."""
+
+from __future__ import annotations
+
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from cluster import MIB, run
+
+from .faults import failing
+from .lab import Lab
+from .scenes import acme, outstanding_after_a_job
+from .stored import unpack_and_renew
+from .test_departed_nodes import backup, key_files
+from .test_erasure_on_devices import mount_device
+from .test_former_key_nodes import evict, run_to_its_end
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(180)
+
+
+def has_addendum(lab: Lab) -> bool:
+    return bool(lab.admin("certificate", "list")[0]["disks_accounted_for"])
+
+
+@open_bug("erased-keys-stay-on-the-disk")
+def test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device(lab: Lab) -> None:
+    lab.plan()
+    device, root = mount_device(lab, "key-3", "ext4"), lab.home("key-3") / "root.key"
+    fault = failing(lab, "sync", root.parent, "kill")
+    lab.up(fault.env)
+    old = root.read_bytes()
+    fault.begin()
+
+    lab.attempt("root-key", "rotate")
+
+    require(lab.process("key-3")["pid"] is None, "it was not killed")
+    fault.end()
+    lab.up()
+    lab.order("root-key", "rotate")
+    expect(old not in device.read_bytes(), "the old root key is in a free block")
+
+
+@open_bug("full-backup-keeps-destroyed-key")
+def test_a_destroyed_key_is_erased_from_a_full_backup_folder(lab: Lab) -> None:
+    acme(lab)
+    medium, leaked = lab.scratch / "medium", lab.admin("key", "list", "acme")[0]["fingerprint"]
+    run("mount", "--mkdir", "-t", "tmpfs", "-o", "size=4m", "tmpfs", medium)
+    require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no backup")
+    with suppress(OSError):
+        (medium / "foreign").write_bytes(bytes(4 * MIB))
+    lab.order("reprotect", "acme", "--yes")
+
+    done = backup(lab, "create", medium / "backup", "key-1")
+
+    is_kept = any(medium.glob(f"backup/keys/*{leaked}*"))
+    expect(not is_kept, "the backup keeps the key", sign="space" in done.stderr)
+
+
+@open_bug("erasure-vouches-for-missing-volume")
+def test_erasing_a_copy_of_a_volume_does_not_vouch_for_the_original(lab: Lab) -> None:
+    acme(lab, 20, zones="abcd")
+    lab.dev("stop", "storage-4")
+    lab.order("node", "evict", "storage-4", "--wait", "--yes")
+    require(outstanding_after_a_job(lab) == ["storage-4"], "its disk is not listed")
+    segments = lab.data("storage-4") / "segments"
+    run("cp", "-a", segments.rename(lab.scratch / "original"), segments)
+
+    lab.dev("start", "storage-4", "--no-wait")
+
+    expect(not within(40, lambda: has_addendum(lab)), "the original is called erased")
+
+
+@open_bug("leaver-on-an-empty-directory")
+def test_an_evicted_key_node_reports_a_late_erasure(lab: Lab) -> None:
+    acme(lab)
+    lab.dev("stop", "key-3")
+    evict(lab, "key-3")
+    require(outstanding_after_a_job(lab) == ["key-3"], "its disk is not listed")
+    data = lab.data("key-3")
+    disk = data.rename(lab.scratch / "disk")
+    run_to_its_end(lab, "key-3")
+    shutil.rmtree(data)
+    disk.rename(data)
+
+    run_to_its_end(lab, "key-3")
+
+    require(not key_files(data), "it erased nothing")
+    expect(within(3, lambda: has_addendum(lab)), "its erased disk stays outstanding")
+
+
+@open_bug("offline-backup-copies-strangers-audit")
+def test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock(lab: Lab) -> None:
+    other = Lab(lab.scratch / "other", tls=False)
+    acme(other)
+    other.dev("down")
+    unpack_and_renew(lab, 4)
+    audit = lab.data("key-1") / "audit"
+    shutil.rmtree(audit)
+    (other.data("key-1") / "audit").rename(audit)
+    (audit / "superblock").unlink()
+
+    backup(lab, "create", lab.scratch / "backup", "key-1", "--offline")
+
+    expect(not any(lab.scratch.glob("backup/audit/n*")), "the backup has another cluster's chains")
