@@ -1,11 +1,15 @@
-# Access log forgets revoked key
+# Attempts with a revoked access key left the tenant's log
 
-**This is open.** A model-run test of the design found it, with `repro/open/design-access_log_forgets_revoked_key`.
+Script: `repro/open/design-access_log_forgets_revoked_key`.
 
-**How it shows.** Attempts with a revoked access key leave the tenant's log once it has revoked 100 more keys. No gap is named.
+**Found by** a model-run test of the design.
 
-**The cause, by reading.** Such requests are filed under no tenant, and found again through `revoked_access_keys`, which is cut to 100.
+**How it showed.** After 100 more revocations, `access-log` no longer listed an attempt that it had listed before, and named no gap.
 
-**A proposed fix.** Keep a revoked key's id for as long as the log. Nothing was tried yet.
+**Cause.** Such requests are filed under no tenant, and were found again through `revoked_access_keys`, which is cut to 100.
 
-**The test.** `test_an_attempt_with_a_revoked_key_outlasts_100_more_revocations` is expected to fail.
+**Fix.** An access key's id already begins with half of its tenant's id, so a search now goes by that beginning. That also finds keys that were forgotten before the upgrade. If two tenants share those 32 bits, neither is searched so, and from format 6 their lists are not cut.
+
+**Rejected.** Keeping every id for every tenant would grow control's state, and each call that reads a segment, without bound.
+
+**Test.** `test_an_attempt_with_a_revoked_key_outlasts_100_more_revocations` and `every_revoked_access_key_is_found_for_its_tenant_alone`.

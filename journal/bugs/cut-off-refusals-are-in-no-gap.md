@@ -1,11 +1,17 @@
-# Cut off refusals are in no gap
+# A cut-off node's refusals were in no record and no gap
 
-**This is open.** A model-run test of the design found it, with `repro/open/design-cut_off_nodes_answers_are_in_no_gap`.
+Script: `repro/open/design-cut_off_nodes_answers_are_in_no_gap`.
 
-**How it shows.** While a node is cut off, its refusals are in no record and no gap.
+**Found by** a model-run test of the design.
 
-**The cause, by reading.** `Cursor::add` ends a silent node's gap at `down_since`, as if it then answered nobody.
+**How it showed.** A node that was cut off from the others answered a GET with 503, and the log of that time was empty.
 
-**A proposed fix.** Leave the gap open, and mark its later part as refusals only. Nothing was tried yet.
+**Cause.** A silent node's gap ended with its lease, as if a node that control does not hear answered nobody.
 
-**The test.** `test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap` is expected to fail.
+**Fix.** A second gap follows, with `only_refusals`. It lasts until the node returns, is known to have stopped cleanly, or is down and evicted by an operator. It makes no `read` null.
+
+**Cost.** A dead node looks the same, so every listing names such a gap until it is back or evicted.
+
+**Left open.** A node that is both evicted by an operator and cut off can still refuse requests outside any gap. The other choice was a gap for ever for each node that ever died.
+
+**Test.** `test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap` and `a_gateway_may_refuse_requests_unless_its_last_start_has_stopped_cleanly`. `a_clean_stop_leaves_no_gap_and_a_lost_node_only_its_last_seconds` had asked for no gap after the lease, which was the bug, and now asks for exactly this one.

@@ -1,11 +1,15 @@
-# Evicted node leaves endless gap
+# An evicted node that ran made every later `read` null
 
-**This is open.** A model-run test of keys and evidence found it, with `repro/open/keys-evicted_node_makes_every_read_unknown`.
+Script: `repro/open/keys-evicted_node_makes_every_read_unknown`.
 
-**How it shows.** An evicted node that still runs leaves an endless gap in the log. No object of a later job is then `read: false`. Stop the node once it has erased its disk.
+**Found by** a model-run test of keys and evidence.
 
-**The cause, by reading.** An evicted node is not flushed, and has no `down_since` while it holds a lease. So its gap runs until now.
+**How it showed.** A node was evicted, and started so that it erased its disk. A later job of a new tenant then had `read: null` for every version.
 
-**A proposed fix.** End its stream at the eviction. Nothing was tried yet.
+**Cause.** Such a node holds a lease but stores no records, so its gap went on until now. Nothing said that it only refuses requests.
 
-**The test.** `test_an_evicted_node_that_runs_hides_no_later_read` is expected to fail.
+**Fix.** Control notes at the eviction the last start and time in which the node can have served. The gap after that has `only_refusals`, and `read` ignores it. For an eviction before format 6, the bound is the beginning of the node's present start.
+
+**Rejected.** Ending the gap at the eviction would put the node's refusals in no record and no gap.
+
+**Test.** `test_an_evicted_node_that_runs_hides_no_later_read` and `an_evicted_node_only_refuses_however_often_it_starts`.

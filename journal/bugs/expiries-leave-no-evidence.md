@@ -1,11 +1,15 @@
-# Expiries leave no evidence
+# What a lifecycle rule removed was in no file of the evidence
 
-**This is open.** A model-run test of users' tasks found it, with `repro/open/user-expired_objects_leave_no_evidence`.
+Script: `repro/open/user-expired_objects_leave_no_evidence`.
 
-**How it shows.** Objects that a lifecycle rule removed between the leak and the revocation are nowhere in the evidence. An expiry leaves no record, and no caveat says so.
+**Found by** a model-run test of users' tasks.
 
-**The cause, by reading.** `Expirer::expire` only counts a metric. Records are made by gateways alone.
+**How it showed.** Objects that a rule removed between the leak and the revocation were not in the list, the audit or the access log, and no caveat said so.
 
-**A proposed fix.** Give each expiry a record in the access log, as S3 does. Nothing was tried yet.
+**Cause.** `Expirer::expire` only counted a metric. Gateways alone made records.
 
-**The test.** `test_the_evidence_names_an_object_that_expired_after_the_leak` is expected to fail.
+**Fix.** The range's leader gives each expiry a record in its own node's stream, under the names that S3's logs use. The record is made even if the write's outcome is unknown or the node stops meanwhile, and a crash leaves the usual gap. A clean stop first waits until running expiries have been dropped, or the stream would not end cleanly.
+
+**Cost.** One record for each expiry, as for a client's delete.
+
+**Test.** `test_the_evidence_names_an_object_that_expired_after_the_leak`, which no longer accepts a caveat in place of the name.

@@ -1,11 +1,13 @@
-# Leak during prune counts old reads
+# A leak that was answered during a prune counted earlier reads
 
-**This is open.** A model-run test of the design found it, with `repro/open/design-leak_during_prune_marks_old_reads`.
+Script: `repro/open/design-leak_during_prune_marks_old_reads`.
 
-**How it shows.** A leak that is answered while a `key prune` is open counts reads since the earlier leak. Too many objects are then `read: true`.
+**Found by** a model-run test of the design.
 
-**The cause, by reading.** A prune puts the earlier job's `exposing_versions` into its own, and a leak that joins it keeps them.
+**How it showed.** An object whose only read came before the second leak was `read: true`.
 
-**A proposed fix.** Let a leak that joins a prune begin its own bounds. Nothing was tried yet.
+**Cause.** A prune keeps the last leak's versions, so that its list stays. A revocation that joined the prune's job took them for its own. The pruned version, too, counted from the time of the prune.
 
-**The test.** `test_a_leak_during_a_prune_counts_no_earlier_read` is expected to fail.
+**Fix.** From format 6 a revocation keeps earlier versions only if the list belongs to the open job. A pruned version is marked, and its time counts only while no other version is in the set.
+
+**Test.** `test_a_leak_during_a_prune_counts_no_earlier_read` and `a_leak_that_joins_a_prune_counts_reads_from_its_own_revocation`.

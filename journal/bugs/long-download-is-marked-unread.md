@@ -1,11 +1,19 @@
-# Long download is marked unread
+# A download that outlasted the revocation was `read: false`
 
-**This is open.** A model-run test of keys and evidence found it, with `repro/open/keys-long_download_is_marked_unread`.
+Script: `repro/open/keys-long_download_is_marked_unread`.
 
-**How it shows.** A download that began before the revocation is `read: false`, though it ran on after it. The log has only the time at which a request began. Give a `--leaked-at` that is earlier by your longest download.
+**Found by** a model-run test of keys and evidence.
 
-**The cause, by reading.** `Front::handle` drops the log's entry as the answer begins, so a record has only that time.
+**How it showed.** A client began a download of 96 MiB just before `reprotect`, and read nearly all of it afterwards. `exposure` said that nobody had read the object.
 
-**A proposed fix.** Record the end of a long body too, and count running downloads at a flush. Nothing was tried yet.
+**Cause.** A request had one record, dated when its answer began, so a search since the revocation passed over it.
 
-**The test.** `test_a_download_that_outlasts_the_revocation_counts_as_read` is expected to fail.
+**Fix.** The recorder keeps each running download's record, and from format 6 writes it again at the end, each minute, and when a reader asks for a flush. A further record names the time of the one before it. A search admits only the first of a download's records in its window, so a listing still has each request once, and `read` needs no rule of its own.
+
+**Rejected.** One record at the end would leave a running download out of every listing. A margin before the revocation has no right size.
+
+**Left open.** A download ends when its last chunk goes to the connection, whose buffers a slow client may read later. No further record is made within 10 ms of the last.
+
+**Cost.** Each GET of an object takes the recorder's lock and reads the clocks once more, and its body is boxed once more. One that takes over 10 ms to send has two records. None of this was measured.
+
+**Test.** `test_a_download_that_outlasts_the_revocation_counts_as_read`, `test_a_download_that_still_runs_counts_as_read_and_is_listed_once` and `a_download_is_listed_once_since_any_time_before_its_end`.

@@ -1,11 +1,13 @@
-# Version 2 request lacks access key
+# A request with Signature Version 2 was logged with no access key
 
-**This is open.** A model-run test of keys and evidence found it, with `repro/open/keys-access_log_misses_key_of_default_presigned_url`.
+Script: `repro/open/keys-access_log_misses_key_of_default_presigned_url`.
 
-**How it shows.** A refused request with Signature Version 2 is logged with no access key. boto3 presigns so by default. Only `access-log --strangers` lists it.
+**Found by** a model-run test of keys and evidence.
 
-**The cause, by reading.** `claimed_key` knows only the credentials of Version 4.
+**How it showed.** A URL that boto3 had presigned with its defaults was refused, and only `access-log --strangers` listed it.
 
-**A proposed fix.** Read `AWSAccessKeyId` and `Authorization: AWS` too. Nothing was tried yet.
+**Cause.** `claimed_key` knew only the credentials of Version 4.
 
-**The test.** `test_a_refused_url_of_version_2_is_in_its_tenants_log` is expected to fail.
+**Fix.** It also reads `AWSAccessKeyId` and `Authorization: AWS`, and that version's parameters no longer hide the operation.
+
+**Test.** `test_a_refused_url_of_version_2_is_in_its_tenants_log`.

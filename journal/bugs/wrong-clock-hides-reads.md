@@ -13,8 +13,14 @@ That time is a little old when it arrives, so a corrected date gets a second mor
 
 **Rejected.** The highest of all clocks would let one fast leader date every record in the future. The steady clock stays ahead for good after a founding under fast clocks. A margin of 15 minutes in the search would turn many true answers into null.
 
-**Left open.** If most storage nodes' clocks are behind together, the dates are too. Records from before the upgrade keep their dates.
+**Most storage nodes behind.** The clock of control's leader then contradicts theirs, and the least time decides: if it too is ahead of them, a gateway follows the leader.
+
+**A wrong leader.** Ahead, it dated the revocation after the first reads. Behind, it ended a dead gateway's gap too early. Control now logs how far the least time is behind the storage nodes' median, so its state knows their time under any leader. That bounds both dates.
+A leader that is up to 2 s ahead is not corrected, so gateways follow one that is up to 4 s ahead.
+
+**Left open.** If the storage nodes' clocks are behind together with the leader's, or by less than the time that the steady clock has missed in outages, the dates are too. Records from before the upgrade keep their dates.
 
 **Cost.** One more lock and one more reading of a clock for each request.
 
 **Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.
+Also `test_a_read_counts_though_every_storage_nodes_clock_is_behind`, and the tests named `a_leader_whose_clock_is_...` in Python and in Rust.

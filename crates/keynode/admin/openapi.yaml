@@ -866,11 +866,12 @@ components:
               modified: { type: [string, "null"], format: date-time }
               objects:
                 type: array
-                items: { type: object, properties: { bucket: { type: string }, key: { type: string }, version_id: { type: [string, "null"] } } }
+                items: { type: object, properties: { bucket: { type: string }, key: { type: string }, version_id: { type: [string, "null"] }, status: { type: integer, x-absent-if-unset: true, description: This key's outcome in a bulk delete } } }
+              continues: { type: string, x-absent-if-unset: true, format: date-time, description: "Only for a download that began before `since` and still ran at `time`. It was already running then" }
         gaps:
           type: array
           description: The log may lack requests that the node answered in this time. The last page has those that still go on
-          items: { type: object, properties: { node: { type: string }, from: { $ref: "#/components/schemas/Time" }, to: { $ref: "#/components/schemas/Time" } } }
+          items: { type: object, properties: { node: { type: string }, from: { $ref: "#/components/schemas/Time" }, to: { $ref: "#/components/schemas/Time" }, only_refusals: { type: boolean, description: The node served none of them } } }
         next: { type: [string, "null"] }
     Rights:
       type: object
@@ -893,6 +894,7 @@ components:
         access_key: { type: string }
         rights: { $ref: "#/components/schemas/Rights" }
         last_used_at: { type: [string, "null"], format: date-time, description: Up to an hour early }
+        uses_unknown_until: { type: [string, "null"], format: date-time, description: "Control was restored then, and may have lost a later use than `last_used_at`" }
         created_at: { $ref: "#/components/schemas/Time" }
         revision: { type: integer }
     Key:

@@ -34,7 +34,6 @@ def fill_to_the_last_byte(folder: Path) -> None:
                 pass
 
 
-@open_bug("access-log-page-is-unbounded")
 def test_listing_bulk_deletes_takes_little_of_a_key_voters_memory(lab: Lab) -> None:
     bucket = acme(lab)
     keys = "".join(f"<Object><Key>{n:01000}</Key></Object>" for n in range(1000))

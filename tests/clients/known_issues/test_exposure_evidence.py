@@ -1,4 +1,4 @@
-"""What exposure lists and the access log leave out, or get wrong."""
+"""Exposure lists and the access log leave nothing out."""
 
 from __future__ import annotations
 
@@ -14,7 +14,7 @@ from cluster import MIB
 from .faults import WallClock
 from .lab import STORAGE, Lab, in_parallel
 from .scenes import Links, acme, as_importer, insist, lines, with_new_key
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def reads(lab: Lab) -> dict[str, bool | None]:
@@ -25,7 +25,6 @@ def is_logged(lab: Lab, answer: raw.Answer, *filters: str) -> bool:
     return answer.headers["x-amz-request-id"] in lab.order("access-log", "acme", *filters, "--json")
 
 
-@open_bug("wrong-clock-hides-reads")
 def test_a_read_counts_though_every_storage_nodes_clock_is_behind(lab: Lab) -> None:
     clock = WallClock(lab)
     lab.plan()
@@ -46,7 +45,6 @@ def test_a_read_counts_though_every_storage_nodes_clock_is_behind(lab: Lab) -> N
     expect(reads(lab)["0"] is not False, "it was read after the leak")
 
 
-@open_bug("long-download-is-marked-unread")
 def test_a_download_that_outlasts_the_revocation_counts_as_read(lab: Lab) -> None:
     bucket = acme(lab)
     bucket.must("PUT", "key", bytes(96 * MIB))
@@ -61,7 +59,6 @@ def test_a_download_that_outlasts_the_revocation_counts_as_read(lab: Lab) -> Non
     expect(reads(lab)["key"] is not False, "most of it was served after the revocation")
 
 
-@open_bug("expiries-leave-no-evidence")
 @pytest.mark.time_limit(180)
 def test_the_evidence_names_an_object_that_expired_after_the_leak(lab: Lab) -> None:
     bucket, folder = acme(lab), lab.scratch / "evidence"
@@ -81,11 +78,12 @@ def test_the_evidence_names_an_object_that_expired_after_the_leak(lab: Lab) -> N
     lab.order("evidence", "export", "acme", "--out", folder, "--since", leak)
 
     is_named = any(b"patient" in file.read_bytes() for file in folder.rglob("*") if file.is_file())
-    has_caveat = "lifecycle" in (folder / "caveats.txt").read_text().lower()
-    expect(is_named or has_caveat, "no file names it, and no caveat says so")
+    expect(is_named, "no file names it")
+    log = lines(lab, "access-log", "acme", "--since", leak, "--prefix", "patient")
+    outcomes = [(line["operation"], line["version_id"], line["status"]) for line in log]
+    expect(outcomes == [("S3.EXPIRE.OBJECT", "null", 204)], f"the log has {log}")
 
 
-@open_bug("access-log-forgets-revoked-key")
 @pytest.mark.time_limit(240)
 def test_an_attempt_with_a_revoked_key_outlasts_100_more_revocations(lab: Lab) -> None:
     bucket = acme(lab)
@@ -103,7 +101,6 @@ def test_an_attempt_with_a_revoked_key_outlasts_100_more_revocations(lab: Lab) -
     expect(is_logged(lab, attempt), "the attempt has left the tenant's log")
 
 
-@open_bug("leak-during-prune-counts-old-reads")
 def test_a_leak_during_a_prune_counts_no_earlier_read(lab: Lab) -> None:
     bucket = acme(lab, 1)
     lab.order("reprotect", "acme", "--yes")
@@ -122,7 +119,6 @@ def test_a_leak_during_a_prune_counts_no_earlier_read(lab: Lab) -> None:
     expect(not reads(lab)["0"], "a read from before the leak counts")
 
 
-@open_bug("evicted-node-leaves-endless-gap")
 def test_an_evicted_node_that_runs_hides_no_later_read(lab: Lab) -> None:
     lab.found(zones="abcd")
     lab.dev("stop", "storage-4")
@@ -137,7 +133,6 @@ def test_an_evicted_node_that_runs_hides_no_later_read(lab: Lab) -> None:
     expect(reads(lab)["0"] is False, "a new tenant's object may have been read")
 
 
-@open_bug("refused-copy-lacks-source")
 def test_a_refused_copy_is_logged_with_its_source(lab: Lab) -> None:
     bucket = acme(lab)
     bucket.must("PUT", "payroll", b"private")
@@ -149,7 +144,6 @@ def test_a_refused_copy_is_logged_with_its_source(lab: Lab) -> None:
     expect(is_logged(lab, copy, "--bucket", "data", "--prefix", "payroll"), "it has no source")
 
 
-@open_bug("version-2-request-lacks-access-key")
 def test_a_refused_url_of_version_2_is_in_its_tenants_log(lab: Lab) -> None:
     tenant = acme(lab, 1).tenant
     url = tenant.client().generate_presigned_url("get_object", {"Bucket": "data", "Key": "0"})
@@ -160,9 +154,7 @@ def test_a_refused_url_of_version_2_is_in_its_tenants_log(lab: Lab) -> None:
     expect(is_logged(lab, refusal), "it is logged as a stranger's")
 
 
-@open_bug("cut-off-refusals-are-in-no-gap", strict=False)
 def test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap(lab: Lab) -> None:
-    """Now and then it passes, for a reason that is not known."""
     bucket, links = acme(lab, 1), Links(lab)
     for other in links.rows.keys() - {"storage-1"}:
         links.cut("storage-1", other)
@@ -176,7 +168,6 @@ def test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap(lab: Lab) -> None:
     expect(request in log or '"gap"' in log, "the log has neither the request nor a gap")
 
 
-@open_bug("far-date-fails-exposure-hash")
 def test_an_imported_date_in_9999_does_not_spoil_the_exposure_list(lab: Lab) -> None:
     origin = {"version-id": "null", "modified": "253402300799000"}
     headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
@@ -187,3 +178,51 @@ def test_an_imported_date_in_9999_does_not_spoil_the_exposure_list(lab: Lab) -> 
     listing = lab.attempt("exposure", "acme")
 
     expect(listing.returncode == 0, listing.stderr, sign="hashed" in listing.stderr)
+
+
+def test_a_download_that_still_runs_counts_as_read_and_is_listed_once(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "key", bytes(96 * MIB))
+
+    with closing(raw.connect(bucket.tenant)) as connection:
+        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
+        download = connection.getresponse()
+        time.sleep(3)
+        lab.order("reprotect", "acme", "--yes")
+        expect(reads(lab)["key"], "it is being served")
+        download.read()
+
+    operations = [line["operation"] for line in lines(lab, "access-log", "acme")]
+    expect(operations.count("GetObject") == 1, f"the log has {operations}")
+
+
+def test_a_bulk_deletes_record_has_each_keys_outcome(lab: Lab) -> None:
+    narrow = with_new_key(acme(lab), "--scope", "data/app/")
+    keys = "".join(f"<Object><Key>{key}</Key></Object>" for key in ["app/old", "payroll"])
+
+    narrow.must("POST", "?delete", f"<Delete>{keys}</Delete>".encode())
+
+    [record] = lines(lab, "access-log", "acme", "--prefix", "payroll")
+    outcomes = {it["key"]: it.get("status") for it in record["objects"]}
+    expect(outcomes == {"app/old": 204, "payroll": 403}, f"the log has {record}")
+
+
+@pytest.mark.time_limit(300)
+def test_an_eviction_waits_until_the_log_has_three_holders_again(lab: Lab) -> None:
+    narrow = with_new_key(acme(lab, zones="abcd"), "--scope", "data/app/")
+    keys = "".join(f"<Object><Key>{n:01000}</Key></Object>" for n in range(1000))
+    body = f"<Delete>{keys}</Delete>".encode()
+
+    def segments(node: str) -> set[tuple[str, ...]]:
+        files = (lab.data(node) / "access-log").glob("*-*")
+        return {tuple(file.name.split(".")[0].split("-")[:3]) for file in files}
+
+    # So many take longer to copy than the node's groups and ranges take to move.
+    while len(segments("storage-1")) < 200:
+        in_parallel(lambda _: narrow.send("POST", "?delete", body), range(20), 2)
+    held = segments("storage-1")
+
+    insist(lab, "node", "evict", "storage-1", "--yes", "--wait")
+
+    lacking = {node: len(held - segments(f"storage-{node}")) for node in (2, 3, 4)}
+    expect(not any(lacking.values()), f"the nodes lack so many files: {lacking}")

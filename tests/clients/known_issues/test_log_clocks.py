@@ -13,7 +13,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .verdicts import expect
+from .verdicts import expect, require, within
 
 # A node sees a shift within a second, and the others hear of it with their next leases.
 SPREADS_S = 5
@@ -114,3 +114,40 @@ def test_a_start_under_a_slow_clock_hides_no_gap_of_a_crash(lab: Lab) -> None:
 
     lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
     expect(marks(lab)[0] is not False, "a version that was read is marked as unread")
+
+
+def found_with_voters_clock(lab: Lab) -> tuple[Bucket, WallClock]:
+    clock = WallClock(lab)
+    lab.plan()
+    for name in VOTERS:
+        lab.attempt("dev", "start", name, "--no-wait", "--dir", lab.directory, env=clock.env)
+    lab.up()
+    bucket = lab.bucket("acme")
+    bucket.store(2, prefix="scan-")
+    return bucket, clock
+
+
+def test_a_leader_whose_clock_is_ahead_hides_no_read_after_the_revocation(lab: Lab) -> None:
+    bucket, clock = found_with_voters_clock(lab)
+    bucket.must("GET", "scan-1")
+    shift(clock, 600)
+    lab.order("reprotect", "acme", "--yes")
+
+    bucket.must("GET", "scan-0")
+
+    expect(marks(lab) == [True, False], f"the marks are {marks(lab)}")
+
+
+def test_a_leader_whose_clock_is_behind_ends_a_gap_with_the_lease(lab: Lab) -> None:
+    bucket, clock = found_with_voters_clock(lab)
+    shift(clock, -600)
+    before = read_and_crash(lab, bucket)
+    require(within(30, lambda: not lab.member(STORAGE[0])["up"]), "it kept its lease")
+    time.sleep(4)
+
+    def has_gap(since: str) -> bool:
+        gaps = [line.get("gap") for line in lines(lab, "access-log", "acme", "--since", since)]
+        return any(gap and not gap.get("only_refusals") for gap in gaps)
+
+    expect(has_gap(before), "the gap ends before the crash")
+    expect(not has_gap(now()), "the gap outlasts the lease")

@@ -47,7 +47,6 @@ def test_a_refused_backup_is_not_registered(lab: Lab) -> None:
     expect("host:/two" not in lab.order("backup", "list"), "its place is listed")
 
 
-@open_bug("used-access-key-shows-as-unused", strict=False)
 def test_a_keys_use_outlasts_a_clean_stop_of_its_gateway(lab: Lab) -> None:
     """The gateway must have stopped within two seconds of the use."""
     bucket = with_new_key(acme(lab))

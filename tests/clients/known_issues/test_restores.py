@@ -119,7 +119,6 @@ def test_a_restore_issues_no_second_certificate_under_one_serial(lab: Lab) -> No
     expect(not is_reissued, f"two certificates have the serial {first['serial']}")
 
 
-@open_bug("used-access-key-shows-as-unused")
 def test_a_key_that_was_used_since_the_backup_is_not_listed_as_unused(lab: Lab) -> None:
     bucket = with_new_key(acme(lab, 1))
 

@@ -24,8 +24,13 @@ impl Output {
         value: &impl Serialize,
         text: impl FnOnce() -> T,
     ) -> Result<()> {
-        if self.json { print(serde_json::to_string(value)?) } else { print(text()) }
+        if self.json { print(json(value)?) } else { print(text()) }
     }
+}
+
+/// One line that is safe for a terminal. JSON itself lets DEL and the C1 controls through.
+pub fn json(value: &impl Serialize) -> serde_json::Result<String> {
+    Ok(escape_controls(&serde_json::to_string(value)?, |c| format!("\\u{:04x}", u32::from(c))))
 }
 
 /// A closed pipe, as with `| head`, is no error: the command runs to its end, and so to its verdict.
@@ -81,12 +86,14 @@ pub fn quoted_path(path: &std::path::Path) -> String {
 
 /// Users' text, such as an object's name, made safe for a terminal.
 pub fn plain(text: &str) -> String {
+    escape_controls(text, |c| c.escape_default().collect())
+}
+
+fn escape_controls(text: &str, escape: fn(char) -> String) -> String {
     if !text.contains(char::is_control) {
         return text.into();
     }
-    let escape =
-        |c: char| if c.is_control() { c.escape_default().collect() } else { String::from(c) };
-    text.chars().map(escape).collect()
+    text.chars().map(|c| if c.is_control() { escape(c) } else { c.into() }).collect()
 }
 
 pub fn table<const N: usize>(
@@ -142,6 +149,14 @@ mod tests {
     fn a_duration_reads_as_an_operator_would_type_it() {
         let shown = [1500, 20_000, 3_605_000, 90 * 86_400_000].map(Duration::from_millis);
         assert_eq!(shown.map(duration), ["1.5s", "20s", "1h 5s", "90d"]);
+    }
+
+    #[test]
+    fn json_has_no_raw_control_character_and_reads_back_the_same() {
+        let name = "é\x1b\x7f\\\u{9b}";
+        let line = json(&name).unwrap();
+        assert!(!line.contains(char::is_control), "{line:?}");
+        assert_eq!(serde_json::from_str::<String>(&line).unwrap(), name);
     }
 
     #[test]

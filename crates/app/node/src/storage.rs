@@ -188,7 +188,8 @@ impl StorageParts {
         let finishing = gateway.clone().finish_bucket_changes(ranges.unfinished_buckets());
         let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
         ranges.start_reconciling(catalog.clone());
-        let expiring = ranges.expire(catalog.clone(), store.scheduler().clone());
+        let expiring =
+            ranges.expire(catalog.clone(), store.scheduler().clone(), access_log.recorder.clone());
         let expiring = AbortOnDropHandle::new(tokio::spawn(expiring));
         Ok(Self {
             member,
@@ -210,7 +211,11 @@ impl StorageParts {
         self.repairing.abort();
         self.finishing.abort();
         self.expiring.abort();
-        tokio::join!(self.access_log.stop(), self.ranges.stop());
+        // Expiries that were under way get their records as they are dropped.
+        while !self.expiring.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        tokio::join!(self.access_log.stop(), self.gateway.report_key_uses(), self.ranges.stop());
         self.member.stop_cleanly().await;
     }
 }

@@ -91,6 +91,11 @@ pub fn to_marked(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn from_marked<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<T> {
+    take_marked(bytes).map(|(value, _)| value)
+}
+
+/// Also returns the bytes that follow the value.
+pub fn take_marked<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<(T, &'a [u8])> {
     let (version, body) = match bytes.strip_prefix(&MARK).and_then(<[u8]>::split_first_chunk) {
         Some((version, body)) => (FormatVersion(u16::from_le_bytes(*version)), body),
         None => (FormatVersion::V1, bytes),
@@ -98,7 +103,7 @@ pub fn from_marked<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<
     if version > FormatVersion::NEWEST {
         return Err(postcard::Error::DeserializeBadEncoding);
     }
-    version.coding(|| postcard::from_bytes(body))
+    version.coding(|| postcard::take_from_bytes(body))
 }
 
 /// For `skip_serializing_if`, on a new field of signed JSON, so that what was signed earlier stays the

@@ -23,6 +23,11 @@ impl Timestamp {
         Self(self.0.saturating_sub(duration.as_millis().try_into().unwrap_or(u64::MAX)))
     }
 
+    /// What is left of it once it has been through text, whose dates end on 9999-12-30.
+    pub fn as_shown(self) -> Self {
+        self.min(Self(jiff::Timestamp::MAX.as_millisecond().unsigned_abs()))
+    }
+
     /// Zero if `earlier` is in fact later.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyfall_proto::access_log::TOLERATED_LEAD;
 use keyfall_types::Timestamp;
 
 use crate::Member;
@@ -14,12 +15,15 @@ const MOST_LAG: Duration = Duration::from_secs(30);
 const READING_LASTS: Duration = Duration::from_secs(15);
 
 impl Member {
-    /// This node's wall clock, unless most storage nodes contradict it. In doubt it errs towards
-    /// later, since an early date would hide a read from a search since a leak.
+    /// This node's wall clock, unless most storage nodes or control contradict it. In doubt it errs
+    /// towards later, since an early date would hide a read from a search since a leak.
     pub fn common_clock(&self) -> Timestamp {
+        let control = self.control_clock().unwrap_or_default();
         match self.common_time() {
-            Some(time) => corrected(Timestamp::now(), time),
-            None => Timestamp::now().max(self.control_clock().unwrap_or_default()),
+            Some(time) => {
+                with_control(corrected(Timestamp::now(), time), control, || self.least_time())
+            }
+            None => Timestamp::now().max(control),
         }
     }
 
@@ -35,9 +39,32 @@ fn corrected(wall: Timestamp, common: Timestamp) -> Timestamp {
     if is_wrong { common.plus(USUAL_LAG) } else { wall.max(common) }
 }
 
+/// If the clock of control's leader is far ahead of the storage nodes', the least time tells whose is wrong.
+fn with_control(
+    storage: Timestamp,
+    control: Timestamp,
+    least_time: impl FnOnce() -> Option<Timestamp>,
+) -> Timestamp {
+    let is_believed = control.since(storage) <= TOLERATED_LEAD * 2
+        || least_time().is_some_and(|least| least.since(storage) > USUAL_LAG);
+    if is_believed { storage.max(control) } else { storage }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_least_time_decides_between_slow_storage_nodes_and_a_fast_leader() {
+        let date = |storage, control| {
+            with_control(Timestamp(storage), Timestamp(control), || Some(Timestamp(990_000))).0
+        };
+        assert_eq!(date(400_000, 1_000_000), 1_000_000);
+        assert_eq!(date(1_000_000, 1_600_000), 1_000_000);
+        assert_eq!(date(1_000_000, 400_000), 1_000_000);
+        // Control does not correct a revocation's date by so little.
+        assert_eq!(date(1_000_000, 1_002_000), 1_002_000);
+    }
 
     #[test]
     fn a_right_clock_is_kept_and_a_wrong_one_dates_nothing_early() {

@@ -44,6 +44,7 @@ pub(crate) struct Reports {
     fill_failures: BTreeMap<GroupId, FillFailure>,
     is_nearly_full: bool,
     catalog_only: bool,
+    log_handed_over_at: Option<Revision>,
     /// The sweeps' bytes done and left, the patience with them, and since when all that holds.
     sweeps_stand: Option<((u64, u64), Duration, Instant)>,
     replicas_waiting: bool,
@@ -143,6 +144,11 @@ impl Member {
     /// Control then moves this disk's groups to other disks.
     pub fn report_catalog_only(&self, catalog_only: bool) {
         self.shared.reports.lock().catalog_only = catalog_only;
+    }
+
+    /// A node that began to leave by this revision has waited for that.
+    pub fn report_log_handed_over(&self, revision: Revision) {
+        self.shared.reports.lock().log_handed_over_at = Some(revision);
     }
 
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
@@ -265,6 +271,7 @@ impl Shared {
             awaited: reports.awaited.clone(),
             empty_at: reports.empty_at,
             catalog_only: reports.catalog_only,
+            log_handed_over_at: reports.log_handed_over_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()

@@ -5,16 +5,29 @@
 //! begins a new segment, so only their numbers give the segments' order.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keyfall_net::requests;
-use keyfall_types::{NodeId, Start, TenantId, Timestamp};
+use keyfall_types::{NodeId, Start, TenantId, Timestamp, take_marked, to_marked};
 use serde::{Deserialize, Serialize};
 
 use crate::control::ControlResult;
 
 /// Has the requests that name no access key of any tenant. No tenant has this id.
 pub const NO_TENANT: TenantId = TenantId(0);
+
+/// The outcome is not known, as when the client hung up first. Web servers use this number for that.
+pub const NO_ANSWER: u16 = 499;
+
+/// If its leader's clock is further ahead of the storage nodes', control counts reads from their time
+/// of a revocation. Gateways follow a leader that is up to twice as far ahead, so no read falls between.
+pub const TOLERATED_LEAD: Duration = Duration::from_secs(2);
+
+/// How the id of each of the tenant's access keys begins.
+pub fn access_key_prefix(tenant: TenantId) -> String {
+    format!("KF{:08X}", tenant.0 >> 32)
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessRecord {
@@ -36,6 +49,10 @@ pub struct AccessRecord {
     pub modified: Option<Timestamp>,
     /// A copy's source, or what a bulk delete names.
     pub objects: Vec<LoggedObject>,
+    /// Marks a further record of a download that still ran at `time`, with the time of the one before.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v6")]
+    pub continues: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +60,10 @@ pub struct LoggedObject {
     pub bucket: String,
     pub key: String,
     pub version_id: Option<String>,
+    /// In a bulk delete, the status that a delete of this key alone would have got.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v6")]
+    pub status: Option<u16>,
 }
 
 /// Stands for an object version where millions are sent or kept.
@@ -51,7 +72,7 @@ pub fn version_digest(bucket: &str, key: &str, version_id: &str, modified: Times
     for text in [bucket, key, version_id] {
         hasher.update(&(text.len() as u32).to_le_bytes()).update(text.as_bytes());
     }
-    let hash = hasher.update(&modified.0.to_le_bytes()).finalize();
+    let hash = hasher.update(&modified.as_shown().0.to_le_bytes()).finalize();
     std::array::from_fn(|nth| hash.as_bytes()[nth])
 }
 
@@ -72,14 +93,19 @@ impl AccessRecord {
     }
 
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        postcard::to_io(self, bytes).expect("memory takes any write");
+        let start = bytes.len();
+        // Few records have a field that version 1 lacks, and only those take a buffer of their own.
+        if postcard::to_io(self, &mut *bytes).is_err() {
+            bytes.truncate(start);
+            bytes.extend(to_marked(self));
+        }
     }
 
     /// Each record with its bytes. It ends after the first that does not decode.
     pub fn all_in(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<(Self, &[u8])>> {
         std::iter::from_fn(move || {
             let all = Some(std::mem::take(&mut bytes)).filter(|all| !all.is_empty())?;
-            Some(postcard::take_from_bytes(all).map(|(record, rest)| {
+            Some(take_marked(all).map(|(record, rest)| {
                 bytes = rest;
                 (record, &all[..all.len() - rest.len()])
             }))
@@ -130,13 +156,18 @@ impl Window {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AccessFilter {
     pub tenant: TenantId,
-    /// The tenant's revoked access keys, whose requests are kept under [`NO_TENANT`].
+    /// How the ids of the tenant's revoked access keys begin. Their requests are kept under [`NO_TENANT`].
     pub former_keys: Vec<String>,
     pub window: Window,
     pub access_key: Option<String>,
     pub bucket: Option<String>,
     pub prefix: Option<String>,
+    /// A holder that finds more answers [`TOO_MUCH`].
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub most_bytes: Option<u64>,
 }
+
+pub const TOO_MUCH: &str = "the segment has more than was asked for";
 
 impl AccessFilter {
     /// `owner` is the tenant that the record is kept under.
@@ -146,7 +177,10 @@ impl AccessFilter {
                 && self.prefix.as_ref().is_none_or(|it| key.is_some_and(|key| key.starts_with(it)))
         };
         let others = record.objects.iter().map(|it| (Some(&it.bucket), Some(&it.key)));
-        (owner == self.tenant || record.access_key.iter().any(|id| self.former_keys.contains(id)))
+        let is_former = |id: &String| self.former_keys.iter().any(|start| id.starts_with(start));
+        (owner == self.tenant || record.access_key.iter().any(is_former))
+            // Of a download's records, only the first in the window is listed.
+            && record.continues.is_none_or(|earlier| earlier < self.window.since)
             && self.window.overlaps(record.time, record.time)
             && (self.access_key.is_none() || self.access_key == record.access_key)
             && others.chain([(record.bucket.as_ref(), record.key.as_ref())]).any(fits)
@@ -188,9 +222,20 @@ pub struct GatewayLife {
     pub id: NodeId,
     /// Its first start and the time of that, if control knows them.
     pub joined: Option<(Start, Timestamp)>,
+    /// The last in which it may have served.
     pub latest_start: Start,
-    /// If it is down, it has served nothing since.
+    /// If it is down or evicted, it has served nothing since.
     pub down_since: Option<Timestamp>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub refusing: Option<Refusing>,
+}
+
+/// A gateway that is cut off or evicted still refuses requests, and cannot store their records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusing {
+    pub latest_start: Start,
+    /// `None` if that may still go on.
+    pub until: Option<Timestamp>,
 }
 
 requests! {

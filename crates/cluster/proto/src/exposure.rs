@@ -130,7 +130,7 @@ impl LastingFields<'_> {
             bytes.extend(text.as_bytes());
         }
         bytes.extend(self.size.to_le_bytes());
-        bytes.extend(self.modified.0.to_le_bytes());
+        bytes.extend(self.modified.as_shown().0.to_le_bytes());
         bytes.push(self.certain.into());
     }
 }

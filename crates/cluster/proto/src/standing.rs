@@ -95,6 +95,10 @@ pub struct Standing {
     /// Its config keeps this disk for the catalog.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub catalog_only: bool,
+    /// It has given its files of the access log to the nodes that were their holders at this revision.
+    /// `None` if it keeps no such log.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub log_handed_over_at: Option<Revision>,
 }
 
 impl Standing {

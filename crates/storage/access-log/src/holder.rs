@@ -10,6 +10,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{
     AccessFilter, AccessRecord, Extent, ListLogSegments, LogSegmentId, NO_TENANT, ReadLogSegment,
+    TOO_MUCH,
 };
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -35,10 +36,12 @@ struct Index {
     damaged: BTreeSet<LogSegmentId>,
     /// A segment that ends no later would be removed at once.
     kept_after: Timestamp,
+    /// Until then the folder may have files that are not among the entries.
+    is_loaded: bool,
 }
 
 impl Holder {
-    /// A node must start even if it cannot read its copies. Other nodes then send them again.
+    /// A node must start even if it cannot read its copies. Its upkeep then tries again.
     pub async fn open(data_dir: Arc<dyn Disk>, member: Member) -> Arc<Self> {
         let holder =
             Arc::new(Self { data_dir, member, turn: Arc::default(), index: Mutex::default() });
@@ -64,12 +67,18 @@ impl Holder {
             let found =
                 holder.data_dir.run(Queue::BulkReads, move || first.search(id, &filter, false));
             async move {
-                match found.await {
+                let most_bytes = same.most_bytes.unwrap_or(u64::MAX);
+                let (extent, records) = match found.await {
                     // The file may have been replaced meanwhile.
                     Err(_) => again.in_turn(move |holder| holder.search(id, &same, true)).await,
                     found => found,
                 }
-                .map_err(|error| error.to_string())
+                .map_err(|error| error.to_string())?;
+                if records.len() as u64 > most_bytes {
+                    Err(TOO_MUCH.into())
+                } else {
+                    Ok((extent, records))
+                }
             }
         });
     }
@@ -89,6 +98,10 @@ impl Holder {
 
     pub fn entries(&self) -> Vec<Entry> {
         self.index.lock().entries.values().copied().collect()
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.index.lock().is_loaded
     }
 
     fn entry(&self, id: LogSegmentId) -> Option<Entry> {
@@ -131,14 +144,17 @@ impl Holder {
         self.data_dir.folder(crate::FOLDER)
     }
 
-    fn load(&self) -> io::Result<()> {
-        if !self.data_dir.list_folders()?.iter().any(|name| name == crate::FOLDER) {
-            return Ok(());
+    /// Enters the files that are not yet known.
+    pub fn load(&self) -> io::Result<()> {
+        let mut outcome = Ok(());
+        if self.data_dir.list_folders()?.iter().any(|name| name == crate::FOLDER) {
+            let known = BTreeSet::from_iter(self.entries().iter().map(Entry::name));
+            let folder = self.folder()?;
+            for name in folder.list()?.iter().filter(|name| !known.contains(*name)) {
+                outcome = outcome.and(self.load_file(&folder, name));
+            }
         }
-        let (folder, mut outcome) = (self.folder()?, Ok(()));
-        for name in folder.list()? {
-            outcome = outcome.and(self.load_file(&folder, &name));
-        }
+        self.index.lock().is_loaded = outcome.is_ok();
         outcome
     }
 

@@ -22,7 +22,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use recorder::Recorder;
+pub use recorder::{Download, Recorder};
 
 /// Below the data directory.
 const FOLDER: &str = "access-log";

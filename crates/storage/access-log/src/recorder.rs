@@ -27,6 +27,8 @@ pub const HEARTBEAT: Duration = Duration::from_mins(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The clock may go back this far before a new segment begins. Until then, dates wait for it.
 const CLOCK_JITTER: Duration = Duration::from_secs(2);
+/// A download gets no further record this soon after its last, since clocks differ by as much.
+const MOMENT: Duration = Duration::from_millis(10);
 const SEGMENT_BYTES: usize = 4 << 20;
 const SEGMENT_AGE: Duration = Duration::from_hours(1);
 /// With a full segment, this still fits in one call.
@@ -55,6 +57,24 @@ struct Pending {
     overflowed_at: Option<Timestamp>,
     /// The last date that a record or a batch got.
     last_date: Timestamp,
+    /// The last record of each download that still runs.
+    downloads: BTreeMap<u64, (TenantId, AccessRecord)>,
+}
+
+/// The log shows a download as running until this is dropped.
+pub struct Download {
+    recorder: Arc<Recorder>,
+    number: u64,
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        let (recorder, pending) = (&self.recorder, &mut *self.recorder.pending.lock());
+        if let Some((tenant, mut record)) = pending.downloads.remove(&self.number) {
+            let now = pending.date(recorder.member.common_clock());
+            recorder.continue_download(pending, tenant, &mut record, now, MOMENT);
+        }
+    }
 }
 
 impl Pending {
@@ -126,23 +146,74 @@ impl Recorder {
         let weak = Arc::downgrade(&recorder);
         net.handle(move |_, FlushAccessLog| {
             // A flush must not be dropped with its caller.
-            let flush = weak.upgrade().map(|it| tokio::spawn(async move { it.flush(false).await }));
+            let flush = weak.upgrade().map(|it| {
+                it.continue_downloads(MOMENT);
+                tokio::spawn(async move { it.flush(false).await })
+            });
             async { flush?.await.ok()? }
         });
         recorder
     }
 
-    /// Call [`Self::record`] once for each of these.
+    /// Call [`Self::record`] or [`Self::record_download`] once for each of these.
     pub fn begin_request(&self) {
         self.running.fetch_add(1, SeqCst);
     }
 
     /// Sets the record's time.
     pub fn record(&self, tenant: TenantId, mut record: AccessRecord) {
+        if !record.objects.is_empty() && self.member.view().format < FormatVersion::V6 {
+            record.objects.iter_mut().for_each(|object| object.status = None);
+        }
+        self.end_request(&mut self.pending.lock(), tenant, &mut record);
+    }
+
+    /// The same for an answer whose body has yet to be sent.
+    pub fn record_download(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        mut record: AccessRecord,
+    ) -> Download {
         let pending = &mut *self.pending.lock();
+        self.end_request(pending, tenant, &mut record);
+        let number = pending.downloads.last_key_value().map_or(0, |(last, _)| last + 1);
+        pending.downloads.insert(number, (tenant, record));
+        Download { recorder: self.clone(), number }
+    }
+
+    fn end_request(&self, pending: &mut Pending, tenant: TenantId, record: &mut AccessRecord) {
         // Under the lock, so that no batch claims a time whose records it lacks.
         record.time = pending.date(self.member.common_clock());
         self.running.fetch_sub(1, SeqCst);
+        self.add(pending, tenant, record);
+    }
+
+    /// Gives a further record to each running download whose last is as old as `age`.
+    fn continue_downloads(&self, age: Duration) {
+        let pending = &mut *self.pending.lock();
+        let now = pending.date(self.member.common_clock());
+        let mut downloads = std::mem::take(&mut pending.downloads);
+        for (tenant, record) in downloads.values_mut() {
+            self.continue_download(pending, *tenant, record, now, age);
+        }
+        pending.downloads = downloads;
+    }
+
+    fn continue_download(
+        &self,
+        pending: &mut Pending,
+        tenant: TenantId,
+        last: &mut AccessRecord,
+        now: Timestamp,
+        age: Duration,
+    ) {
+        if now.since(last.time) >= age && self.member.view().format >= FormatVersion::V6 {
+            (last.continues, last.time) = (Some(last.time), now);
+            self.add(pending, tenant, last);
+        }
+    }
+
+    fn add(&self, pending: &mut Pending, tenant: TenantId, record: &AccessRecord) {
         if pending.bytes >= MAX_PENDING_BYTES {
             pending.overflowed_at.get_or_insert(record.time);
             self.lost_records.inc();
@@ -163,6 +234,7 @@ impl Recorder {
     pub(crate) async fn keep_flushing(self: Arc<Self>) {
         _ = timeout(FLUSH_EVERY, self.member.wait_for_lease()).await;
         loop {
+            self.continue_downloads(HEARTBEAT);
             self.flush(false).await;
             _ = timeout(FLUSH_EVERY, self.is_much_pending.notified()).await;
         }
@@ -175,8 +247,10 @@ impl Recorder {
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
             let now = pending.date(self.member.common_clock());
-            let next = Pending { last_date: now, ..Pending::default() };
-            (std::mem::replace(&mut *pending, next), now, self.running.load(SeqCst) == 0)
+            let downloads = std::mem::take(&mut pending.downloads);
+            let is_idle = self.running.load(SeqCst) == 0 && downloads.is_empty();
+            let next = Pending { last_date: now, downloads, ..Pending::default() };
+            (std::mem::replace(&mut *pending, next), now, is_idle)
         };
         let segment = stream.as_mut()?;
         if self.member.view().format < FormatVersion::V5 {

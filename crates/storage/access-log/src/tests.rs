@@ -20,6 +20,17 @@ const GLOBEX: TenantId = TenantId(8);
 const ALWAYS: Window = Window { since: Timestamp(0), until: Timestamp(u64::MAX) };
 const LONG: Duration = Duration::from_secs(30);
 
+fn filter(tenant: TenantId, window: Window) -> AccessFilter {
+    let (former_keys, access_key, bucket, prefix, most_bytes) = Default::default();
+    AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes }
+}
+
+/// A time between the records so far and the next. They go by the wall clock, which is not paused.
+fn a_while_later() -> Timestamp {
+    let pause = || std::thread::sleep(Duration::from_millis(20));
+    (pause(), Timestamp::now(), pause()).1
+}
+
 struct Rig {
     network: Network,
     reader: Net,
@@ -89,17 +100,25 @@ impl Rig {
 
     /// The keys in the records that the node can read.
     async fn keys(&self, node: NodeId, tenant: TenantId) -> Vec<String> {
-        let (former_keys, access_key, bucket, prefix) = Default::default();
-        let filter =
-            AccessFilter { tenant, former_keys, window: ALWAYS, access_key, bucket, prefix };
-        let mut keys = Vec::new();
+        let records = self.records(node, filter(tenant, ALWAYS)).await;
+        records.into_iter().map(|record| record.key.unwrap()).collect()
+    }
+
+    async fn records(&self, node: NodeId, filter: AccessFilter) -> Vec<AccessRecord> {
+        let mut records = Vec::new();
         for extent in self.extents(node).await {
             let read =
                 self.reader.call(node, ReadLogSegment(extent.id, filter.clone()), LONG).await;
             let bytes = read.unwrap().map(|(_, bytes)| bytes).unwrap_or_default();
-            keys.extend(AccessRecord::all_in(&bytes).map(|it| it.unwrap().0.key.unwrap()));
+            records.extend(AccessRecord::all_in(&bytes).map(|it| it.unwrap().0));
         }
-        keys
+        records
+    }
+
+    /// What a listing that begins now has.
+    async fn listed_since(&self, since: Timestamp) -> Vec<AccessRecord> {
+        self.reader.call(GATEWAY, FlushAccessLog, LONG).await.unwrap();
+        self.records(GATEWAY, filter(ACME, Window { since, ..ALWAYS })).await
     }
 
     async fn nodes_with(&self, tenant: TenantId, keys: &[&str]) -> Vec<NodeId> {
@@ -254,4 +273,67 @@ async fn readers_add_nothing_to_the_log_of_an_idle_gateway() {
     let extent = rig.record_and_flush(ACME, "only").await;
     assert_eq!(rig.reader.call(GATEWAY, FlushAccessLog, LONG).await.unwrap(), Some(extent));
     assert_eq!(rig.extents(GATEWAY).await, [extent]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_is_listed_once_since_any_time_before_its_end() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.format = FormatVersion::V6);
+    let recorder = &rig.nodes[&GATEWAY].0.recorder;
+    recorder.begin_request();
+    let download = recorder.record_download(ACME, AccessRecord::default());
+    let early = a_while_later();
+    assert_eq!(rig.listed_since(early).await.len(), 1, "it still runs");
+    let late = a_while_later();
+    drop(download);
+    for (since, count) in [(Timestamp(0), 1), (early, 1), (late, 1), (a_while_later(), 0)] {
+        assert_eq!(rig.listed_since(since).await.len(), count, "{since}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn format_5_gets_no_field_that_its_release_cannot_read() {
+    let rig = Rig::new().await;
+    let recorder = &rig.nodes[&GATEWAY].0.recorder;
+    let (bucket, key, version_id) = Default::default();
+    let objects = vec![LoggedObject { bucket, key, version_id, status: Some(403) }];
+    (0..2).for_each(|_| recorder.begin_request());
+    recorder.record(ACME, AccessRecord { objects, ..AccessRecord::default() });
+    let download = recorder.record_download(ACME, AccessRecord::default());
+    a_while_later();
+    drop(download);
+    let records = rig.listed_since(Timestamp(0)).await;
+    assert_eq!((records.len(), records[0].objects[0].status), (2, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_sends_no_more_than_was_asked_for() {
+    let rig = Rig::new().await;
+    let id = rig.record_and_flush(ACME, &"x".repeat(1000)).await.id;
+    for (most_bytes, refusal) in [(1000, Some(TOO_MUCH)), (2000, None)] {
+        let filter = AccessFilter { most_bytes: Some(most_bytes), ..filter(ACME, ALWAYS) };
+        let read = rig.reader.call(GATEWAY, ReadLogSegment(id, filter), LONG).await.unwrap();
+        assert_eq!(read.err().as_deref(), refusal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_a_start_could_not_read_is_later_listed_and_purged() {
+    let mut rig = Rig::new().await;
+    rig.record(GLOBEX, "stays");
+    rig.record_and_flush(ACME, "goes").await;
+    let node = rig.holders()[1];
+    // No other node can send it the file again.
+    rig.nodes.retain(|id, _| *id == node);
+    let disk = rig.disks[&node].synced_image();
+    disk.fail_reads(true);
+    rig.start(node, disk).await;
+    let deleted = Tenant { deletion: Some(Deletion::Emptied), ..Tenant::default() };
+    rig.change(|view| _ = view.tenants.insert(ACME, deleted.into()));
+    sleep(LONG).await;
+    assert_eq!(rig.extents(node).await, []);
+    rig.disks[&node].end_failures();
+    sleep(LONG * 10).await;
+    assert_eq!(rig.keys(node, GLOBEX).await, ["stays"]);
+    assert_eq!(rig.keys(node, ACME).await.len(), 0);
 }

@@ -9,10 +9,10 @@ use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, LogSegmentId};
-use keyfall_proto::view::{ClusterView, MAJORITY};
-use keyfall_types::{NodeId, Start, TenantId};
+use keyfall_proto::view::{ClusterView, MAJORITY, Membership};
+use keyfall_types::{NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::Entry;
 use crate::holder::Holder;
@@ -26,6 +26,8 @@ const EXTENTS_PER_OFFER: usize = 4096;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Follows each file that is copied or rewritten, which holds that work to some tens of MB a second.
 const PAUSE: Duration = Duration::from_millis(50);
+/// After so many rounds, a damaged file or a full holder no longer keeps a node from leaving.
+const MOST_FAILED_ROUNDS: u32 = 6;
 
 /// The deleted tenants of which this node's files have no record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -52,19 +54,37 @@ pub struct Upkeep {
     unchanged: BTreeMap<(LogSegmentId, u32), Instant>,
     /// By gateway and other holder.
     level: BTreeMap<(NodeId, NodeId), Level>,
+    /// The nodes that were leaving as the last round began, and the rounds that have failed since that changed.
+    leaving: (Vec<NodeId>, u32),
+}
+
+fn leaving(view: &ClusterView) -> Vec<NodeId> {
+    let nodes = view.gateways().filter(|(_, node)| node.membership == Membership::Leaving);
+    nodes.map(|(id, _)| *id).collect()
 }
 
 impl Upkeep {
     pub fn new(holder: Arc<Holder>, net: Net, member: Member) -> Self {
-        let (purged, unchanged, level) = Default::default();
-        Self { holder, net, member, purged, unchanged, level }
+        member.report_log_handed_over(Revision(0));
+        let (purged, unchanged, level, leaving) = Default::default();
+        Self { holder, net, member, purged, unchanged, level, leaving }
     }
 
     pub async fn run(mut self) {
-        let mut was_failing = false;
+        let (mut was_failing, mut views) = (false, self.member.watch());
         loop {
-            sleep(TICK).await;
-            let outcome = self.tick(&self.member.view()).await;
+            let change =
+                async { views.wait_for(|view| leaving(view) != self.leaving.0).await.is_ok() };
+            if timeout(TICK, change).await == Ok(false) {
+                return;
+            }
+            let view = self.member.view();
+            if leaving(&view) != self.leaving.0 {
+                self.leaving = (leaving(&view), 0);
+                self.level.clear();
+            }
+            let loaded = self.load().await;
+            let outcome = self.tick(&view).await.and(loaded);
             if let Some(error) = outcome.as_ref().err().filter(|_| !was_failing) {
                 tracing::warn!(%error, "cannot look after the access log; will try again");
             }
@@ -72,9 +92,25 @@ impl Upkeep {
         }
     }
 
+    async fn load(&mut self) -> io::Result<()> {
+        if self.holder.is_loaded() {
+            return Ok(());
+        }
+        let load = |holder: &Holder| {
+            let before = holder.entries();
+            (holder.load(), holder.entries() != before)
+        };
+        let (outcome, has_found_any) = self.holder.in_turn(load).await;
+        if has_found_any || outcome.is_ok() {
+            self.purged = Purged::default();
+        }
+        outcome
+    }
+
     async fn tick(&mut self, view: &ClusterView) -> io::Result<()> {
         let entries = self.holder.entries();
         if entries.is_empty() {
+            self.end_round(view, true);
             return Ok(());
         } else if self.member.is_evicted() {
             // The other holders have replaced this node since it began to leave.
@@ -86,7 +122,17 @@ impl Upkeep {
         let expired = self.holder.in_turn(Holder::expire).await;
         let closed = self.close_finished(view, &entries).await;
         let purged = self.purge(view).await;
-        self.hand_over(view).await.and(expired).and(closed).and(purged)
+        let handed_over = self.hand_over(view).await;
+        self.end_round(view, matches!(handed_over, Ok(true)) && closed.is_ok());
+        handed_over.and(expired).and(closed).and(purged)
+    }
+
+    fn end_round(&mut self, view: &ClusterView, has_succeeded: bool) {
+        let (nodes, failed_rounds) = &mut self.leaving;
+        *failed_rounds += u32::from(!has_succeeded);
+        if !nodes.is_empty() && (has_succeeded || *failed_rounds >= MOST_FAILED_ROUNDS) {
+            self.member.report_log_handed_over(view.revision);
+        }
     }
 
     /// A copy that is closed too soon is only sent again.
@@ -139,14 +185,18 @@ impl Upkeep {
                 sleep(PAUSE).await;
             }
         }
-        let note = deleted.clone();
-        self.holder.in_turn(move |holder| holder.folder()?.save(Purged::FILE, &note)).await?;
+        if self.holder.is_loaded() {
+            let note = deleted.clone();
+            self.holder.in_turn(move |holder| holder.folder()?.save(Purged::FILE, &note)).await?;
+        }
         self.purged = deleted;
         Ok(())
     }
 
     /// Gives each gateway's holders what they lack. A node that is none of them then drops its copies.
-    async fn hand_over(&mut self, view: &ClusterView) -> io::Result<()> {
+    /// Returns whether every holder that is fit has taken them.
+    async fn hand_over(&mut self, view: &ClusterView) -> io::Result<bool> {
+        let mut is_whole = true;
         let mut closed = Vec::from_iter(
             self.holder.entries().iter().filter(|it| !it.is_open).map(|it| it.extent),
         );
@@ -170,7 +220,10 @@ impl Upkeep {
                         self.level.insert((gateway, peer), (Instant::now(), starts));
                         level += 1;
                     }
-                    Err(error) => tracing::debug!(%peer, %error, "cannot hand the access log over"),
+                    Err(error) => {
+                        tracing::debug!(%peer, %error, "cannot hand the access log over");
+                        is_whole = false;
+                    }
                 }
             }
             if !stays && level == wanted.len() && level >= MAJORITY {
@@ -181,7 +234,7 @@ impl Upkeep {
                 self.holder.in_turn(remove).await?;
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<()> {

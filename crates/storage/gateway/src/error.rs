@@ -84,3 +84,7 @@ pub(crate) fn unknown_key() -> S3Error {
 pub(crate) fn bug() -> S3Error {
     s3_error!(InternalError, "This request met a bug. The node's log says where.")
 }
+
+pub(crate) fn status_of(error: &S3Error) -> http::StatusCode {
+    error.status_code().unwrap_or(http::StatusCode::INTERNAL_SERVER_ERROR)
+}

@@ -96,6 +96,13 @@ impl Gateway {
         unfinished.for_each_concurrent(AT_ONCE, finish).await;
     }
 
+    /// Call this once the gateway takes no more requests.
+    pub async fn report_key_uses(&self) {
+        const PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+        let backend = &self.front.backend;
+        _ = tokio::time::timeout(PATIENCE, backend.key_uses.report(&backend.member)).await;
+    }
+
     /// Answers a request that came by no socket.
     pub async fn handle<B>(&self, request: Request<B>) -> HttpResponse
     where

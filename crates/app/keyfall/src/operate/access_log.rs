@@ -80,8 +80,9 @@ pub async fn each_line(
 
 fn describe(line: &Line<'_>) -> String {
     match line {
-        Line::Gap { gap: LogGap { node, from, to } } => {
-            format!("GAP  requests that {node} answered from {from} to {to} may be missing")
+        Line::Gap { gap: LogGap { node, from, to, only_refusals } } => {
+            let did = if *only_refusals { "refused" } else { "answered" };
+            format!("GAP  requests that {node} {did} from {from} to {to} may be missing")
         }
         Line::Record(it) => {
             let name =

@@ -253,6 +253,11 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
         }
         AccessCommand::List { tenant } => {
             let keys: Vec<AccessKeyInfo> = api.get(&tenant_path(&tenant, "/access-keys")).await?;
+            if let Some(restored) = keys.iter().find_map(|key| key.uses_unknown_until) {
+                eprintln!(
+                    "Uses between the backup and the restore at {restored} are unknown here; see `keyfall access-log`."
+                );
+            }
             let titles =
                 ["ACCESS KEY", "RIGHTS", "CREATED", "LAST USED", "EXPIRES", "SCOPE", "LABEL"];
             out.report(&keys, || output::table(titles, keys.iter().map(access_key_row)))
@@ -280,7 +285,11 @@ fn access_key_row(key: &AccessKeyInfo) -> [String; 7] {
         key.access_key.clone(),
         output::list(allowed.map(|action| action.to_string()).chain(release)),
         key.created_at.to_string(),
-        output::list(key.last_used_at),
+        match (key.last_used_at, key.uses_unknown_until) {
+            (known, None) => output::list(known),
+            (Some(known), Some(_)) => format!("{known} or later"),
+            (None, Some(_)) => "unknown".into(),
+        },
         output::list(terms.expires_at),
         output::plain(&output::list(terms.scopes.iter().flatten())),
         output::plain(&output::list(&terms.label)),

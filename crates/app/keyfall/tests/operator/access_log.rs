@@ -13,11 +13,15 @@ fn client(cluster: &Cluster, key: &Value, secret: Option<&str>) -> Client {
     Client::new(endpoint, Credentials::new(id, secret.unwrap_or(real)))
 }
 
-/// The records, and the node of each gap.
+/// The records, and the node of each gap. That of a gap with only refusals is in a list of its own.
 fn log(cluster: &Cluster, options: &str) -> (Vec<Value>, Vec<Value>) {
     let lines = cluster.json_lines(&format!("access-log {options}")).into_iter();
     let (records, gaps): (_, Vec<_>) = lines.partition(|line| line["gap"].is_null());
-    (records, gaps.iter().map(|line| line["gap"]["node"].clone()).collect())
+    let node = |gap: &Value| match gap["only_refusals"] == true {
+        true => json!([gap["node"]]),
+        false => gap["node"].clone(),
+    };
+    (records, gaps.iter().map(|line| node(&line["gap"])).collect())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,7 +99,7 @@ async fn a_clean_stop_leaves_no_gap_and_a_lost_node_only_its_last_seconds() {
     cluster.cut_power("storage-1");
     assert_eq!(counts("acme"), (2 * OBJECTS + 1, vec![json!("storage-1")]));
     eventually("the gap to end with the node's lease", || {
-        log(&cluster, "acme --since 1s").1.is_empty().then_some(())
+        (log(&cluster, "acme --since 1s").1 == [json!(["storage-1"])]).then_some(())
     });
     let data_dir = &cluster.storage_nodes()[0].data_dir;
     std::fs::remove_dir_all(data_dir).unwrap();

@@ -9,13 +9,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use futures::future::join_all;
+use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 use serde::Deserialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::cursor::{Cursor, Gap};
@@ -27,11 +30,24 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(6);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const SEGMENTS_PER_PAGE: usize = 1024;
 const SEGMENTS_AT_ONCE: usize = 16;
-/// A page ends with the segment that takes it past either.
-const PAGE_RECORDS: usize = 20_000;
+/// About as many as a full segment has.
+const SEGMENT_RECORDS: usize = 20_000;
 const PAGE_TIME: Duration = Duration::from_secs(3);
-/// In place of [`PAGE_RECORDS`], where each takes 16 bytes.
-const PAGE_DIGESTS: usize = 1 << 20;
+/// Of all the pages that wait for their readers. The largest takes about 170 MiB.
+const UNSENT_BYTES: usize = 256 << 20;
+
+/// A page ends with the segment that takes it past `items`, `bytes` or [`PAGE_TIME`].
+struct PageSize {
+    items: usize,
+    /// Of the records as they are stored.
+    bytes: usize,
+    /// Of the segments that are read together. A larger one is read alone.
+    bytes_at_once: usize,
+}
+
+const RECORDS: PageSize = PageSize { items: 20_000, bytes: 4 << 20, bytes_at_once: 4 << 20 };
+/// Each takes 16 bytes, whatever its record took.
+const DIGESTS: PageSize = PageSize { items: 1 << 20, bytes: usize::MAX, bytes_at_once: 96 << 20 };
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,11 +65,14 @@ pub async fn of_tenant(
     caller: Caller,
     Path(name): Path<String>,
     Query(search): Query<Search>,
-) -> Answer<AccessLogPage> {
+) -> Result<Response, ApiError> {
     records(&caller, live_tenant(&caller, name).await?, search).await
 }
 
-pub async fn of_strangers(caller: Caller, Query(search): Query<Search>) -> Answer<AccessLogPage> {
+pub async fn of_strangers(
+    caller: Caller,
+    Query(search): Query<Search>,
+) -> Result<Response, ApiError> {
     records(&caller, NO_TENANT, search).await
 }
 
@@ -63,9 +82,10 @@ pub async fn versions_read(
     Query(search): Query<Search>,
 ) -> Answer<ReadIds> {
     let tenant = live_tenant(&caller, name).await?;
-    let Page { items, gaps, next } =
-        page(&caller, tenant, search, PAGE_DIGESTS, |record| record.version_read()).await?;
-    Ok(Json(ReadIds { ids: Base64(items.into_flattened()), has_gaps: !gaps.is_empty(), next }))
+    let Page { items, gaps, next, .. } =
+        page(&caller, tenant, search, DIGESTS, |record| record.version_read()).await?;
+    let has_gaps = gaps.iter().any(|gap| !gap.only_refusals);
+    Ok(Json(ReadIds { ids: Base64(items.into_flattened()), has_gaps, next }))
 }
 
 async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
@@ -79,25 +99,62 @@ async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError
     Ok(tenant)
 }
 
-async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Answer<AccessLogPage> {
-    let Page { items: mut records, gaps, next } =
-        page(caller, tenant, search, PAGE_RECORDS, Some).await?;
-    records.sort_by_key(|record| record.time);
-    Ok(Json(AccessLogPage { records, gaps, next }))
+async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Result<Response, ApiError> {
+    static UNSENT: Semaphore = Semaphore::const_new(UNSENT_BYTES);
+    let Page { items: mut records, gaps, next, turn } =
+        page(caller, tenant, search, RECORDS, Some).await?;
+    // Leases share this runtime.
+    let written = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        records.sort_by_key(|record| record.time);
+        let page = AccessLogPage { records, gaps, next };
+        let json = serde_json::to_vec(&page).expect("it has only text and numbers");
+        let space = UNSENT.try_acquire_many(json.len().min(UNSENT_BYTES) as u32).ok()?;
+        Some(Bytes::from_owner(Unsent { json, _space: space }))
+    });
+    let json = written.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
+    let why = "too many pages of the access log wait for their readers; try again";
+    let json = json.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, why))?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+struct Unsent {
+    json: Vec<u8>,
+    _space: SemaphorePermit<'static>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
 }
 
 struct Page<T> {
     items: Vec<T>,
     gaps: Vec<LogGap>,
     next: Option<String>,
+    turn: SemaphorePermit<'static>,
 }
 
-/// What `pick` makes of the next records, until there are `enough` such items.
+/// What a segment has for a page.
+struct Found<T> {
+    extent: Extent,
+    items: Vec<T>,
+    bytes: usize,
+}
+
+enum Unread {
+    Missing,
+    /// It must be read alone.
+    TooLarge,
+}
+
+/// What `pick` makes of the next records.
 async fn page<T: Send + 'static>(
     caller: &Caller,
     tenant: TenantId,
     search: Search,
-    enough: usize,
+    size: PageSize,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Page<T>, ApiError> {
     /// Each may hold some tens of MB.
@@ -110,49 +167,74 @@ async fn page<T: Send + 'static>(
         return Err(invalid("`since` is after `until`"));
     }
     caller.refuse_before(FormatVersion::V5)?;
-    let _turn = PAGES.acquire().await;
+    let turn = PAGES.acquire().await.expect("it is never closed");
     let Json(LogBounds { gateways, former_keys }) = caller.control(GetLogBounds(tenant)).await?;
     let (net, view) = (&caller.node.net, caller.member()?.view());
     let mut cursor = match cursor.is_empty() {
-        true => begin(net, &view, gateways).await,
+        true => begin(net, caller.member()?, gateways).await,
         false => {
             Cursor::decode(&cursor).ok_or_else(|| invalid("that is no cursor; start again"))?
         }
     };
-    let filter = AccessFilter { tenant, former_keys, window, access_key, bucket, prefix };
+    let mut filter =
+        AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes: None };
     let segments = next_segments(net, &view, &cursor, window).await;
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
-    let (mut taken, mut fullest) = (0, PAGE_RECORDS);
-    while taken < segments.len() && items.len() < enough && began.elapsed() < PAGE_TIME {
+    let (mut taken, mut bytes, mut fullest, mut largest) = (0, 0, SEGMENT_RECORDS, 1);
+    let has_room = |items: &[T], bytes| items.len() < size.items && bytes < size.bytes;
+    while taken < segments.len()
+        && has_room(&items, bytes)
+        && (taken == 0 || began.elapsed() < PAGE_TIME)
+    {
         // Segments that do not fit would be read again for the next page.
-        let at_once = ((enough - items.len()) / fullest).clamp(1, SEGMENTS_AT_ONCE);
+        let fitting = ((size.items - items.len()) / fullest).min(size.bytes_at_once / largest);
+        let at_once = fitting.clamp(1, SEGMENTS_AT_ONCE);
+        let share = size.bytes_at_once / at_once;
+        filter.most_bytes = (at_once > 1).then_some(share as u64);
         let reads = segments[taken..].iter().take(at_once);
         let reads = reads.map(|it| if cursor.is_past_goal(it[0].0.id) { &[][..] } else { it });
         let found = join_all(Vec::from_iter(reads.map(|it| decode(net, it, &filter, pick)))).await;
-        fullest = found.iter().flatten().map(|(_, items)| items.len()).fold(1, usize::max);
+        fullest = found.iter().flatten().map(|it| it.items.len()).fold(1, usize::max);
+        largest = found.iter().flatten().map(|it| it.bytes).fold(largest, usize::max);
         for segment in found {
+            match segment {
+                Ok(found) => {
+                    items.extend(found.items);
+                    bytes += found.bytes;
+                    gaps.extend(cursor.cover(found.extent));
+                }
+                Err(Unread::Missing) => {}
+                Err(Unread::TooLarge) => {
+                    largest = share * 2;
+                    break;
+                }
+            }
             cursor.after = Some(segments[taken][0].0.rank(cursor.in_sequence));
             taken += 1;
-            if let Some((extent, more)) = segment {
-                items.extend(more);
-                gaps.extend(cursor.cover(extent));
-            }
-            if items.len() >= enough {
+            if !has_room(&items, bytes) {
                 break;
             }
         }
     }
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
-    gaps.retain(|&Gap(_, from, to)| window.overlaps(from, to));
+    let refusals = cursor.refusals().filter(|_| is_last).map(|gap| (gap, true));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
-    let gaps =
-        gaps.into_iter().map(|Gap(id, from, to)| LogGap { node: name(id), from, to }).collect();
-    Ok(Page { items, gaps, next: (!is_last).then(|| cursor.encode()) })
+    let gaps = (gaps.into_iter().map(|gap| (gap, false)).chain(refusals))
+        .filter(|&(Gap(_, from, to), _)| window.overlaps(from, to))
+        .map(|(Gap(id, from, to), only_refusals)| LogGap {
+            node: name(id),
+            from,
+            to,
+            only_refusals,
+        })
+        .collect();
+    Ok(Page { items, gaps, next: (!is_last).then(|| cursor.encode()), turn })
 }
 
 /// Has every gateway store what it has answered so far.
-async fn begin(net: &Net, view: &ClusterView, gateways: Vec<GatewayLife>) -> Cursor {
+async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>) -> Cursor {
+    let view = member.view();
     let flush = async |life: GatewayLife| {
         let is_up = life.down_since.is_none() && !view.is_evicted(life.id);
         let flushed =
@@ -161,7 +243,7 @@ async fn begin(net: &Net, view: &ClusterView, gateways: Vec<GatewayLife>) -> Cur
     };
     let mut cursor = Cursor::new(view.format >= FormatVersion::V6);
     for (life, flushed) in join_all(Vec::from_iter(gateways.into_iter().map(flush))).await {
-        cursor.add(life, flushed, Timestamp::now());
+        cursor.add(life, flushed, member.common_clock());
     }
     cursor
 }
@@ -194,32 +276,34 @@ async fn decode<T: Send + 'static>(
     copies: &[(Extent, NodeId)],
     filter: &AccessFilter,
     pick: fn(AccessRecord) -> Option<T>,
-) -> Option<(Extent, Vec<T>)> {
+) -> Result<Found<T>, Unread> {
     let (extent, bytes) = read(net, copies, filter).await?;
     let picking = tokio::task::spawn_blocking(move || {
         let mut items = Vec::new();
         for decoded in AccessRecord::all_in(&bytes) {
             items.extend(pick(decoded.ok()?.0));
         }
-        Some((extent, items))
+        Some(Found { extent, items, bytes: bytes.len() })
     });
-    picking.await.ok()?
+    picking.await.ok().flatten().ok_or(Unread::Missing)
 }
 
 async fn read(
     net: &Net,
     copies: &[(Extent, NodeId)],
     filter: &AccessFilter,
-) -> Option<(Extent, Bytes)> {
+) -> Result<(Extent, Bytes), Unread> {
     for &(extent, node) in copies {
         if !filter.window.overlaps(extent.from, extent.to) {
-            return Some((extent, Bytes::new()));
+            return Ok((extent, Bytes::new()));
         }
-        if let Ok(Ok(found)) =
-            net.call(node, ReadLogSegment(extent.id, filter.clone()), READ_TIMEOUT).await
-        {
-            return Some(found);
+        match net.call(node, ReadLogSegment(extent.id, filter.clone()), READ_TIMEOUT).await {
+            Ok(Ok(found)) => return Ok(found),
+            Ok(Err(why)) if why == TOO_MUCH && filter.most_bytes.is_some() => {
+                return Err(Unread::TooLarge);
+            }
+            _ => {}
         }
     }
-    None
+    Err(Unread::Missing)
 }

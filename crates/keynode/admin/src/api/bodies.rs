@@ -347,6 +347,9 @@ pub struct LogGap {
     pub node: String,
     pub from: Timestamp,
     pub to: Timestamp,
+    /// The node was down, cut off or evicted, so it served none of them.
+    #[serde(default)]
+    pub only_refusals: bool,
 }
 
 #[derive(Serialize, Deserialize)]

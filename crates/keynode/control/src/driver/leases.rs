@@ -266,6 +266,10 @@ impl Service {
             // After a failure, the next renewals bring it up again.
             _ = self.propose(Command::ClockLead(lead)).await;
         }
+        if let Some(lag) = self.replica.with(|state| state.new_clock_lag(&clocks.all_of(serving)?))
+        {
+            _ = self.propose(Command::ClockLag(lag)).await;
+        }
     }
 
     pub async fn expire_leases(&self) -> ControlResult<()> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_net::Peer;
+use keyfall_proto::access_log::access_key_prefix;
 use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
@@ -66,7 +67,7 @@ fn check_count(names: &[String]) -> ControlResult<()> {
 
 /// The same for a retried order. An access key's id is no secret.
 fn access_key_id(tenant: TenantId, order: u64) -> String {
-    format!("KF{:08X}{:016X}", tenant.0 >> 32, order ^ tenant.0)
+    format!("{}{:016X}", access_key_prefix(tenant), order ^ tenant.0)
 }
 
 pub(super) fn audit_entry(

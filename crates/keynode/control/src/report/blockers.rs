@@ -117,6 +117,9 @@ impl Reporter {
             {
                 return self.trouble(node).into_iter().collect();
             }
+            Gap::LogToHandOver(node) => {
+                (node, "copying", "It is copying its files of the access log to their new holders.")
+            }
             Gap::CannotVote(node) => {
                 let advice = "It cannot vote until it has caught up with the other voters. Start \
                               any node that is down.";

@@ -39,6 +39,9 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
         access_key: access_key.clone(),
         rights: state.view.access_keys[access_key].rights.clone(),
         last_used_at: state.key_uses.get(access_key).copied(),
+        uses_unknown_until: state
+            .restored_at()
+            .filter(|restored| state.key_uses.get(access_key).unwrap_or(created_at) < restored),
         created_at: *created_at,
         revision: state.view.revision,
     };

@@ -8,12 +8,29 @@ use keyfall_types::{FormatVersion, Timestamp};
 
 use super::State;
 
+/// The lag is noted again once it is wrong by more than this.
+pub(super) const LAG_PRECISION: Duration = Duration::from_secs(1);
+
 impl State {
     /// The lead to note, if any. `wall_clocks` has the reading of each storage node that is up, in order.
     pub fn new_clock_lead(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
+        self.view.clocks.new_lead(self.comparable_least_time()?, wall_clocks)
+    }
+
+    /// The same for the lag.
+    pub fn new_clock_lag(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
+        let lag = wall_clocks.get(wall_clocks.len() / 2)?.since(self.comparable_least_time()?);
+        self.clock_lag.is_none_or(|old| old.abs_diff(lag) > LAG_PRECISION).then_some(lag)
+    }
+
+    fn comparable_least_time(&self) -> Option<Timestamp> {
         // A restored control's steady clock may still leap, as disks bring their readings.
-        let is_ready = self.format() >= FormatVersion::V6 && !self.awaits_disks();
-        self.view.clocks.new_lead(self.least_time().filter(|_| is_ready)?, wall_clocks)
+        self.least_time().filter(|_| self.format() >= FormatVersion::V6 && !self.awaits_disks())
+    }
+
+    /// The later of the storage nodes' time and the least time. The leader's clock has no part in it.
+    pub(super) fn gateways_time(&self) -> Option<Timestamp> {
+        Some(self.comparable_least_time()?.plus(self.clock_lag?))
     }
 
     pub(super) fn note_clock_lead(&mut self, lead: Duration) {

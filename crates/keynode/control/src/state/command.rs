@@ -136,6 +136,9 @@ pub enum Command {
     /// How far the least time is ahead of the wall clocks.
     #[serde(with = "keyfall_types::only_v6")]
     ClockLead(std::time::Duration),
+    /// How far it is behind them.
+    #[serde(with = "keyfall_types::only_v6")]
+    ClockLag(std::time::Duration),
 }
 
 /// For a shared or a mutable reference alike.

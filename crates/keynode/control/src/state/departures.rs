@@ -118,6 +118,19 @@ impl State {
         record.departure.as_ref().is_some_and(|leaving| empty_at >= Some(leaving.since))
     }
 
+    /// The nodes that may still be copying the access log because this one is leaving. If it is down,
+    /// its files are lost already, and a wait would only hold up jobs.
+    pub(super) fn handing_log_over(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        let has_files = self.is_up(id) && !id.is_further_disk();
+        let since = self.nodes[&id].departure.as_ref().filter(|_| has_files).map(|it| it.since);
+        let fit = self.view.gateways().map(|(id, _)| *id).filter(|id| self.view.is_fit(*id));
+        // A node that is not trusted must not hold up an eviction.
+        fit.filter(|id| !self.view.is_denied_keys(*id)).filter(move |id| {
+            let done = self.nodes[id].standing.as_ref().and_then(|it| it.log_handed_over_at);
+            done.is_some() && done < since
+        })
+    }
+
     /// Whether the cluster needs nothing more from this drained node, which is too sick to empty its
     /// disk. Jobs wait for it as long as it is a member.
     pub fn is_drain_stuck(&self, id: NodeId) -> bool {
@@ -254,6 +267,7 @@ impl State {
     }
 
     pub(super) fn evict(&mut self, actor: &str, id: NodeId) {
+        self.note_end_of_service(id);
         let unerased_since = (!self.has_emptied_disk(id)).then(|| self.next_revision());
         if self.format() >= FormatVersion::V5 {
             self.nodes[&id].evicted_at = self.next_revision();

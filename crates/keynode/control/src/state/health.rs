@@ -53,6 +53,7 @@ impl State {
     }
 
     pub(super) fn note_standing(&mut self, id: NodeId, mut standing: Standing) {
+        let was_fit = self.view.is_fit(id);
         let crashes = self.nodes[&id].crashes.trouble(self.uptime);
         standing.troubles.extend(crashes.map(|why| (Work::Running, why)));
         self.change_condition(id, |condition| {
@@ -71,7 +72,14 @@ impl State {
         {
             record.capacity_bytes = standing.capacity_bytes;
         }
-        record.standing = Some(standing);
+        let handed_over_at = standing.log_handed_over_at;
+        let earlier = record.standing.replace(standing).and_then(|it| it.log_handed_over_at);
+        // Departures wait for no node that is sick.
+        if handed_over_at.is_some()
+            && (handed_over_at != earlier || was_fit && !self.view.is_fit(id))
+        {
+            self.advance_departures();
+        }
     }
 
     /// A node becomes sick or well by this with its next renewal, as it does by its own word.

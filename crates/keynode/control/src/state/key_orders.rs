@@ -133,6 +133,8 @@ impl State {
             is_creation_undated: false,
             is_revocation_undated: false,
             is_left_to_responders: false,
+            is_pruned: false,
+            revoked_for_gateways: None,
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);
@@ -163,6 +165,7 @@ impl State {
         let exposing = self.tenants[&id].exposing_versions.clone();
         self.revoke(order, id, &versions, fresh);
         for version in versions {
+            self.record_mut(id).versions[&version].is_pruned = self.format() >= FormatVersion::V6;
             self.destroy_version_on_proof(order, "prune", id, version);
         }
         // Nothing has leaked, so the list of what the last leak exposed stays.
@@ -185,6 +188,8 @@ impl State {
         self.record_mut(id).versions[&version].revoked = Some(Act { incident, ..self.act(order) });
         self.record_mut(id).versions[&version].is_left_to_responders =
             self.is_from_responder(order);
+        self.record_mut(id).versions[&version].revoked_for_gateways =
+            self.time_if_leader_is_ahead();
         self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
     }
 

@@ -168,6 +168,12 @@ pub struct State {
     timelines: OrdMap<TenantId, Arc<Timeline>>,
     #[serde(default, with = "keyfall_types::since_v5")]
     events: events::Events,
+    /// How far the least time is behind the storage nodes' clocks, once control has compared them.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    clock_lag: Option<Duration>,
+    /// When control last went back to an earlier state.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    went_back_at: Option<Timestamp>,
 }
 
 impl State {
@@ -281,6 +287,7 @@ impl State {
             Command::KeysUsed(ids) => self.note_key_uses(ids),
             Command::Samples(samples) => self.add_samples(samples),
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
+            Command::ClockLag(lag) => self.clock_lag = Some(lag),
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }

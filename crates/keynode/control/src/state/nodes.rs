@@ -95,6 +95,8 @@ pub struct NodeRecord {
     pub(super) renamed_after: Option<u64>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub(super) crashes: Crashes,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub(super) service: super::log_bounds::Service,
 }
 
 impl State {
@@ -385,6 +387,7 @@ impl State {
         for (id, renewals) in leases {
             if self.is_up(*id) && self.nodes[id].renewals == *renewals {
                 self.view.nodes[id].up = false;
+                self.note_end_of_lease(*id);
                 self.note_fitness(*id);
             }
         }

@@ -57,6 +57,7 @@ impl State {
         let (taken_at, revision, era) = (state.now, state.view.revision, state.least_start);
         *self = Self { now: self.now, ..state };
         self.jump_ahead();
+        self.went_back_at = None;
         self.audit(CLUSTER_ACTOR, "restore", About::Cluster, format!("to the state of {taken_at}"));
         if self.format() >= FormatVersion::V4 {
             self.begin_recall(revision, era);
@@ -77,6 +78,7 @@ impl State {
     pub(super) fn jump_past(&mut self, newest: Revision) {
         let floor = self.view.revision.0.max(newest.0 + UNSTORED_REVISIONS) + 1;
         (self.view.revision, self.least_start) = (Revision(floor), Start(floor));
+        self.went_back_at = (self.format() >= FormatVersion::V6).then_some(self.now);
         for counter in [&mut self.last_survey, &mut self.last_job, &mut self.last_serial] {
             *counter = floor.max(*counter);
         }

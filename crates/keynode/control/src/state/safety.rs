@@ -55,6 +55,8 @@ pub enum Gap {
     /// A range has yet to get a voter on its present disk, or to give one up.
     RangesToMove(NodeId),
     AuditBehind(NodeId),
+    /// It has yet to give its files of the access log to their new holders.
+    LogToHandOver(NodeId),
     /// It has not shown that each of its Raft replicas has all that it ever acknowledged.
     CannotVote(NodeId),
 }
@@ -74,6 +76,7 @@ impl Gap {
             | Self::InDoubt(node, _)
             | Self::RangesToMove(node)
             | Self::CannotVote(node)
+            | Self::LogToHandOver(node)
             | Self::AuditBehind(node) => Some(node),
         }
     }
@@ -107,6 +110,7 @@ impl State {
                     _ => _ = gaps.insert(Gap::GroupsToMove(id)),
                 }
                 gaps.extend((self.directory.ranges_on(id) > 0).then_some(Gap::RangesToMove(id)));
+                gaps.extend(self.handing_log_over(id).map(Gap::LogToHandOver));
             }
             Without::RevokedKeys(tenant) => {
                 let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };

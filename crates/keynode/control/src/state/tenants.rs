@@ -55,6 +55,12 @@ pub struct VersionRecord {
     /// A responder revoked it, and no admin has set or cancelled its destruction.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub is_left_to_responders: bool,
+    /// A prune revoked it, which answers no leak.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub is_pruned: bool,
+    /// When it was revoked by the gateways' clocks, if the leader's was ahead of those.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub revoked_for_gateways: Option<Timestamp>,
 }
 
 impl VersionRecord {
@@ -276,10 +282,14 @@ impl State {
             return Err(ControlError::NotFound(why));
         }
         self.audit(&order.actor, "revoke-access-key", About::Tenant(tenant), access_key);
+        // The access log finds the others by how their ids begin.
+        let keeps_all = self.format() >= FormatVersion::V6 && self.own_key_prefix(tenant).is_none();
         let record = self.record_mut(tenant);
         record.access_keys.retain(|(id, _)| id != access_key);
         record.revoked_access_keys.insert(0, access_key.into());
-        record.revoked_access_keys.truncate(MAX_ACCESS_KEYS);
+        if !keeps_all {
+            record.revoked_access_keys.truncate(MAX_ACCESS_KEYS);
+        }
         self.view.access_keys.remove(access_key);
         self.key_uses.remove(access_key);
         self.view.restoration.lost_access_keys.remove(access_key);

@@ -15,6 +15,7 @@ mod job_model;
 mod key_nodes;
 mod keys;
 mod limping;
+mod log_bounds;
 mod nodes;
 mod orders;
 mod outages;

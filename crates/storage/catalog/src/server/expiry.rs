@@ -3,12 +3,15 @@
 //! Each bucket's part of a range has its own pass. The passes take a page each in turn, so a new rule
 //! never waits for a large bucket. Nothing is stored: a new leader begins again.
 
+mod logging;
+
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_access_log::Recorder;
 use keyfall_objects::{
     Aging, Author, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle,
     ObjectChange, Query, buckets_with_lifecycle,
@@ -20,6 +23,7 @@ use keyfall_types::{FormatVersion, RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep_until};
 
+use self::logging::LogEntry;
 use super::{Ranges, Server};
 use crate::Catalog;
 
@@ -45,6 +49,7 @@ struct Expirer {
     server: Arc<Server>,
     catalog: Catalog,
     scheduler: Scheduler,
+    recorder: Arc<Recorder>,
     expired: Counter,
     failures: Counter,
 }
@@ -71,6 +76,7 @@ impl Ranges {
         &self,
         catalog: Catalog,
         scheduler: Scheduler,
+        recorder: Arc<Recorder>,
     ) -> impl Future<Output = ()> + use<> {
         let (server, (expired, failures)) = (self.server.clone(), <(Counter, Counter)>::default());
         let mut registry = self.server.member.metrics().lock();
@@ -84,7 +90,7 @@ impl Ranges {
             "Passes of lifecycle rules that had to begin again",
             failures.clone(),
         );
-        Expirer { server, catalog, scheduler, expired, failures }.run()
+        Expirer { server, catalog, scheduler, recorder, expired, failures }.run()
     }
 }
 
@@ -198,8 +204,12 @@ impl Expirer {
         };
         // Before format 6, only the search is as strict.
         let aging = if has_format_6 { expiry.aging } else { Aging::WholeDays };
+        let entry = LogEntry::begin(&self.recorder, &name, expiry.target);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
-        if self.catalog.write(Command::Object(name, change)).await?.is_ok() {
+        let reply = self.catalog.write(Command::Object(name, change)).await?;
+        let has_expired = reply.is_ok();
+        entry.end(reply);
+        if has_expired {
             self.expired.inc();
             if member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
                 member.update_load(|load| {

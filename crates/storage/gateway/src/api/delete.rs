@@ -1,8 +1,9 @@
 //! `DeleteObject` and `DeleteObjects`. The catalog checks holds, not this code (rule 8).
 
 use futures::{StreamExt, stream};
-use http::HeaderMap;
+use http::{HeaderMap, StatusCode};
 use keyfall_objects::{Changed, Condition, ObjectChange};
+use keyfall_proto::access_log::NO_ANSWER;
 use keyfall_proto::view::{Action, Resource};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
@@ -12,6 +13,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, conditions, convert};
 use crate::config::{MAX_KEY_BYTES, MAX_PAGE};
+use crate::error::status_of;
 
 pub(super) const IF_MODIFIED_AT: &str = "x-amz-if-match-last-modified-time";
 /// Enough for a range to commit them in large batches.
@@ -57,17 +59,19 @@ impl Caller {
             .map(|mut target| async {
                 // Some clients send the element for every key.
                 target.version_id.take_if(|id| id.is_empty());
-                if target.key.len() <= MAX_KEY_BYTES {
+                let place = (target.key.len() <= MAX_KEY_BYTES).then(|| {
                     let is_id = |id: &String| convert::parse_version(Some(id)).is_ok();
-                    self.touched.note_object(
-                        &bucket,
-                        &target.key,
-                        target.version_id.clone().filter(is_id),
-                    );
-                }
+                    let version_id = target.version_id.clone().filter(is_id);
+                    self.touched.note_object(&bucket, &target.key, version_id)
+                });
+                let note =
+                    |status| place.into_iter().for_each(|it| self.touched.note_status(it, status));
+                note(NO_ANSWER);
                 let outcome = self
                     .delete(&bucket, &target, bypass_governance_retention, &HeaderMap::new())
                     .await;
+                let status = outcome.as_ref().map_or_else(status_of, |_| StatusCode::NO_CONTENT);
+                note(status.as_u16());
                 (target, outcome)
             })
             .buffered(DELETES_IN_FLIGHT);

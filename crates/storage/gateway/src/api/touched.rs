@@ -22,12 +22,22 @@ impl Touched {
         self.0.lock().version = Some((id, modified));
     }
 
-    pub(super) fn note_object(&self, bucket: &str, key: &str, version_id: Option<String>) {
-        self.0.lock().objects.push(LoggedObject {
+    /// Returns its place among the objects.
+    pub(super) fn note_object(&self, bucket: &str, key: &str, version_id: Option<String>) -> usize {
+        let objects = &mut self.0.lock().objects;
+        objects.push(LoggedObject {
             bucket: bucket.into(),
             key: key.into(),
             version_id,
+            status: None,
         });
+        objects.len() - 1
+    }
+
+    pub(super) fn note_status(&self, place: usize, status: u16) {
+        if let Some(object) = self.0.lock().objects.get_mut(place) {
+            object.status = Some(status);
+        }
     }
 
     pub fn take(&self) -> Touches {

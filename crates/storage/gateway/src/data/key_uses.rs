@@ -1,6 +1,6 @@
 //! Tells control which access keys are in use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use keyfall_member::Member;
@@ -9,7 +9,7 @@ use keyfall_types::FormatVersion;
 use parking_lot::RwLock;
 use tokio::time::{Duration, Instant, sleep};
 
-/// The uses of this long go in one call.
+/// After a call, the uses of this long go in the next.
 const GATHER_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -19,7 +19,8 @@ pub(crate) struct KeyUses(Arc<RwLock<Uses>>);
 struct Uses {
     /// When each key's use was last taken for news.
     noted: BTreeMap<String, Instant>,
-    unreported: Vec<String>,
+    unreported: BTreeSet<String>,
+    is_reporting: bool,
 }
 
 impl KeyUses {
@@ -31,28 +32,35 @@ impl KeyUses {
         }
         let mut uses = self.0.write();
         uses.noted.insert(id.into(), Instant::now());
-        uses.unreported.push(id.into());
-        if uses.unreported.len() == 1 {
-            tokio::spawn(report(Arc::downgrade(&self.0), member.clone()));
+        uses.unreported.insert(id.into());
+        if !std::mem::replace(&mut uses.is_reporting, true) {
+            tokio::spawn(keep_reporting(Arc::downgrade(&self.0), member.clone()));
+        }
+    }
+
+    /// Makes one attempt to tell control of the uses that it lacks.
+    pub async fn report(&self, member: &Member) {
+        let ids = self.0.read().unreported.clone();
+        let note = NoteKeyUses(ids.iter().cloned().collect());
+        if !ids.is_empty() && member.call_control(note).await.is_ok() {
+            let mut uses = self.0.write();
+            uses.noted.retain(|_, at| is_fresh(at));
+            uses.unreported.retain(|id| !ids.contains(id));
         }
     }
 }
 
 /// Runs until control knows every use, since a key's next one may be a day away.
-async fn report(uses: Weak<RwLock<Uses>>, member: Member) {
-    loop {
+async fn keep_reporting(uses: Weak<RwLock<Uses>>, member: Member) {
+    let if_any_is_left = |uses: Arc<RwLock<Uses>>| {
+        let mut locked = uses.write();
+        locked.is_reporting = !locked.unreported.is_empty();
+        locked.is_reporting.then(|| KeyUses(uses.clone()))
+    };
+    while let Some(uses) = uses.upgrade().and_then(if_any_is_left) {
+        uses.report(&member).await;
+        drop(uses);
         sleep(GATHER_FOR).await;
-        let Some(uses) = uses.upgrade() else { return };
-        let ids = uses.read().unreported.clone();
-        let count = ids.len();
-        if member.call_control(NoteKeyUses(ids)).await.is_ok() {
-            let mut uses = uses.write();
-            uses.noted.retain(|_, at| is_fresh(at));
-            uses.unreported.drain(..count);
-            if uses.unreported.is_empty() {
-                return;
-            }
-        }
     }
 }
 

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::logging::LogEntry;
 use super::{Front, REQUEST_ID};
 use crate::api::{Unfinished, element};
-use crate::error::bug;
+use crate::error::{bug, status_of};
 use crate::panics::contain;
 
 const SPACE_EVERY: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ impl Front {
     }
 
     fn report_late_failure(&self, request_id: &str, error: &S3Error) -> StatusCode {
-        let status = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let status = status_of(error);
         let code = error.code().as_str();
         tracing::info!(
             request_id,

@@ -1,22 +1,27 @@
 //! Makes each request's record for the access log.
 
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
-use keyfall_proto::access_log::{AccessRecord, NO_TENANT};
+use hyper::body::{Frame, SizeHint};
+use keyfall_access_log::Download;
+use keyfall_proto::access_log::{AccessRecord, LoggedObject, NO_ANSWER, NO_TENANT};
+use keyfall_types::TenantId;
 use percent_encoding::percent_decode_str;
+use s3s::dto::CopySource;
 use s3s::path::{S3Path, parse_virtual_hosted_style};
-use s3s::{Body, HttpResponse};
+use s3s::{Body, HttpResponse, StdError};
 
 use super::body::Exchange;
 use super::{Front, REQUEST_ID, guards};
 use crate::api::number_header;
 use crate::config::AddressRange;
 
-/// The client hung up before it had an answer. Web servers use this number for that.
-const NO_ANSWER: u16 = 499;
 /// Of an access key or a version id. Nothing longer is either.
 const MAX_ID_BYTES: usize = 256;
 
@@ -48,8 +53,9 @@ pub(super) struct LogEntry {
     uri: Uri,
     host: Option<HeaderValue>,
     authorization: Option<HeaderValue>,
-    is_copy: bool,
+    copy_source: Option<HeaderValue>,
     announced_version: Option<String>,
+    is_recorded: bool,
 }
 
 impl LogEntry {
@@ -65,8 +71,12 @@ impl LogEntry {
             uri: request.uri().clone(),
             host: front.domain.as_ref().and(headers.get(HOST)).cloned(),
             authorization: headers.get(AUTHORIZATION).cloned(),
-            is_copy: request.method() == Method::PUT && headers.contains_key("x-amz-copy-source"),
+            copy_source: headers
+                .get("x-amz-copy-source")
+                .filter(|_| request.method() == Method::PUT)
+                .cloned(),
             announced_version: None,
+            is_recorded: false,
         }
     }
 
@@ -94,15 +104,40 @@ impl LogEntry {
         self.record.version_id = self.announced_version.take().filter(|_| status.is_success());
     }
 
+    /// Records the answer, and has the log follow a download to its end.
+    pub fn follow(mut self, response: HttpResponse) -> HttpResponse {
+        let is_streamed = response.status().is_success() && response.body().bytes().is_none();
+        if self.method != Method::GET || !is_streamed {
+            return response;
+        }
+        let (tenant, record) = self.finish();
+        let download = Some(self.front.recorder.record_download(tenant, record));
+        response.map(|body| Body::http_body(LoggedBody { body, download }))
+    }
+
     fn parameter(&self, name: &str) -> Option<String> {
         guards::parameters(&self.uri).find(|pair| pair.0 == name).map(|pair| pair.1.into_owned())
     }
 
     fn claimed_key(&self) -> Option<String> {
         let header = self.authorization.as_ref().and_then(|value| value.to_str().ok());
-        let credential = header.and_then(|text| Some(text.split_once("Credential=")?.1.to_owned()));
-        let credential = credential.or_else(|| self.parameter("X-Amz-Credential"))?;
-        Some(credential.split('/').next()?.to_owned()).filter(|id| id.len() <= MAX_ID_BYTES)
+        let of_version_4 = || {
+            let credential =
+                header.and_then(|text| Some(text.split_once("Credential=")?.1.to_owned()));
+            let credential = credential.or_else(|| self.parameter("X-Amz-Credential"))?;
+            Some(credential.split('/').next()?.to_owned())
+        };
+        let of_version_2 = || Some(header?.strip_prefix("AWS ")?.split(':').next()?.to_owned());
+        let id = of_version_4().or_else(of_version_2).or_else(|| self.parameter("AWSAccessKeyId"));
+        id.filter(|id| id.len() <= MAX_ID_BYTES)
+    }
+
+    /// For a copy that was refused before it had found its source.
+    fn claimed_source(&self) -> Option<LoggedObject> {
+        let source = CopySource::parse(self.copy_source.as_ref()?.to_str().ok()?).ok()?;
+        let CopySource::Bucket { bucket, key, version_id } = source else { return None };
+        let version_id = version_id.filter(|id| id.len() <= MAX_ID_BYTES).map(String::from);
+        Some(LoggedObject { bucket: bucket.into(), key: key.into(), version_id, status: None })
     }
 
     /// For a request that was refused before s3s read it.
@@ -113,21 +148,22 @@ impl LogEntry {
         let path = parse_virtual_hosted_style(bucket.as_deref(), &path).ok()?;
         let is_plain = guards::parameters(&self.uri).all(|(name, _)| {
             ["versionId", "x-id", "X-Amz-", "response-"].iter().any(|it| name.starts_with(it))
+                || ["AWSAccessKeyId", "Signature", "Expires"].contains(&&*name)
         });
         let operation = match self.method {
             _ if !is_plain || path.get_object_key().is_none() => None,
             Method::GET => Some("GetObject"),
             Method::HEAD => Some("HeadObject"),
-            Method::PUT => Some(if self.is_copy { "CopyObject" } else { "PutObject" }),
+            Method::PUT if self.copy_source.is_some() => Some("CopyObject"),
+            Method::PUT => Some("PutObject"),
             Method::DELETE => Some("DeleteObject"),
             _ => None,
         };
         Some(Target::new(operation, &path))
     }
-}
 
-impl Drop for LogEntry {
-    fn drop(&mut self) {
+    fn finish(&mut self) -> (TenantId, AccessRecord) {
+        self.is_recorded = true;
         let mut record = std::mem::take(&mut self.record);
         let mut state = self.exchange.lock();
         record.access_key = state.access_key.take().or_else(|| self.claimed_key());
@@ -150,12 +186,51 @@ impl Drop for LogEntry {
         drop(state);
         (record.objects, record.modified) =
             (touched.objects, touched.version.as_ref().map(|it| it.1));
+        if record.objects.is_empty() && tenant.is_some() {
+            record.objects.extend(self.claimed_source());
+        }
         if record.version_id.is_none() && record.key.is_some() {
-            let found = touched.version.filter(|_| !self.is_copy).map(|it| it.0);
+            let found = touched.version.filter(|_| self.copy_source.is_none()).map(|it| it.0);
             let asked = || self.parameter("versionId").filter(|id| id.len() <= MAX_ID_BYTES);
             record.version_id = found.or_else(asked);
         }
-        self.front.recorder.record(tenant.unwrap_or(NO_TENANT), record);
+        (tenant.unwrap_or(NO_TENANT), record)
+    }
+}
+
+impl Drop for LogEntry {
+    fn drop(&mut self) {
+        if !self.is_recorded {
+            let (tenant, record) = self.finish();
+            self.front.recorder.record(tenant, record);
+        }
+    }
+}
+
+struct LoggedBody {
+    body: Body,
+    download: Option<Download>,
+}
+
+impl hyper::body::Body for LoggedBody {
+    type Data = Bytes;
+    type Error = StdError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx));
+        self.download.take_if(|_| frame.is_none());
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 

@@ -164,7 +164,11 @@ impl Front {
             drop(state);
             return self.clone().answer_early(response, operation, entry);
         }
-        match state.throttle.take().filter(|_| method == Method::GET && status.is_success()) {
+        let throttle =
+            state.throttle.take().filter(|_| method == Method::GET && status.is_success());
+        drop(state);
+        let response = entry.follow(response);
+        match throttle {
             Some(throttle) => response.map(|body| PacedBody::wrap(body, throttle)),
             None => response,
         }

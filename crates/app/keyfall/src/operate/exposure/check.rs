@@ -130,6 +130,18 @@ mod tests {
     }
 
     #[test]
+    fn a_date_that_text_cannot_carry_is_hashed_as_it_is_shown() {
+        let far = keyfall_types::Timestamp(253_402_300_799_000);
+        let [stored, shown] = [far, far.to_string().parse().unwrap()].map(|modified| {
+            let (bucket, key, version_id, size, certain) = Default::default();
+            let mut counted = Counted::default();
+            counted.add(&LastingFields { bucket, key, version_id, size, modified, certain }, false);
+            (counted.fields, keyfall_proto::access_log::version_digest("", "", "", modified))
+        });
+        assert_eq!(stored, shown);
+    }
+
+    #[test]
     fn only_the_certified_list_passes_however_it_is_paged() {
         assert_eq!([check(&["abcdef"]), check(&["a", "", "bcde", "f"])], [Ok(()), Ok(())]);
         // An exclusive or would miss the first two.

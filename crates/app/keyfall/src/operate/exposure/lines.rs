@@ -100,7 +100,8 @@ fn is_plain(text: &str) -> bool {
 fn write_string(to: &mut Vec<u8>, before: &str, text: &str) -> io::Result<()> {
     put(to, before);
     if !is_plain(text) {
-        return Ok(serde_json::to_writer(to, text)?);
+        put(to, &output::json(&text)?);
+        return Ok(());
     }
     to.push(b'"');
     put(to, text);
@@ -174,7 +175,7 @@ mod tests {
             for bits in 0..64 {
                 let version = version(&letter.to_string(), bits);
                 let read = [None, Some(false), Some(true)][bits % 3];
-                let mut expected = serde_json::to_string(&version).unwrap();
+                let mut expected = output::json(&version).unwrap();
                 expected.pop();
                 let expected = format!("{expected},\"read\":{}}}\n", serde_json::json!(read));
                 assert_eq!(line(&version, read, true), expected);

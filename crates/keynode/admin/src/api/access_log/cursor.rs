@@ -36,6 +36,8 @@ struct Progress {
     /// Where the reading must come to, as of when it began.
     goal: (Start, u32),
     goal_time: Timestamp,
+    /// Beyond the goal, it may have refused requests up to this start and time.
+    refusing: Option<(Start, Timestamp)>,
 }
 
 /// The log may lack requests that this gateway answered between these times.
@@ -60,6 +62,7 @@ impl Cursor {
             has_stopped: life.joined.is_some(),
             goal,
             goal_time,
+            refusing: life.refusing.map(|it| (it.latest_start, it.until.unwrap_or(now))),
         };
         self.streams.insert(life.id, progress);
     }
@@ -100,6 +103,15 @@ impl Cursor {
         })
     }
 
+    /// The gaps after those, in which a gateway served nothing.
+    pub fn refusals(&self) -> impl Iterator<Item = Gap> {
+        self.streams.iter().filter_map(|(id, it)| {
+            let (start, until) = it.refusing?;
+            let has_ended = it.has_stopped && it.place.0 >= start;
+            (!has_ended && it.goal_time < until).then_some(Gap(*id, it.goal_time, until))
+        })
+    }
+
     pub fn encode(&self) -> String {
         let bytes = postcard::to_stdvec(self).expect("it has only numbers");
         format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
@@ -112,6 +124,8 @@ impl Cursor {
 
 #[cfg(test)]
 mod tests {
+    use keyfall_proto::access_log::Refusing;
+
     use super::*;
 
     const ID: NodeId = NodeId(1);
@@ -137,6 +151,7 @@ mod tests {
             joined: Some((Start(1), Timestamp(5))),
             latest_start: Start(3),
             down_since,
+            refusing: None,
         };
         cursor.add(life, down_since.is_none().then(|| extent(WHOLE[4])), Timestamp(1000));
         let mut gaps = Vec::new();
@@ -170,6 +185,33 @@ mod tests {
         assert!(matches!(lacking_one[..], [(..=20, 25..)]), "{lacking_one:?}");
         let crashed_at_45 = gaps(&[&[(1, 0, 10, 45, false)], &WHOLE[2..]].concat(), None);
         assert!(matches!(crashed_at_45[..], [(..=45, 60_045..)]), "{crashed_at_45:?}");
+    }
+
+    #[test]
+    fn a_gateway_may_refuse_requests_unless_its_last_start_has_stopped_cleanly() {
+        for (is_last, start, until, expected) in [
+            (false, 1, None, Some(1000)),
+            (false, 1, Some(90), Some(90)),
+            (true, 1, None, None),
+            (true, 2, None, Some(1000)),
+        ] {
+            let life = GatewayLife {
+                id: ID,
+                joined: Some((Start(1), Timestamp(5))),
+                latest_start: Start(1),
+                down_since: Some(Timestamp(85)),
+                refusing: Some(Refusing {
+                    latest_start: Start(start),
+                    until: until.map(Timestamp),
+                }),
+            };
+            let mut cursor = Cursor::new(true);
+            cursor.add(life, None, Timestamp(1000));
+            cursor.cover(extent((1, 0, 10, 80, is_last)));
+            assert_eq!(cursor.finish().count(), usize::from(!is_last));
+            let expected = expected.map(|to| Gap(ID, Timestamp(85), Timestamp(to)));
+            assert_eq!(cursor.refusals().next(), expected);
+        }
     }
 
     #[test]

@@ -1,0 +1,150 @@
+//! What control tells a reader of the access log.
+
+use std::time::Duration;
+
+use keyfall_control::report;
+use keyfall_control::state::{Command, KeyOrder, NewTenant};
+use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
+use keyfall_proto::operator::NodeChange;
+use keyfall_proto::standing::Standing;
+use keyfall_proto::view::Membership;
+use keyfall_types::{KeyVersion, NodeId, Revision, TenantId, Timestamp};
+
+use crate::world::{TENANT, World, order};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+fn life(world: &World, id: u32) -> GatewayLife {
+    world.state.log_bounds(TENANT).gateways.into_iter().find(|it| it.id == NodeId(id)).unwrap()
+}
+
+/// The storage nodes' clocks show the returned time, a day after the steady clock's.
+fn compare_clocks(world: &mut World) -> Timestamp {
+    let time = world.state.least_time().unwrap().plus(HOUR * 24);
+    let lag = world.state.new_clock_lag(&[time]).unwrap();
+    world.apply(Command::ClockLag(lag)).unwrap();
+    assert_eq!(world.state.new_clock_lag(&[time]), None);
+    time
+}
+
+#[test]
+fn a_leak_that_joins_a_prune_counts_reads_from_its_own_revocation() {
+    for has_earlier_leak in [false, true] {
+        let mut world = World::new(3);
+        if has_earlier_leak {
+            world.reprotect();
+            world.prove();
+        }
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+        let retired = KeyVersion(1 + u32::from(has_earlier_leak));
+        world.change_keys(order(), KeyOrder::Prune(vec![retired])).unwrap();
+        assert!(world.state.jobs.contains_key(&TENANT));
+        let leak = world.now.plus(HOUR);
+        for _ in 0..2 {
+            world.pass(HOUR);
+            world.revoke();
+            assert_eq!(world.state.exposed_since(TENANT), leak, "{has_earlier_leak}");
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_hides_no_read_after_its_revocation() {
+    for (ahead, early) in [(Duration::ZERO, 0), (HOUR, 1)] {
+        let mut world = World::new(3);
+        let time = compare_clocks(&mut world);
+        world.now = time.plus(ahead);
+        world.reprotect();
+        assert_eq!(world.state.exposed_since(TENANT), time.minus(Duration::from_secs(early)));
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_is_behind_ends_no_gap_early() {
+    let mut world = World::new(3);
+    let time = compare_clocks(&mut world);
+    world.now = time.minus(HOUR);
+    world.kill(11);
+    assert!(life(&world, 11).down_since >= Some(time));
+}
+
+#[test]
+fn an_evicted_node_only_refuses_however_often_it_starts() {
+    let mut world = World::new(4);
+    world.kill(11);
+    let dead = life(&world, 11);
+    assert_eq!(dead.refusing.unwrap().until, None, "it may be cut off");
+    world.pass(HOUR);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    assert_eq!(life(&world, 11).refusing.unwrap().until, Some(world.now));
+    for _ in 0..2 {
+        world.pass(HOUR);
+        world.start(11);
+        let life = life(&world, 11);
+        assert_eq!((life.latest_start, life.down_since), (dead.latest_start, dead.down_since));
+        assert_eq!(life.refusing.unwrap().until, None);
+    }
+}
+
+#[test]
+fn a_node_that_stays_down_after_a_restore_may_have_served_in_later_starts() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    let later = world.start(11).start;
+    world.restore(&backup);
+    assert!(life(&world, 11).latest_start >= later);
+}
+
+#[test]
+fn every_revoked_access_key_is_found_for_its_tenant_alone() {
+    // The first has ids that begin like this tenant's.
+    for other in [TenantId(8), TenantId(1 << 40)] {
+        let mut world = World::new(3);
+        let (name, access_key) = ("globex".into(), "OTHER".into());
+        let (fingerprint, salt) = Default::default();
+        let tenants = vec![NewTenant { id: other, name, fingerprint, access_key, salt }];
+        world
+            .apply(Command::CreateTenants { order: order(), credential_key: None, tenants })
+            .unwrap();
+        let ids =
+            Vec::from_iter((0..150).map(|n| format!("{}{n:016X}", access_key_prefix(TENANT))));
+        for access_key in ids.clone() {
+            world.add_access_key(TENANT, &access_key).unwrap();
+            world
+                .apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key })
+                .unwrap();
+        }
+        let found = |tenant| {
+            let former = world.state.log_bounds(tenant).former_keys;
+            ids.iter().filter(|id| former.iter().any(|start| id.starts_with(start))).count()
+        };
+        assert_eq!([TENANT, other].map(found), [150, 0]);
+    }
+}
+
+#[test]
+fn after_a_restore_a_keys_last_use_is_unknown_until_its_next() {
+    let mut world = World::new(3);
+    let is_unknown =
+        |world: &World| report::access_keys(&world.state, TENANT)[0].uses_unknown_until.is_some();
+    assert!(!is_unknown(&world));
+    world.restore(&world.state.clone());
+    assert!(is_unknown(&world));
+    world.pass(HOUR);
+    world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
+    assert!(!is_unknown(&world));
+}
+
+#[test]
+fn a_running_node_leaves_only_once_the_others_have_copied_the_access_log() {
+    let mut world = World::new(4);
+    let standing =
+        |revision| Standing { log_handed_over_at: Some(revision), ..Standing::default() };
+    [11, 12].into_iter().for_each(|id| world.stand(id, standing(Revision(0))));
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    assert_eq!(world.membership(11), Membership::Leaving);
+    world.stand(12, standing(world.state.view.revision));
+    assert_eq!(world.membership(11), Membership::Evicted);
+}

@@ -1,0 +1,58 @@
+//! Makes each expiry's record for the access log, under the names that S3's logs use.
+
+use keyfall_access_log::Recorder;
+use keyfall_objects::{Changed, Expiring, Reply, shown_id};
+use keyfall_proto::access_log::{AccessRecord, NO_ANSWER};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_types::TenantId;
+
+const DONE: u16 = 204;
+const NO_LONGER_DUE: u16 = 412;
+
+/// Goes into the log when it is dropped, since an expiry that is given up may still take effect.
+pub(super) struct LogEntry<'a> {
+    recorder: &'a Recorder,
+    tenant: TenantId,
+    target: Expiring,
+    record: AccessRecord,
+}
+
+impl<'a> LogEntry<'a> {
+    pub fn begin(recorder: &'a Recorder, name: &ObjectName, target: Expiring) -> Self {
+        recorder.begin_request();
+        let (operation, version_id, modified) = match target {
+            Expiring::Version { id, modified, .. } => {
+                ("S3.EXPIRE.OBJECT", Some(shown_id(id, None)), Some(modified))
+            }
+            Expiring::Upload(_) => ("S3.DELETE.UPLOAD", None, None),
+        };
+        let record = AccessRecord {
+            operation: Some(operation.into()),
+            bucket: Some(name.bucket.clone()),
+            key: Some(name.key.clone()),
+            version_id,
+            modified,
+            status: NO_ANSWER,
+            ..AccessRecord::default()
+        };
+        Self { recorder, tenant: name.tenant, target, record }
+    }
+
+    pub fn end(mut self, reply: Reply) {
+        self.record.status = if reply.is_ok() { DONE } else { NO_LONGER_DUE };
+        let changed = reply.ok().and_then(|answer| Changed::try_from(answer).ok());
+        let (Some(changed), Expiring::Version { id, .. }) = (changed, self.target) else { return };
+        if changed.version == Some(id) {
+            // Only the reply has the id of an imported version.
+            self.record.version_id = changed.shown_id();
+        } else if changed.delete_marker {
+            self.record.operation = Some("S3.CREATE.DELETEMARKER".into());
+        }
+    }
+}
+
+impl Drop for LogEntry<'_> {
+    fn drop(&mut self) {
+        self.recorder.record(self.tenant, std::mem::take(&mut self.record));
+    }
+}
