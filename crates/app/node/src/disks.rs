@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::run::{Start, serve, start_admin};
+use crate::stop::StopLimit;
 use crate::{Exit, Identities, NodeConfig, data_dir};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(250), Duration::from_secs(5));
@@ -27,14 +28,15 @@ const RETRY: Backoff = Backoff::between(Duration::from_millis(250), Duration::fr
 const SOUND_AFTER: Duration = Duration::from_secs(30);
 const JOBS_HANG_AFTER: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// A disk that hangs must not keep the process from ending. Disk 0 first lets its clients finish.
-const STOP_LIMITS: [Duration; 2] = [Duration::from_secs(45), Duration::from_secs(5)];
+/// They stop after disk 0, whose clients need them, and have nothing to hand over.
+const FURTHER_DISKS_STOP_IN: Duration = Duration::from_secs(5);
 
 struct Server {
     config: NodeConfig,
     identities: Identities,
     disks: Arc<Disks>,
     runtime: Handle,
+    stop_limit: StopLimit,
     /// For an error that ends the process.
     fatal: mpsc::UnboundedSender<anyhow::Error>,
 }
@@ -43,10 +45,12 @@ pub(crate) async fn run(
     config: NodeConfig,
     identities: Identities,
     shutdown: CancellationToken,
+    stop_limit: StopLimit,
 ) -> Result<()> {
     let numbers = Vec::from_iter([0].into_iter().chain(config.disks.keys().copied()));
     let (disks, (fatal, mut errors)) = (Disks::new(numbers.clone()), mpsc::unbounded_channel());
-    let server = Arc::new(Server { config, identities, disks, runtime: Handle::current(), fatal });
+    let runtime = Handle::current();
+    let server = Arc::new(Server { config, identities, disks, runtime, stop_limit, fatal });
     let mut keepers = Vec::new();
     for number in numbers {
         let [stop, stopped] = [(); 2].map(|()| CancellationToken::new());
@@ -64,12 +68,13 @@ pub(crate) async fn run(
     if let Some(Some(error)) = shutdown.run_until_cancelled(errors.recv()).await {
         return Err(error);
     }
-    for (keepers, limit) in [&keepers[..1], &keepers[1..]].into_iter().zip(STOP_LIMITS) {
-        let deadline = Instant::now() + limit;
-        keepers.iter().for_each(|(stop, _)| stop.cancel());
-        for (_, stopped) in keepers {
-            _ = timeout_at(deadline, stopped.cancelled()).await;
-        }
+    let (stop, stopped) = keepers.remove(0);
+    stop.cancel();
+    stopped.run_until_cancelled(server.stop_limit.reached()).await;
+    let deadline = Instant::now() + FURTHER_DISKS_STOP_IN;
+    keepers.iter().for_each(|(stop, _)| stop.cancel());
+    for (_, stopped) in keepers {
+        _ = timeout_at(deadline, stopped.cancelled()).await;
     }
     Ok(())
 }
@@ -147,8 +152,8 @@ impl Keeper {
 
     async fn serve_after(&mut self, pause: Duration, server: &Server, net: &Net) -> Result<Exit> {
         let config = &server.config.of_disk(self.number);
-        let start =
-            Start { config, identities: &server.identities, net, disks: Some(&server.disks) };
+        let Server { identities, disks, stop_limit, .. } = server;
+        let start = Start { config, identities, net, disks: Some(disks), stop_limit };
         // It tells of the other disks also while this one is down.
         let admin = if self.number == 0 { Some(start_admin(&start).await?) } else { None };
         let last_start_has_ended = async {

@@ -9,6 +9,7 @@ mod key;
 mod node;
 mod restart_proof;
 mod run;
+mod stop;
 mod storage;
 mod unlabelled;
 

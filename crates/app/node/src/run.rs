@@ -20,6 +20,7 @@ use crate::data_dir::Pins;
 use crate::key::HasLeft;
 use crate::node::RootKeyLookup;
 use crate::restart_proof::ProofFolder;
+use crate::stop::StopLimit;
 use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
 
 /// A disk that hangs must not keep the process from ending.
@@ -38,23 +39,33 @@ pub(crate) struct Start<'a> {
     pub identities: &'a Identities,
     pub net: &'a Net,
     pub disks: Option<&'a Arc<Disks>>,
+    pub stop_limit: &'a StopLimit,
 }
 
 /// Runs the node until `shutdown`, which makes it stop cleanly.
 pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
+    let stop_limit = &StopLimit::new(config.s3.as_ref().map(|s3| &s3.limits));
     if !config.disks.is_empty() {
-        return crate::disks::run(config, identities, shutdown).await.map(|()| Exit::Stopped);
+        crate::disks::run(config, identities, shutdown, stop_limit.clone()).await?;
+        return Ok(Exit::Stopped);
     }
-    let start =
-        Start { config: &config, identities: &identities, net: &identities.net, disks: None };
+    let net = &identities.net;
+    let start = Start { config: &config, identities: &identities, net, disks: None, stop_limit };
     let (_lock, _) = data_dir::claim(&config)?;
     let admin = start_admin(&start).await?;
-    serve(&start, Some(&admin), &shutdown).await
+    let overdue = async {
+        shutdown.cancelled().await;
+        stop_limit.reached().await;
+    };
+    tokio::select! {
+        exit = serve(&start, Some(&admin), &shutdown) => exit,
+        () = overdue => Ok(Exit::Stopped),
+    }
 }
 
 pub(crate) async fn start_admin(start: &Start<'_>) -> Result<Admin> {
-    let Start { config, identities, net, disks } = *start;
+    let Start { config, identities, net, disks, .. } = *start;
     let admin = Admin::start(&config.name, config.admin.clone(), net.clone()).await?;
     if let Some(certificate) = identities.s3.clone() {
         admin.watch_s3_certificate(move || certificate.borrow().expires);
@@ -69,7 +80,7 @@ pub(crate) async fn serve(
     admin: Option<&Admin>,
     shutdown: &CancellationToken,
 ) -> Result<Exit> {
-    let Start { config, identities, net, disks } = *start;
+    let Start { config, identities, net, disks, stop_limit } = *start;
     if let Err(error) = keyfall_disk::take_over_lost_and_found(&config.data_dir) {
         tracing::warn!(%error, "cannot take over a volume's `lost+found`");
     }
@@ -93,6 +104,7 @@ pub(crate) async fn serve(
         Some(node) => node?,
     };
     let s3 = node.storage().zip(config.s3.as_ref());
+    let serving = if s3.is_some() { Some(stop_limit.serve_clients().await) } else { None };
     let listener = s3.map(|(parts, s3)| parts.gateway.listen(s3.listen, tls)).transpose()?;
     if let Some(s3) = &config.s3 {
         let answer = S3Listener { port: s3.listen.port(), has_tls: s3.tls };
@@ -125,14 +137,14 @@ pub(crate) async fn serve(
         }
         listener.stop().await;
     }
-    drop(backup);
+    drop((serving, backup));
     node.stop().await;
     tracing::info!("stopped");
     Ok(Exit::Stopped)
 }
 
 fn host(start: &Start, pins: &mut Pins, proof: Option<&ProofFolder>) -> Result<Host> {
-    let Start { config, identities, net, disks } = *start;
+    let Start { config, identities, net, disks, .. } = *start;
     let root_key = config.root_key.as_ref().map(|key| find_root_key(key, config));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), &[]));
     let folders: &[_] = match config.kind {
