@@ -1,11 +1,11 @@
 # Deleted tenant stalls evictions
 
-**This is open.** A model-run test of storage found it, with `repro/open/store-deleted_tenant_stalls_evictions_and_jobs`.
+A model-run test of storage found it, with `repro/open/store-deleted_tenant_stalls_evictions_and_jobs`.
 
-**How it shows.** Deleting a tenant while two running nodes are being evicted stalls those evictions, and other tenants' jobs. They go on after `delete_grace`.
+**How it showed.** Deleting a tenant while two running nodes were being evicted stalled those evictions, and other tenants' jobs, until `delete_grace` had passed.
 
-**The cause, by reading.** A node that is being evicted has its sweeps paused, so it keeps the deleted tenant's copies. A fill from it then needs a fresh key, which that tenant lacks.
+**The cause.** A node that is being evicted has its sweeps paused, so it keeps the deleted tenant's copies. A fill from it had to seal them under a fresh key, which that tenant lacks.
 
-**A proposed fix.** Drop an emptied tenant's copies even while the sweep is paused. Nothing was tried yet.
+**The fix.** The custodian treats an emptied tenant's copy as absent, as it does one under a destroyed key. That covers any source that has yet to drop them, whatever the reason. Control also no longer asks a gateway that is being evicted to empty a tenant.
 
-**The test.** `test_evictions_end_though_a_tenant_is_deleted_meanwhile` is expected to fail.
+**The tests.** `test_evictions_end_though_a_tenant_is_deleted_meanwhile` and `an_evicted_node_hands_over_without_a_key_and_the_taker_seals_again`.

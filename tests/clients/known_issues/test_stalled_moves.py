@@ -13,7 +13,6 @@ from .verdicts import expect, open_bug, require, within
 pytestmark = pytest.mark.time_limit(300)
 
 
-@open_bug("deleted-tenant-stalls-evictions", strict=False)
 def test_evictions_end_though_a_tenant_is_deleted_meanwhile(lab: Lab) -> None:
     """The tenant must be emptied while the groups are held, which a leaving gateway can delay."""
     hold, leavers = failing(lab, "sync", "*/segments/*.seg", "hold"), ("storage-4", "storage-5")

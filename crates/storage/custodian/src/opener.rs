@@ -282,7 +282,9 @@ impl Opener {
         for (at, fetched) in records.iter_mut().enumerate() {
             let Ok(record) = fetched else { continue };
             let key = SegmentKey::of(&record.header);
-            if view.key_state(key.tenant, key.version) == Some(KeyState::Destroyed) {
+            // Nothing refers to an emptied tenant's copies, and it has no key to seal them under.
+            let is_emptied = view.tenants.get(&key.tenant).is_some_and(|it| it.is_emptied());
+            if is_emptied || view.key_state(key.tenant, key.version) == Some(KeyState::Destroyed) {
                 *fetched = Err(Unsealed::Failed(StoreError::NotHere));
             } else if is_fenced(key) {
                 let (positions, of_tenant) = revoked.entry(key.tenant).or_default();

@@ -82,7 +82,7 @@ impl Service {
         let state = self.replica.state();
         let Some(tenant) = being_emptied(&state).choose(&mut rand::rng()) else { return Ok(()) };
         let gateways = state.view.gateways().map(|(id, _)| *id);
-        let fit = gateways.filter(|id| state.view.is_fit(*id) && !state.view.is_evicted(*id));
+        let fit = gateways.filter(|id| state.view.is_fit(*id) && !state.view.is_denied_keys(*id));
         let unavailable =
             |why| ControlError::Unavailable(format!("cannot empty tenant {tenant}: {why}"));
         let node = fit
