@@ -193,7 +193,7 @@ groups:
           summary: Clients' p99 is over 50 ms during a job
           advice: "`keyfall sweep limit TENANT RATE` caps the sweep."
       - alert: KeyfallDiskFilling
-        expr: keyfall_free_bytes / (keyfall_free_bytes + keyfall_stored_bytes) < 0.1
+        expr: keyfall_free_bytes / keyfall_volume_bytes < 0.1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -46,7 +46,6 @@ def test_inspect_fails_on_a_folder_that_it_may_not_read(lab: Lab) -> None:
     expect(done.returncode, f"it exits 0, and prints {done.stdout}")
 
 
-@open_bug("resume-revives-removed-disk")
 @pytest.mark.time_limit(240)
 def test_resuming_a_stopped_node_does_not_revive_its_removed_disk(lab: Lab) -> None:
     found_with(lab, "--disks=2", nodes=4)
@@ -66,7 +65,6 @@ def test_resuming_a_stopped_node_does_not_revive_its_removed_disk(lab: Lab) -> N
     expect(lab.member("storage-4")["disks"][1]["state"] != "member", "the disk is a member again")
 
 
-@open_bug("drained-disk-is-outstanding")
 @pytest.mark.time_limit(180)
 def test_a_disk_that_was_drained_and_replaced_is_not_outstanding(lab: Lab) -> None:
     found_with(lab, "--disks=2")
@@ -86,7 +84,6 @@ def test_a_disk_that_was_drained_and_replaced_is_not_outstanding(lab: Lab) -> No
     expect(not listed, f"the certificate lists {listed}")
 
 
-@open_bug("cut-at-return-invents-disk")
 def test_a_power_cut_as_an_evicted_node_returns_invents_no_disk(lab: Lab) -> None:
     certify_without_storage_4(lab)
     superblock = lab.data("storage-4") / "superblock"

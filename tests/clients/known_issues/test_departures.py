@@ -23,7 +23,6 @@ def drain_beside_a_dead_node(lab: Lab, zones: str) -> bool:
     return is_accepted
 
 
-@open_bug("drain-beside-dead-node")
 def test_a_drain_beside_a_dead_node_crowds_no_zone(lab: Lab) -> None:
     is_accepted = drain_beside_a_dead_node(lab, "aabbcc")
 
@@ -31,7 +30,6 @@ def test_a_drain_beside_a_dead_node_crowds_no_zone(lab: Lab) -> None:
     expect(not is_crowded, "groups have two copies in one zone")
 
 
-@open_bug("drain-beside-dead-node")
 def test_a_drain_beside_a_dead_node_holds_up_no_job(lab: Lab) -> None:
     is_accepted = drain_beside_a_dead_node(lab, "abcd")
 

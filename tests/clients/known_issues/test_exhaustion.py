@@ -166,7 +166,6 @@ def test_a_key_is_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     expect(done.returncode == 0, done.stderr, sign="No space left" in done.stderr)
 
 
-@open_bug("full-node-is-never-sick")
 def test_a_full_node_whose_disk_fails_holds_up_no_job(lab: Lab) -> None:
     bad = failing(lab, "sync", "*/storage-4/data/segments/*", "error")
     found_on_small_disks(lab, 400, zones="abcd", env=bad.env)

@@ -61,7 +61,7 @@ def test_a_key_node_exports_its_free_space(lab: Lab) -> None:
         connection.request("GET", "/metrics")
         metrics = connection.getresponse().read().decode()
 
-    needed = ("keyfall_free_bytes", "keyfall_stored_bytes")
+    needed = ("keyfall_free_bytes", "keyfall_stored_bytes", "keyfall_volume_bytes")
     expect(all(name in metrics for name in needed), "`KeyfallDiskFilling` cannot fire for it")
 
 

@@ -62,7 +62,6 @@ def test_a_keys_use_outlasts_a_clean_stop_of_its_gateway(lab: Lab) -> None:
     expect(within(8, is_used), "it is listed as never used")
 
 
-@open_bug("too-few-nodes-counts-disks")
 def test_status_asks_for_a_needed_node_of_several_disks(lab: Lab) -> None:
     found_with(lab, "--disks=2")
     bucket = lab.bucket("acme").through("storage-3")

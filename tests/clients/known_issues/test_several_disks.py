@@ -18,7 +18,7 @@ from cluster import MIB
 from .faults import failing, take_space
 from .lab import Lab
 from .scenes import Links, found_with, metrics, move_to_volume
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
@@ -28,7 +28,6 @@ def make_catalog_only(lab: Lab, name: str) -> None:
     lab.config(name).write_text(f"catalog_only = true\n{lab.config(name).read_text()}")
 
 
-@open_bug("cut-link-beside-dead-disk", strict=False)
 def test_jobs_end_beside_a_dead_disk_0_and_a_leaders_cut_links(lab: Lab) -> None:
     """It shows if the node leads the range of one of the tenants, whose ids are random."""
     found_with(lab, "--disks=2", nodes=5)
@@ -51,7 +50,6 @@ def test_jobs_end_beside_a_dead_disk_0_and_a_leaders_cut_links(lab: Lab) -> None
     expect(have_ended, f"jobs wait for {max(map(lab.blockers, tenants), key=len)}")
 
 
-@open_bug("cut-link-counts-for-each-disk")
 def test_one_cut_link_to_a_node_of_four_disks_makes_no_node_sick(lab: Lab) -> None:
     lab.plan("compare_every=5s", zones="abcd")
     with lab.config("storage-2").open("a") as config:
@@ -70,7 +68,6 @@ def test_one_cut_link_to_a_node_of_four_disks_makes_no_node_sick(lab: Lab) -> No
     expect(not is_sick, "storage-1 reaches two of the three other nodes, and is sick")
 
 
-@open_bug("several-disks-cut-requests-at-stop")
 def test_a_node_of_several_disks_finishes_a_long_upload_as_it_stops(lab: Lab) -> None:
     found_with(lab, "--disks=2")
     bucket, pid, seconds = lab.bucket("acme"), lab.process("storage-1")["pid"], 55
@@ -92,7 +89,6 @@ def test_a_node_of_several_disks_finishes_a_long_upload_as_it_stops(lab: Lab) ->
     expect(stored.status == 200, "it was cut within a minute, though `stop_timeout` is five")
 
 
-@open_bug("catalog-only-disk-keeps-copies", strict=False)
 def test_a_catalog_only_disk_drops_the_copies_that_moved_while_it_was_down(lab: Lab) -> None:
     """Some groups must still be waiting to move when the node has stopped."""
     slow = failing(lab, "sync", "*/segments/*.seg", "stall")
@@ -115,10 +111,9 @@ def test_a_catalog_only_disk_drops_the_copies_that_moved_while_it_was_down(lab: 
     expect(within(40, lambda: copies() <= 10), f"the disk keeps {copies()} copies")
 
 
-@open_bug("disk-alert-misses-catalog-disk")
 def test_the_alert_for_a_filling_disk_fires_for_a_catalog_only_disk(lab: Lab) -> None:
     alerts = (Path(__file__).parents[3] / "deploy/alerts.yaml").read_text()
-    rule = "keyfall_free_bytes / (keyfall_free_bytes + keyfall_stored_bytes) < 0.1"
+    rule = "keyfall_free_bytes / keyfall_volume_bytes < 0.1"
     require(rule in alerts, "the alert has another rule than this test")
     found_with(lab, "--disks=2")
     make_catalog_only(lab, "storage-1")
@@ -132,5 +127,6 @@ def test_the_alert_for_a_filling_disk_fires_for_a_catalog_only_disk(lab: Lab) ->
     take_space(lab, "storage-1", leave=140 * MIB)
 
     require(within(30, lambda: figure("free") <= 140 * MIB), "it has not noticed")
-    free, stored = figure("free"), figure("stored")
-    expect(free < 0.1 * (free + stored), f"at 91% full, {free} are free and {stored} stored")
+    free, volume = figure("free"), figure("volume")
+    expect(free < 0.1 * volume, f"at 91% full, {free} of {volume} are free")
+    expect(volume <= 1500 * MIB, f"a volume of 1500 MiB is said to have {volume} bytes")

@@ -106,6 +106,10 @@ impl NodeId {
         Self(self.0 % Self::PER_DISK)
     }
 
+    pub const fn whole_node(self) -> WholeNode {
+        WholeNode(self.node())
+    }
+
     pub const fn disk(self) -> u8 {
         (self.0 / Self::PER_DISK) as u8
     }
@@ -123,6 +127,17 @@ impl NodeId {
     /// Whether none of `others` is on the same node.
     pub fn is_apart_from(self, others: &[Self]) -> bool {
         others.iter().all(|other| other.node() != self.node())
+    }
+}
+
+/// A node with all its disks. What they share, such as a link or a clock, is judged and counted by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WholeNode(NodeId);
+
+impl WholeNode {
+    /// Its entry in the view has the node's name and address, even while that disk is down.
+    pub const fn first_disk(self) -> NodeId {
+        self.0
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::standing::{Standing, Work};
-use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupId, NodeId, Revision, Timestamp};
+use keyfall_proto::view::{ClusterView, by_node};
+use keyfall_types::{GroupId, NodeId, Revision, Timestamp, WholeNode};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -45,6 +45,7 @@ pub(crate) struct Reports {
     is_nearly_full: bool,
     catalog_only: bool,
     log_handed_over_at: Option<Revision>,
+    volume_bytes: Option<u64>,
     /// The sweeps' bytes done and left, the patience with them, and since when all that holds.
     sweeps_stand: Option<((u64, u64), Duration, Instant)>,
     replicas_waiting: bool,
@@ -71,14 +72,17 @@ fn shortened(cause: &str) -> String {
     cause.chars().take(MAX_CAUSE_CHARS).collect()
 }
 
+/// The other nodes that a disk works with, each with those of its disks that it works with.
+type Partners = BTreeMap<WholeNode, Vec<NodeId>>;
+
 /// The silent partners that count against this node. One that limps explains its own silence.
 fn unexplained(
     view: &ClusterView,
-    partners: &BTreeSet<NodeId>,
+    partners: &Partners,
     is_silent: impl Fn(NodeId) -> bool,
-) -> Vec<NodeId> {
-    let counts = |node: &NodeId| is_silent(*node) && view.condition(*node).limp.is_none();
-    partners.iter().copied().filter(counts).collect()
+) -> Vec<WholeNode> {
+    let counts = |disk: &NodeId| is_silent(*disk) && view.condition(*disk).limp.is_none();
+    partners.iter().filter(|(_, disks)| disks.iter().all(counts)).map(|(node, _)| *node).collect()
 }
 
 /// How long the sweeps' figures may stand still. `None` if no sweep should be moving.
@@ -139,6 +143,15 @@ impl Member {
     /// Control moves no groups to the node while it is.
     pub fn report_nearly_full(&self, is_nearly_full: bool) {
         self.shared.reports.lock().is_nearly_full = is_nearly_full;
+    }
+
+    /// The size of the volume whose free bytes the node's load gives.
+    pub fn report_volume_bytes(&self, bytes: u64) {
+        self.shared.reports.lock().volume_bytes = Some(bytes);
+    }
+
+    pub fn volume_bytes(&self) -> Option<u64> {
+        self.shared.reports.lock().volume_bytes
     }
 
     /// Control then moves this disk's groups to other disks.
@@ -311,7 +324,7 @@ impl Shared {
 
     /// The nodes that are up and share its groups. One without groups needs others just as much, to
     /// serve clients, but may never have called them.
-    fn partners(&self, view: &ClusterView) -> BTreeSet<NodeId> {
+    fn partners(&self, view: &ClusterView) -> Partners {
         let mut groups: Vec<_> =
             view.groups.values().filter(|group| group.has_member(self.me)).collect();
         let samples = groups.is_empty() && self.is_storage(view) && !view.is_evicted(self.me);
@@ -320,10 +333,15 @@ impl Shared {
             let first = self.me.0 as usize % stride;
             groups.extend(view.groups.values().skip(first).step_by(stride));
         }
-        let nodes = groups.into_iter().flat_map(|group| group.nodes());
-        let partners: BTreeSet<_> = nodes.filter(|n| *n != self.me && view.is_up(*n)).collect();
-        if samples {
-            partners.iter().for_each(|node| self.finder().net().check_on(*node));
+        let mut disks = BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.nodes()));
+        disks.retain(|disk| disk.is_apart_from(&[self.me]) && view.is_up(*disk));
+        let partners = by_node(disks);
+        for disks in partners.values() {
+            let net = self.finder().net();
+            // A cut link shows only for the disks that are called.
+            if samples || disks.len() > 1 && disks.iter().any(|disk| net.is_silent(*disk)) {
+                disks.iter().for_each(|disk| net.check_on(*disk));
+            }
         }
         partners
     }
@@ -336,7 +354,9 @@ impl Shared {
         *since = (silent.len() * 2 > partners.len()).then(|| since.unwrap_or_else(Instant::now));
         let lasted = since.map_or(Duration::ZERO, |since| since.elapsed());
         (lasted > view.settings.lease * 5 / 4).then(|| {
-            let name = |id| format!("{} at {}", view.nodes[id].name, view.nodes[id].address);
+            let name = |node: &WholeNode| {
+                format!("{} at {}", view.node_name(*node), view.nodes[&node.first_disk()].address)
+            };
             let names: Vec<_> = silent.iter().take(MAX_PEERS_NAMED).map(name).collect();
             let (silent, all, names) = (silent.len(), partners.len(), names.join(", "));
             format!("{silent} of its {all} partners are up, but do not answer it: {names}")
@@ -361,8 +381,17 @@ mod tests {
         let mut view = ClusterView::default();
         let limp = Some(Limp { symptom: Symptom::LateAnswers, is_sickness: false });
         view.conditions.insert(NodeId(2), Condition { limp, ..Condition::default() });
-        let partners = [2, 3, 4].map(NodeId).into();
-        assert_eq!(unexplained(&view, &partners, |node| node != NodeId(4)), [NodeId(3)]);
+        let partners = by_node([2, 3, 4].map(NodeId));
+        let silent = unexplained(&view, &partners, |node| node != NodeId(4));
+        assert_eq!(silent, [NodeId(3).whole_node()]);
+    }
+
+    #[test]
+    fn a_partner_is_silent_once_and_only_if_all_its_disks_are() {
+        let disks = [2, 3].into_iter().flat_map(|id| (0..4).map(move |n| NodeId(id).with_disk(n)));
+        let is_silent = |disk| disk != NodeId(3).with_disk(2);
+        let silent = unexplained(&ClusterView::default(), &by_node(disks), is_silent);
+        assert_eq!(silent, [NodeId(2).whole_node()]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_types::{GroupId, NodeId, Revision};
+use keyfall_types::{FormatVersion, GroupId, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 /// Something that a running node may be unable to do.
@@ -107,9 +107,14 @@ impl Standing {
     }
 
     /// A full disk is no sickness, whatever else it stops: evicting the node would only fill others.
-    pub fn is_sick(&self) -> bool {
-        let is_excused =
-            |work: &Work| *work == Work::CatalogSpace || self.is_full() && *work != Work::Peers;
+    pub fn is_sick(&self, format: FormatVersion) -> bool {
+        let is_excused = |work: &Work| match work {
+            Work::CatalogSpace => true,
+            Work::Peers => false,
+            // The store reports no lack of space under this name, so the disk also fails.
+            Work::Store if format >= FormatVersion::V6 => false,
+            _ => self.is_full(),
+        };
         !self.troubles.keys().all(is_excused)
     }
 }

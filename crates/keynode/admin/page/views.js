@@ -207,7 +207,7 @@ function jobSentence(s) {
     sweeping:
       `${s.steering.paused ? "Paused in rewriting" : doing} the data under ${revoked}. ` +
       `Done: ${bytes(s.bytes_done)}. Left: ${left}${timeLeft(s)}. ` +
-      `${s.nodes_clean} of ${s.nodes_total} nodes are clean.`,
+      `${s.nodes_clean} of ${s.nodes_total} disks are clean.`,
     verifying: "The disks are clean. The catalog is confirming every chunk.",
     proven:
       `Nothing needs ${revoked} any more. ` + (s.destroy_at ? destruction : `Next: \`keyfall key destroy ${name}\``),

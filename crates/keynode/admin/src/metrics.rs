@@ -70,7 +70,8 @@ pub(crate) fn encode_member(text: &mut String, member: &Member) -> fmt::Result {
     if member.is_storage() {
         member.update_load(|load| describe_load(&mut now, load));
     }
-    member.update_load(|load| describe_space(&mut now, load));
+    let volume_bytes = member.volume_bytes();
+    member.update_load(|load| describe_space(&mut now, load, volume_bytes));
     describe_troubles(&mut now, &member.troubles());
     if let Some(measured) = member.least_time() {
         let help = "How far the wall clock is ahead of the time that the cluster has measured";
@@ -127,7 +128,10 @@ fn describe_troubles(registry: &mut Registry, troubles: &BTreeMap<Work, String>)
     registry.register("trouble", "Whether the node cannot do this work; /readyz says why", family);
 }
 
-fn describe_space(registry: &mut Registry, load: &NodeLoad) {
+fn describe_space(registry: &mut Registry, load: &NodeLoad, volume_bytes: Option<u64>) {
+    // A key node counts all that is not free as stored.
+    let volume_bytes = volume_bytes.unwrap_or(load.stored_bytes + load.free_bytes);
+    gauge(registry, "volume_bytes", "The size of the disk that has `free_bytes`", volume_bytes);
     gauge(registry, "stored_bytes", "In segment files, or on a key node's disk", load.stored_bytes);
     gauge(registry, "free_bytes", "On the data directory's disk", load.free_bytes);
 }

@@ -33,6 +33,7 @@ impl Health {
     }
 
     pub fn note_erasure(&self, error: Option<&io::Error>) {
+        let error = error.filter(|error| error.kind() != io::ErrorKind::StorageFull);
         self.0.lock().erasure = error.map(ToString::to_string);
     }
 
@@ -62,19 +63,23 @@ impl Shared {
             (failures.append.take(), std::mem::take(&mut failures.other), failures.erasure.clone())
         };
         let folder = self.disk.path().display();
+        let is_full = free_bytes < self.space.segment_bytes() / 64;
+        let lack = match self.space.lacks_inodes() {
+            true => Some(format!("{folder} has run out of inodes")),
+            false => is_full.then(|| format!("{folder} is full")),
+        };
+        // A full disk gets no appends that could fail, and control excuses these troubles of it.
+        let is_excused = |work: Work| matches!(work, Work::Sweep | Work::Fences | Work::Lease);
+        let is_suspect =
+            other || lack.is_some() && self.member.troubles().into_keys().any(is_excused);
         let failure = append.or_else(|| {
-            let error = other.then(|| probe(&*self.disk).err())??;
+            let error = is_suspect.then(|| probe(&*self.disk).err())??;
             (error.kind() != io::ErrorKind::StorageFull).then(|| format!("{PROBE}: {error}"))
         });
         self.health.0.lock().other |= failure.is_some();
         let failure = failure.map(|cause| format!("{folder}/{cause}"));
         let erasure = erasure.map(|cause| format!("cannot erase the files in {folder}: {cause}"));
         self.member.report_trouble(Work::Store, failure.or(erasure));
-        let is_full = free_bytes < self.space.segment_bytes() / 64;
-        let lack = match self.space.lacks_inodes() {
-            true => Some(format!("{folder} has run out of inodes")),
-            false => is_full.then(|| format!("{folder} is full")),
-        };
         self.member.report_trouble(Work::Space, lack);
     }
 }

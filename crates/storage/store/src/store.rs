@@ -222,6 +222,9 @@ impl Shared {
         let stored_bytes = self.inventory.lock().file_bytes();
         let tended = self.run(Queue::Writes, move |shared| {
             let free_bytes = shared.space.tend(stored_bytes);
+            if let Ok(space) = shared.disk.space() {
+                shared.member.report_volume_bytes(space.total_bytes);
+            }
             shared.save_drops();
             if free_bytes.is_err() {
                 shared.health.note_failure();

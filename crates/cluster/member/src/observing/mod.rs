@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keyfall_net::RpcError;
 use keyfall_proto::limping::{Observations, Probe};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, one_of_each_node};
 use keyfall_types::{FormatVersion, NodeId, jittered};
 use tokio::time::{Instant, sleep};
 
@@ -141,7 +141,8 @@ impl Shared {
         failed.retain(|(id, _)| self.is_storage(view) && view.is_storage(*id) && view.is_up(*id));
         // Asking has the peer probed again.
         failed.retain(|(id, age)| net.is_silent(*id) && *age >= LONG_SILENCE);
-        failed.into_iter().map(|(id, _)| id)
+        // The disks behind one link must not crowd other links out of the report.
+        one_of_each_node(failed.into_iter().map(|(id, _)| id))
     }
 
     /// Control's advice sends the operator to this line.

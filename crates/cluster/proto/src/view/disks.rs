@@ -1,8 +1,8 @@
 //! Storage nodes with several disks, each of which is a member with an entry in the view.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, WholeNode};
 
 use super::{ClusterView, Node, NodeKind};
 
@@ -16,7 +16,19 @@ pub fn disk_name(node: &str, disk: u8) -> String {
 
 /// On how many nodes these disks are.
 pub fn count_nodes(disks: impl IntoIterator<Item = NodeId>) -> usize {
-    BTreeSet::from_iter(disks.into_iter().map(NodeId::node)).len()
+    one_of_each_node(disks).count()
+}
+
+/// The first of these disks on each node, to stand for that node.
+pub fn one_of_each_node(disks: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
+    let mut seen = BTreeSet::new();
+    disks.into_iter().filter(move |disk| seen.insert(disk.whole_node()))
+}
+
+pub fn by_node(disks: impl IntoIterator<Item = NodeId>) -> BTreeMap<WholeNode, Vec<NodeId>> {
+    let mut nodes = BTreeMap::<_, Vec<_>>::new();
+    disks.into_iter().for_each(|disk| nodes.entry(disk.whole_node()).or_default().push(disk));
+    nodes
 }
 
 impl Node {
@@ -32,6 +44,10 @@ impl Node {
 }
 
 impl ClusterView {
+    pub fn node_name(&self, node: WholeNode) -> &str {
+        self.nodes[&node.first_disk()].node_name()
+    }
+
     /// Disk 0 of each storage node, which has its gateway, its ranges and its part of the access log.
     pub fn gateways(&self) -> impl Iterator<Item = (&NodeId, &Node)> {
         let nodes = self.nodes.iter().take_while(|(id, _)| !id.is_further_disk());

@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use clocks::{ClockHistory, Credential};
 pub use delta::{ViewDelta, ViewUpdate, changes};
-pub use disks::{MOST_DISKS, count_nodes, disk_name};
+pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};
 use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,

@@ -231,7 +231,8 @@ impl Service {
             let outcome = self.propose(Command::Renew(renewals)).await;
             let (serving, voters): (Vec<_>, Vec<_>) = self.replica.with(|state| {
                 let serving = state.storage_members().filter(|(_, node)| node.up);
-                (serving.map(|(id, _)| id).collect(), state.view.key_voters().collect())
+                let serving = keyfall_proto::view::one_of_each_node(serving.map(|(id, _)| id));
+                (serving.collect(), state.view.key_voters().collect())
             });
             let common_time = clocks.common_time(&serving, &voters);
             let least_time = self.replica.with(State::least_time);

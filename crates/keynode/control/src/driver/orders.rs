@@ -493,7 +493,7 @@ impl Service {
         self.await_audit().await;
         if let Err(ControlError::Blocked(_)) = outcome {
             return Err(ControlError::Blocked(
-                [reporter.refusal_blockers(addressee), blockers].concat(),
+                [reporter.refusal_blockers(addressee, change), blockers].concat(),
             ));
         }
         outcome?;

@@ -25,7 +25,7 @@ use keyfall_types::{FormatVersion, GroupId, NodeId};
 pub use balance::shares;
 pub use common_rate::slow_share;
 pub use finish_line::FinishLine;
-pub use limping::LimpJudge;
+pub use limping::{LimpJudge, silences};
 pub use new_groups::{forgotten_groups, more_groups};
 pub use outages::Outages;
 pub use ranges::place_range;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move};
+use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move, count_nodes};
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
@@ -24,7 +24,7 @@ pub(super) const GROUPS_PER_MOVE: usize = 3;
 /// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
 const REFILL_ALONE: Duration = Duration::from_secs(30);
 /// With fewer to take them, that gains too little for closing the groups and moving them back.
-const FEWEST_NODES_TO_SPREAD_OVER: usize = 5;
+const FEWEST_DISKS_TO_SPREAD_OVER: usize = 5;
 
 struct Mover<'a> {
     state: &'a State,
@@ -120,9 +120,15 @@ impl<'a> Mover<'a> {
             true => Default::default(),
             false => (outages.overdue(), self.rebuilt_early(outages, all_fitting)),
         };
-        let has_many_takers = self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
+        let is_on_all_nodes = count_nodes(state.staying_disks().map(|(id, _)| id)) <= COPIES;
+        let has_many_takers = |from: NodeId| {
+            // A group that has a copy on every node can move only within one.
+            let takers =
+                self.ready.iter().filter(|to| !is_on_all_nodes || to.node() == from.node());
+            takers.take(FEWEST_DISKS_TO_SPREAD_OVER).count() == FEWEST_DISKS_TO_SPREAD_OVER
+        };
         // A disk that is too small would never end its refill.
-        let spreads_refill = |node: NodeId| has_many_takers || view.condition(node).full;
+        let spreads_refill = |node: NodeId| has_many_takers(node) || view.condition(node).full;
         let must_go = |GroupMember { node, filled }: &GroupMember| {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;

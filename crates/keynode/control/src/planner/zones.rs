@@ -27,14 +27,16 @@ fn most_in_one_zone<'a>(
 }
 
 /// Whether one zone would have to hold more of a chunk's copies, or newly most of a range's voters.
-pub fn crowds_zones_without(state: &State, leaving: &[NodeId]) -> bool {
+/// The members in `gone` count neither before nor after.
+pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) -> bool {
+    let leaving = &[gone, leaving].concat()[..];
     let outlasts_a_zone = |leaving: &[NodeId]| {
         let staying = state.staying_nodes().filter(|(id, _)| !leaving.contains(id));
         let voters = voters_wanted(staying.count());
         most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
     };
     let most_copies = |leaving| most_in_one_zone(state.staying_disks(), COPIES, leaving);
-    most_copies(leaving) > most_copies(&[]) || (outlasts_a_zone(&[]) && !outlasts_a_zone(leaving))
+    most_copies(leaving) > most_copies(gone) || (outlasts_a_zone(gone) && !outlasts_a_zone(leaving))
 }
 
 /// How many of `nodes` the zone with most of them has.

@@ -112,6 +112,10 @@ impl Reporter {
             Gap::GroupsToMove(node) => return self.group_waits(node),
             Gap::RangesToMove(node) => return self.range_waits(node),
             Gap::Down(node) => return vec![self.node_down(node)],
+            Gap::Unfit(node) => {
+                let trouble = self.trouble(node).filter(|_| self.state.is_up(node));
+                return vec![trouble.unwrap_or_else(|| self.node_down(node))];
+            }
             Gap::KeyNotHeld(node) | Gap::AuditBehind(node) | Gap::CopiesMissing(node)
                 if self.trouble(node).is_some() =>
             {

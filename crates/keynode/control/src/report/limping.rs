@@ -5,6 +5,7 @@ use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_types::NodeId;
 
 use super::Reporter;
+use crate::planner;
 
 const MOST_CUTS_LISTED: usize = 10;
 
@@ -42,14 +43,15 @@ impl Reporter {
         let is_sound = |id: NodeId| {
             view.is_fit(id) && !self.seems_down(id) && view.condition(id).limp.is_none()
         };
-        let cuts = self.loads.iter().filter(|(id, _)| is_sound(**id)).filter_map(|(id, load)| {
-            let silent = load.observations.silent.iter().filter(|other| is_sound(**other));
-            let names = Vec::from_iter(silent.map(|other| self.name(*other))).join(", ");
+        let sound = self.loads.iter().filter(|(id, _)| is_sound(**id));
+        let reports = sound.map(|(id, load)| (*id, &load.observations)).collect();
+        let cuts = planner::silences(&reports, is_sound).into_iter().map(|(node, silent)| {
+            let names = Vec::from_iter(silent.iter().map(|it| view.node_name(*it))).join(", ");
             let advice = format!(
                 "It gets no answer from {names}, though both ends are up. Repair and jobs may wait \
                  for that link. Check the routes and firewalls between them."
             );
-            (!names.is_empty()).then(|| self.on_node(*id, "link-cut", advice))
+            Blocker::new("link-cut", advice).on(view.node_name(node))
         });
         cuts.take(MOST_CUTS_LISTED).collect()
     }

@@ -47,7 +47,8 @@ impl Reporter {
             node.kind != NodeKind::KeyVoter || self.voters.contains(&(id, node.incarnation));
         let standing = self.state.nodes[&id].standing.clone().unwrap_or_default();
         // No gap names a learner, since nothing relies on its disk.
-        let is_sick_learner = node.kind == NodeKind::KeyLearner && standing.is_sick();
+        let is_sick_learner =
+            node.kind == NodeKind::KeyLearner && standing.is_sick(self.state.format());
         let mut blockers = match node.up {
             _ if is_leaving => self.departure_blockers(id),
             true => self.explain_gaps(gaps),

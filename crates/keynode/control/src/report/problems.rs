@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, abandon_command, quoted};
-use keyfall_proto::view::Membership;
+use keyfall_proto::view::{COPIES, Membership};
 use keyfall_types::{FormatVersion, NodeId};
 
 use super::Reporter;
@@ -53,19 +53,25 @@ impl Reporter {
     /// Nodes that were given up and run again, while too few others are left to take writes.
     fn needed_returners(&self) -> Vec<Blocker> {
         let state = &self.state;
-        let is_short = state.staying_storage().count() < keyfall_proto::view::COPIES;
+        let is_short = state.count_staying_nodes(&[]) < COPIES;
         let is_back =
             |id: &NodeId| is_short && state.is_up(*id) && state.nodes[id].departure.is_some();
-        let blocker = |id| {
-            let name = self.name(id);
+        // If the whole node was given up, it is named once, and one order covers all its disks.
+        let name = |id: NodeId| {
+            let mut disks = state.view.disks_beside(id).map(|disk| &state.view.nodes[&disk]);
+            let has_member = disks.any(|disk| disk.membership == Membership::Member);
+            if has_member { self.name(id) } else { state.view.node_name(id.whole_node()) }
+        };
+        let blocker = |name: &str| {
             let advice = format!(
                 "This node was given up, and runs again. Too few others are left. If you trust it, \
                  run `keyfall node resume {}`. Otherwise add nodes.",
-                keyfall_proto::operator::quoted(name)
+                quoted(name)
             );
             Blocker::new("too-few-nodes", advice).on(name)
         };
-        state.storage_members().map(|(id, _)| id).filter(is_back).map(blocker).collect()
+        let names = state.storage_members().map(|(id, _)| id).filter(is_back).map(name);
+        BTreeSet::from_iter(names).into_iter().map(blocker).collect()
     }
 
     /// Control has a leader without most of them if one voter has founded it alone after a restore.

@@ -137,10 +137,12 @@ impl Reporter {
     pub fn tenant_status(&self, id: TenantId) -> TenantStatus {
         let (state, tenant) = (&self.state, &self.state.view.tenants[&id]);
         let (job, started_at) = latest_job(state, id).unzip();
-        let (reports, sweeping) = self.disks(id);
+        let (mut reports, sweeping) = self.disks(id);
+        let finished = sum_totals(reports.iter().map(|(_, report)| report));
+        // An evicted node may report too, but a job waits only for members.
+        reports.retain(|(node, _)| !state.jobs.contains_key(&id) || !state.view.is_evicted(*node));
         let nodes =
             self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.steering);
-        let finished = sum_totals(reports.iter().map(|(_, report)| report));
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };

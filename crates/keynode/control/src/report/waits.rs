@@ -30,7 +30,7 @@ impl Reporter {
             self.quote_node(cause, &format!("It reports the trouble `{}`", work.name()))
         }));
         let (causes, name) = (causes.join("; "), quoted(self.name(node)));
-        let next = if !standing.is_sick() {
+        let next = if !standing.is_sick(self.state.format()) {
             "Free space on its disk, delete objects, or add a node: `keyfall node add`.".into()
         } else if self.state.view.nodes[&node].kind == NodeKind::Storage
             && !self.state.view.condition(node).draining

@@ -264,7 +264,8 @@ impl State {
             record.unerased_since >= made && !job.reports.contains_key(*node)
         });
         let disks_replaced = self.nodes.iter().filter(|(_, record)| record.disk_replaced >= made);
-        let swapped = self.nodes.iter().filter(|(_, record)| record.former_disks.any_since(since));
+        let swapped =
+            self.nodes.iter().filter(|(_, record)| record.former_disks.any_unerased_since(since));
         let facts = Destroyed {
             tenant: id,
             job: job.id,

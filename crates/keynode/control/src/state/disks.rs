@@ -29,6 +29,9 @@ pub struct FormerDisks {
     /// When the present disk came, by control's uptime, if it may be a bare mount point.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) stand_in_since: Option<Duration>,
+    /// What the present disk showed as it came. It shows that again if it could not store control's answer.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    came_with: Option<(Incarnation, DiskCounter)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,12 +42,29 @@ struct FormerDisk {
     left: Revision,
     /// False once the node was evicted, or an operator has given the disk up.
     may_resume: bool,
+    /// It had been drained or evicted, and had shown that it holds no copies.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    left_empty: bool,
 }
 
 impl FormerDisks {
     /// Whether one of them was still in use at `revision`, and so may have what existed then.
     pub fn any_since(&self, revision: Revision) -> bool {
         self.disks.values().any(|disk| disk.left >= revision)
+    }
+
+    /// The same for copies and keys. A disk that left empty may still have its catalog.
+    pub fn any_unerased_since(&self, revision: Revision) -> bool {
+        self.disks.values().any(|disk| disk.left >= revision && !disk.left_empty)
+    }
+
+    /// Whether `found` is the present disk, which has not stored the incarnation that it was given.
+    /// `counter` is the last that control has of the present disk, and any renewal raises it.
+    fn has_missed_answer(&self, found: DiskMark, counter: DiskCounter) -> bool {
+        let former = self.disks.get(&found.incarnation);
+        self.came_with == Some((found.incarnation, counter))
+            && found.counter >= counter
+            && former.is_none_or(|former| found.counter < former.counter)
     }
 
     /// Whether `present` may only be a substitute for the disk that it displaced, as a directory does
@@ -77,7 +97,8 @@ impl FormerDisks {
 
     fn note_folder(&mut self, left: Revision) {
         let left = self.disks.get(&FORMER_FOLDERS).map_or(left, |known| known.left.max(left));
-        let folder = FormerDisk { counter: DiskCounter(0), left, may_resume: false };
+        let folder =
+            FormerDisk { counter: DiskCounter(0), left, may_resume: false, left_empty: false };
         self.disks.insert(FORMER_FOLDERS, folder);
     }
 
@@ -242,6 +263,12 @@ impl State {
         }
     }
 
+    /// Whether a certificate would leave out the disk that this storage node last ran on.
+    fn is_present_disk_empty(&self, id: NodeId) -> bool {
+        let is_erased = self.view.is_evicted(id) && self.nodes[&id].unerased_since.is_none();
+        self.view.is_storage(id) && (is_erased || self.has_emptied_disk(id))
+    }
+
     /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten
     /// nothing. Its copies count again only once they are level, as another disk took writes meanwhile.
     pub(super) fn change_disk(
@@ -253,6 +280,8 @@ impl State {
         let may_lack_folder = suspects_folder && self.format() >= FormatVersion::V5;
         let (revision, remembers) = (self.next_revision(), self.format() >= FormatVersion::V2);
         let notes_time = self.format() >= FormatVersion::V5;
+        let is_exact = self.format() >= FormatVersion::V6;
+        let left_empty = is_exact && self.is_present_disk_empty(id);
         let was_abandoned = self.view.is_abandoned(id);
         self.change_condition(id, |condition| condition.abandoned = false);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
@@ -260,9 +289,15 @@ impl State {
         let mut resumed = None;
         if remembers {
             let may_resume = is_member && !was_abandoned;
-            let present = FormerDisk { counter: record.counter, left: revision, may_resume };
-            let present = (node.start > Start(0)).then_some((node.incarnation, present));
-            resumed = record.former_disks.swap(present, disk, may_lack_folder);
+            let (former, counter) = (&mut record.former_disks, record.counter);
+            if !disk.is_some_and(|mark| former.has_missed_answer(mark, counter)) {
+                let present = FormerDisk { counter, left: revision, may_resume, left_empty };
+                let present = (node.start > Start(0)).then_some((node.incarnation, present));
+                resumed = former.swap(present, disk, may_lack_folder);
+            } else if may_lack_folder {
+                former.note_folder(revision);
+            }
+            former.came_with = disk.filter(|_| is_exact).map(|it| (it.incarnation, it.counter));
             record.refilling_since = self.uptime;
             // A mount point is empty, or as it was left. An old copy or a damaged disk is neither.
             let may_stand_in = notes_time && (disk.is_none() || resumed.is_some());

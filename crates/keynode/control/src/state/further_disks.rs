@@ -3,7 +3,7 @@
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{NodeChange, Order, quoted};
-use keyfall_proto::view::{MOST_DISKS, Node, NodeKind, disk_name};
+use keyfall_proto::view::{MOST_DISKS, Membership, Node, NodeKind, count_nodes, disk_name};
 use keyfall_types::{FormatVersion, NodeId};
 
 use super::{About, State, invalid};
@@ -33,10 +33,16 @@ impl State {
         addressee: NodeId,
         change: NodeChange,
     ) -> ControlResult<()> {
-        if addressee.disk() != EVERY_DISK {
+        let disks = self.members_meant_by(addressee);
+        if change == NodeChange::Drain && !self.drain_gaps(&disks).is_empty() {
+            let first = &self.view.nodes[&disks[0]];
+            let name = if disks.len() > 1 { first.node_name() } else { &first.name }.to_owned();
+            self.audit(&order.actor, "drain-refused", About::Cluster, name);
+            return Err(ControlError::Blocked(Vec::new()));
+        } else if addressee.disk() != EVERY_DISK {
             return self.change_member(order, addressee, change);
         }
-        let (before, disks) = (self.clone(), self.members_meant_by(addressee));
+        let before = self.clone();
         let (view, runs) = (&before.view, disks.iter().any(|id| self.is_up(*id)));
         // It left with its node, and is down only because it gets no sealing key once it is erased.
         let is_shut_out = |id: NodeId| {
@@ -51,7 +57,13 @@ impl State {
             }
             _ => true,
         });
-        let outcome = meant.try_for_each(|id| self.change_member(order, *id, change));
+        let outcome = meant.try_for_each(|id| {
+            self.change_member(order, *id, change)?;
+            if id.is_further_disk() && view.is_evicted(*id) && !view.is_up(*id) {
+                self.await_start_to_rejoin(*id);
+            }
+            Ok(())
+        });
         if outcome.is_err() {
             *self = before.clone();
         }
@@ -60,6 +72,17 @@ impl State {
             self.audit(&order.actor, action, About::Cluster, view.nodes[&disks[0]].node_name());
         }
         outcome
+    }
+
+    /// Only a start shows that the disk is still in its node's config. It then rejoins by itself, as
+    /// any evicted disk does that no operator keeps out.
+    fn await_start_to_rejoin(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V6 && !self.view.is_evicted(id) {
+            self.view.nodes[&id].membership = Membership::Evicted;
+            // A start that is only cut off has reported its erasure already, and would not again.
+            self.nodes[&id].closed = true;
+            self.publish_exit(id);
+        }
     }
 
     /// A node's certificate speaks for any disk of it. So one that was sent away must not come back as a new disk.
@@ -119,6 +142,13 @@ impl State {
     /// The members that may be given groups.
     pub fn staying_disks(&self) -> impl Iterator<Item = (NodeId, &Node)> {
         self.staying_storage().filter(|(id, _)| !self.view.condition(*id).catalog_only)
+    }
+
+    /// Over how many nodes both groups and ranges could be spread, if these disks were `gone` too.
+    pub fn count_staying_nodes(&self, gone: &[NodeId]) -> usize {
+        let other = |(id, _)| (!gone.contains(&id)).then_some(id);
+        let for_groups = count_nodes(self.staying_disks().filter_map(other));
+        for_groups.min(self.staying_nodes().filter_map(other).count())
     }
 
     /// The members that may be given ranges.

@@ -56,13 +56,16 @@ impl State {
         let was_fit = self.view.is_fit(id);
         let crashes = self.nodes[&id].crashes.trouble(self.uptime);
         standing.troubles.extend(crashes.map(|why| (Work::Running, why)));
+        let format = self.format();
         self.change_condition(id, |condition| {
-            condition.sick = standing.is_sick() || condition.limp.is_some_and(|it| it.is_sickness);
+            condition.sick =
+                standing.is_sick(format) || condition.limp.is_some_and(|it| it.is_sickness);
             condition.full = standing.is_full();
             condition.catalog_only = standing.catalog_only;
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
-        if standing.is_full() || standing.fill_failure.is_some() {
+        let takes_no_groups = standing.catalog_only && format >= FormatVersion::V6;
+        if standing.is_full() || standing.fill_failure.is_some() || takes_no_groups {
             self.give_up_returns(id);
         }
         let record = &mut self.nodes[&id];

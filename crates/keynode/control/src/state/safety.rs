@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind, count_nodes};
+use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind};
 use keyfall_types::{
     FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
 };
@@ -46,6 +46,8 @@ pub enum Gap {
     /// A group cannot be rebuilt while this member is down or unfilled.
     NeededAsSource(NodeId),
     Down(NodeId),
+    /// It would have to take a drained node's place, but is down or sick.
+    Unfit(NodeId),
     /// It has yet to fill a group, or to give one up.
     GroupsToMove(NodeId),
     /// It has not shown that it has every copy that its groups' other members have.
@@ -71,6 +73,7 @@ impl Gap {
             | Self::TooFewZones(node)
             | Self::NeededAsSource(node)
             | Self::Down(node)
+            | Self::Unfit(node)
             | Self::GroupsToMove(node)
             | Self::CopiesMissing(node)
             | Self::InDoubt(node, _)
@@ -268,20 +271,41 @@ impl State {
         awaited.map(Gap::KeyNotHeld)
     }
 
+    /// What keeps these disks of one node from being drained, beyond each one's `departure_gaps`.
+    /// Members that are down or sick are about to be evicted, so a drain must not count on them.
+    /// An eviction may, since it cannot wait: it also takes the node's keys away.
+    pub fn drain_gaps(&self, disks: &[NodeId]) -> Vec<Gap> {
+        let staying = self.staying_storage().map(|(id, _)| id);
+        let (mut leaving, unfit): (Vec<_>, Vec<_>) = staying.partition(|id| self.view.is_fit(*id));
+        leaving.retain(|id| disks.contains(id) && !self.may_have_retired(*id));
+        let is_judged = self.format() >= FormatVersion::V6 && !self.awaits_confirmation();
+        if !is_judged || leaving.is_empty() || unfit.is_empty() {
+            return Vec::new();
+        }
+        let left = self.count_staying_nodes(&[&unfit[..], &leaving].concat());
+        let gap = if left < self.count_staying_nodes(&unfit).min(COPIES) {
+            Gap::TooFewNodes(leaving[0])
+        } else if planner::crowds_zones_without(self, &unfit, &leaving) {
+            Gap::TooFewZones(leaving[0])
+        } else {
+            return Vec::new();
+        };
+        [gap].into_iter().chain(unfit.into_iter().map(Gap::Unfit)).collect()
+    }
+
     fn rebuild_gaps(&self, id: NodeId) -> Vec<Gap> {
         // The backup's groups may be long out of date. The node still leaves only after a survey.
         if self.awaits_confirmation() || self.may_have_retired(id) {
             return Vec::new();
         }
-        let other = |(other, _)| (other != id).then_some(other);
-        let for_groups = count_nodes(self.staying_disks().filter_map(other));
-        if for_groups.min(self.staying_nodes().filter_map(other).count()) < COPIES {
+        if self.count_staying_nodes(&[id]) < COPIES {
             return vec![Gap::TooFewNodes(id)];
         }
         // The copies of a node that is unfit are lost to its zone already.
         let is_of_use =
             self.view.is_fit(id) && self.view.nodes[&id].membership == Membership::Member;
-        if self.asks_for_standing() && is_of_use && planner::crowds_zones_without(self, &[id]) {
+        if self.asks_for_standing() && is_of_use && planner::crowds_zones_without(self, &[], &[id])
+        {
             return vec![Gap::TooFewZones(id)];
         }
         let mut gaps = Vec::new();

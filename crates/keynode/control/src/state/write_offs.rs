@@ -34,7 +34,9 @@ impl State {
             } else if self.is_gone(id) {
                 disks.push((id, Unsearched::Abandoned));
             }
-            if record.disk_replaced.is_some() || record.former_disks.any_since(Default::default()) {
+            if record.disk_replaced.is_some()
+                || record.former_disks.any_unerased_since(Default::default())
+            {
                 disks.push((id, Unsearched::FormerDisk));
             }
         }

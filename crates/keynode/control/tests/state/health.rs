@@ -327,3 +327,49 @@ fn the_restart_that_an_eviction_forces_is_no_crash() {
     world.plan();
     assert_eq!(world.membership(11), Member);
 }
+
+#[test]
+fn a_full_node_is_evicted_only_if_its_disk_also_fails() {
+    for (work, after) in [(Work::Store, Leaving), (Work::Sweep, Member)] {
+        let (mut world, mut standing) = (World::new(4), troubled(work));
+        standing.troubles.extend(troubled(Work::Space).troubles);
+        world.stand(11, standing);
+        world.pass(MINUTE * 10);
+        world.plan();
+        assert_eq!(world.membership(11), after);
+    }
+}
+
+#[test]
+fn a_drain_is_refused_if_it_needs_a_node_that_is_down_or_sick() {
+    // Of six nodes in three zones, 11 and 14 share one.
+    let cases = [(4, 4, 11, "too-few-nodes"), (6, 3, 11, "too-few-zones"), (6, 3, 12, "")];
+    for (nodes, zones, drained, refusal) in cases {
+        for cause in ["node-down", "node-trouble"] {
+            let mut world = World::in_zones(nodes, zones);
+            match cause {
+                "node-down" => world.kill(14),
+                _ => world.stand(14, troubled(Work::Store)),
+            }
+            assert_eq!(world.change_node(drained, NodeChange::Drain).is_ok(), refusal.is_empty());
+            if !refusal.is_empty() {
+                let blockers = world.reporter().refusal_blockers(NodeId(11), NodeChange::Drain);
+                assert_eq!(named(&blockers, refusal), ["node-11"]);
+                assert_eq!(named(&blockers, cause), ["node-14"]);
+                world.change_node(11, NodeChange::Evict).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_jobs_status_counts_no_evicted_node_that_runs() {
+    let mut world = World::new(4);
+    world.change_node(14, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    world.start(14);
+    world.reprotect();
+    world.report_clean(&[11, 14]);
+    let status = world.reporter().tenant_status(TENANT);
+    assert_eq!((status.nodes_clean, status.nodes_total), (1, 3));
+}

@@ -3,6 +3,7 @@
 mod catalog;
 mod client_waits;
 mod destruction;
+mod disk_history;
 mod disks;
 mod early_surveys;
 mod events;

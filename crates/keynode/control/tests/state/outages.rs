@@ -38,7 +38,7 @@ fn rejoin(world: &mut World, id: u32) {
     world.apply(Command::DiskErased(NodeId(id), incarnation)).unwrap();
 }
 
-fn abandon(world: &mut World, nodes: &[u32]) {
+pub fn abandon(world: &mut World, nodes: &[u32]) {
     let nodes =
         AbandonedNodes { nodes: nodes.iter().copied().map(NodeId).collect(), is_in_effect: false };
     let change = Administration::Abandon(nodes);

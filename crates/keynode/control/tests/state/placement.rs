@@ -240,8 +240,8 @@ fn a_dead_voter_goes_though_the_only_node_that_could_replace_it_is_full() {
 #[test]
 fn a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it() {
     let mut world = World::in_zones(6, 3);
-    world.kill(14);
     world.change_node(11, NodeChange::Drain).unwrap();
+    world.kill(14);
     world.finish_group_moves();
     assert_zones_apart(&world);
     assert!(names(&world, 11, 14));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_control::planner::{LimpJudge, Outages};
+use keyfall_control::planner::{LimpJudge, Loads, Outages};
 use keyfall_control::report::certificate;
 use keyfall_control::state::{Command, KeyOrder, Step};
 use keyfall_proto::control::{ControlError, NodeLoad};
@@ -12,14 +12,15 @@ use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Move};
 use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId, Timestamp};
 
+use crate::outages::abandon;
 use crate::world::{KEY_NODES, TENANT, World, order};
 
-fn disk(node: u32, number: u8) -> u32 {
+pub fn disk(node: u32, number: u8) -> u32 {
     NodeId(node).with_disk(number).0
 }
 
 /// Node 11 has the first count of disks, node 12 the second, and so on.
-fn world_of(counts: &[u8]) -> World {
+pub fn world_of(counts: &[u8]) -> World {
     let mut world = World::in_zones(counts.len() as u32, 1000);
     for (node, count) in (11..).zip(counts) {
         (1..*count).for_each(|number| _ = world.start(disk(node, number)));
@@ -273,4 +274,99 @@ fn a_certificate_stays_as_it_was_issued_when_a_node_gets_further_disks() {
     assert_eq!(second.nodes[0].node, "node-11/0");
     world.start(disk(11, 2));
     assert_eq!([1, 2].map(|it| certificate(&world.state, it).unwrap()), [first, second]);
+}
+
+#[test]
+fn a_disk_for_the_catalog_awaits_no_group_that_moved_while_it_was_down() {
+    let mut world = world_of(&[2; 4]);
+    world.stand(11, Standing { catalog_only: true, ..Standing::default() });
+    world.kill(11);
+    world.finish_group_moves();
+    let due_back = |world: &World| world.state.view.condition(NodeId(11)).groups_due_back.len();
+    assert_eq!(groups_on(&world, 11), 0);
+    world.start(11);
+    assert_eq!(due_back(&world), 0);
+}
+
+/// Each pair is a disk and one that does not answer it. The disks in `slow` take long to sync.
+fn loads(world: &World, time: u64, silent: &[(u32, u32)], slow: &[u32]) -> Loads {
+    let load = |(id, _): (NodeId, _)| {
+        let mut load = NodeLoad { time: Timestamp(time), ..NodeLoad::default() };
+        let own = silent.iter().filter(|(from, _)| *from == id.0);
+        load.observations.silent = own.map(|(_, to)| NodeId(*to)).collect();
+        load.observations.disk_wait_ms = if slow.contains(&id.0) { 900 } else { 1 };
+        (id, load.into())
+    };
+    world.state.storage_members().map(load).collect()
+}
+
+#[test]
+fn broken_links_are_judged_by_node_whichever_disks_run() {
+    let cut_off = |dead: &[u32], slow: &[u32], silent: &[(u32, u32)]| {
+        let (mut world, mut judge) = (world_of(&[3; 5]), LimpJudge::default());
+        dead.iter().for_each(|id| world.kill(*id));
+        for time in [1, 2] {
+            let loads = loads(&world, time, silent, slow);
+            let steps = judge.steps(&world.state.view, &loads, Duration::from_secs(1));
+            world.apply(Command::Plan(steps)).unwrap();
+        }
+        let limps = world.state.view.conditions.iter().filter_map(|(id, it)| Some((id, it.limp?)));
+        Vec::from_iter(limps.filter(|(_, it)| it.symptom == Symptom::BrokenLinks).map(|it| it.0.0))
+    };
+    let all = [0, 1, 2].map(|number| disk(15, number));
+    assert_eq!(cut_off(&[11], &[], &[(15, disk(11, 1)), (15, 12)]), all);
+    assert_eq!(cut_off(&[15], &[], &[(11, disk(15, 1)), (12, disk(15, 2))]), all[1..]);
+    assert_eq!(cut_off(&[], &[11], &[(15, 11), (15, 12)]), all);
+    let one_link = [0, 1, 2].map(|number| (15, disk(11, number)));
+    assert_eq!(cut_off(&[], &[], &one_link), [0; 0]);
+    assert_eq!(cut_off(&[11], &[], &[(15, 11), (15, 12)]), [0; 0], "a dead disk is no link");
+}
+
+#[test]
+fn status_names_a_cut_link_once_and_by_its_nodes() {
+    let world = world_of(&[2; 4]);
+    let silent = [(11, 12), (11, disk(12, 1)), (disk(11, 1), disk(12, 1))];
+    let mut reporter = world.reporter();
+    reporter.loads = loads(&world, 1, &silent, &[]);
+    let mut cuts = reporter.cluster_status().problems;
+    cuts.retain(|it| it.kind == "link-cut");
+    let [cut] = &cuts[..] else { panic!("{cuts:?}") };
+    assert_eq!(cut.node.as_deref(), Some("node-11"));
+    assert!(cut.advice.contains("from node-12, though"), "{cut:?}");
+}
+
+#[test]
+fn status_asks_once_for_an_abandoned_node_that_is_needed() {
+    let mut world = world_of(&[2; 3]);
+    let disks = [13, disk(13, 1)];
+    disks.iter().for_each(|id| world.kill(*id));
+    abandon(&mut world, &disks);
+    disks.iter().for_each(|id| _ = world.start(*id));
+    let mut problems = world.reporter().cluster_status().problems;
+    problems.retain(|it| it.kind == "too-few-nodes");
+    let [problem] = &problems[..] else { panic!("{problems:?}") };
+    assert!(problem.advice.contains("`keyfall node resume node-13`"), "{problem:?}");
+}
+
+#[test]
+fn among_three_nodes_a_slow_refill_is_spread_only_over_many_disks_of_its_own() {
+    for (count, is_spread) in [(2, false), (6, true)] {
+        let mut world = world_of(&[count; 3]);
+        world.wipe(disk(11, 1));
+        world.pass(Duration::from_mins(1));
+        assert_eq!(world.plan() > 0, is_spread);
+    }
+}
+
+#[test]
+fn a_drain_counts_on_no_dead_node_but_a_disk_may_leave_for_its_neighbour() {
+    let mut world = world_of(&[2; 4]);
+    [14, disk(14, 1)].into_iter().for_each(|id| world.kill(id));
+    let node = world.state.addressee("node-13").unwrap();
+    assert!(world.change_node(node.0, NodeChange::Drain).is_err());
+    let blockers = world.reporter().refusal_blockers(node, NodeChange::Drain);
+    let mut kinds = Vec::from_iter(blockers.iter().map(|it| &it.kind));
+    kinds.sort();
+    assert_eq!(kinds, ["node-down", "too-few-nodes"]);
+    world.change_node(disk(13, 1), NodeChange::Drain).unwrap();
 }

@@ -174,6 +174,28 @@ fn a_job_ends_beside_a_dead_disk_and_a_node_of_several_that_half_works() {
 }
 
 #[test]
+fn a_job_ends_beside_a_dead_disk_0_and_a_leader_that_is_cut_from_two_nodes() {
+    // The leader is cut from two of the four others, so one of these three is among them.
+    for nth in 0..3 {
+        simulate(async {
+            let scene = Scene::shaped(Shape { disks: 2, ..Shape::of(5) }).await;
+            for key in 0..100 {
+                scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
+            }
+            let mut nodes = scene.cluster.gateways();
+            nodes.sort_by_key(|node| ranges_led(node));
+            nodes[nth].crash(&scene.cluster, Crash::Kill);
+            let _affliction = afflict(&scene, &nodes[4], Defect::CutFromSome);
+            scene.reprotect().await;
+            let limps = || scene.cluster.control.view().condition(nodes[4].id).limp.is_some();
+            eventually("the leader limps", limps).await;
+            let has_ended = until(LONG * 5, || scene.is_destroyed()).await;
+            assert!(has_ended, "{nth}: {:?}", problems(&scene).await);
+        });
+    }
+}
+
+#[test]
 fn a_job_ends_beside_a_dead_node_whose_partner_half_works() {
     for defect in <Defect as clap::ValueEnum>::value_variants() {
         simulate(async {

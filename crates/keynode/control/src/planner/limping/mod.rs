@@ -13,6 +13,7 @@ use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, NodeId, Timestamp};
 
+pub use self::symptoms::silences;
 use self::symptoms::{Finding, Reports};
 use super::Loads;
 use crate::state::Step;

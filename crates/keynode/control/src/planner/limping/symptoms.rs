@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::limping::{Observations, PeerWaits, Symptom, have_common_cause};
-use keyfall_proto::view::{ClusterView, count_nodes};
-use keyfall_types::NodeId;
+use keyfall_proto::view::{ClusterView, by_node, count_nodes, one_of_each_node};
+use keyfall_types::{NodeId, WholeNode};
 
 /// A node stands out if it waits this many times as long as the median node.
 const TIMES_USUAL: u32 = 4;
@@ -20,6 +20,8 @@ const NODES_PER_SUSPECT: usize = 3;
 pub type Reports<'a> = BTreeMap<NodeId, &'a Observations>;
 /// For each node, its watchers and what they waited.
 type Testimony = BTreeMap<NodeId, Vec<(NodeId, PeerWaits)>>;
+/// For each node, the nodes that do not answer it.
+type Silences = BTreeMap<WholeNode, BTreeSet<WholeNode>>;
 
 #[derive(Clone, Copy)]
 pub struct Finding {
@@ -110,19 +112,33 @@ fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
     all.into_keys().filter(|id| reports.contains_key(id)).collect()
 }
 
-/// `reports` are of the nodes that still renew. One that has stopped is down, or soon will be.
+/// A node's disks share its links, so the word of any of them holds, about any disk that `counts`.
+pub fn silences(reports: &Reports, counts: impl Fn(NodeId) -> bool) -> Silences {
+    let mut silences = Silences::new();
+    for (id, report) in reports {
+        let silent = report.silent.iter().filter(|other| counts(**other));
+        for other in silent.filter(|other| other.is_apart_from(&[*id])) {
+            silences.entry(id.whole_node()).or_default().insert(other.whole_node());
+        }
+    }
+    silences
+}
+
+/// `reports` are of the disks that still renew. One that has stopped is down, or soon will be.
 pub fn findings(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, Finding> {
     let testimony = testimony(reports);
-    let nodes = reports.iter().filter(|(id, _)| !id.is_further_disk());
-    let (storage, key_nodes) = nodes.partition(|(id, _)| view.is_storage(**id));
+    let silences = silences(reports, |id| reports.contains_key(&id));
+    let nodes = one_of_each_node(reports.keys().copied()).map(|id| (id, reports[&id]));
+    let (storage, key_nodes) = nodes.partition(|(id, _)| view.is_storage(*id));
     let kinds: [Reports; 2] = [storage, key_nodes];
     let mut findings =
-        kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony)).collect();
+        kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony, &silences)).collect();
     add_further_disks(view, reports, &mut findings);
     findings
 }
 
-/// A further disk limps with its node, unless only the node's disk 0 is slow, or else by its own syncs.
+/// A node's first running disk has stood for it. The others limp with that one, unless it is only
+/// slow, or else by their own syncs.
 fn add_further_disks(
     view: &ClusterView,
     reports: &Reports,
@@ -133,8 +149,10 @@ fn add_further_disks(
     let slow = BTreeMap::from_iter(SYNCS.outliers(view, &syncs));
     let (suspects, all) = (count_nodes(slow.keys().copied()), count_nodes(syncs.keys().copied()));
     let are_few = !have_common_cause(suspects, all);
-    for id in syncs.keys().filter(|id| id.is_further_disk()) {
-        let of_node = findings.get(&id.node()).filter(|it| it.symptom != Symptom::SlowDisk);
+    let nodes = by_node(syncs.keys().copied());
+    for id in nodes.values().flat_map(|disks| &disks[1..]) {
+        let of_node =
+            findings.get(&nodes[&id.whole_node()][0]).filter(|it| it.symptom != Symptom::SlowDisk);
         let own = slow.get(id).filter(|_| suspects <= all.div_ceil(NODES_PER_SUSPECT));
         let own = own.map(|is_grave| Finding {
             symptom: Symptom::SlowDisk,
@@ -148,6 +166,7 @@ fn findings_among(
     view: &ClusterView,
     alike: &Reports,
     testimony: &Testimony,
+    silences: &Silences,
 ) -> BTreeMap<NodeId, Finding> {
     let zone = |id: &NodeId| &view.nodes[id].zone;
     let mut findings = BTreeMap::new();
@@ -176,15 +195,19 @@ fn findings_among(
     }
     let mut findings = unreached.chain(findings).collect();
     excuse_common_causes(view, alike, &mut findings);
-    let most_cut_off = most.saturating_sub(findings.len());
-    let cut_off = ends_of_broken_links(alike, |id| findings.contains_key(id), most_cut_off);
-    let finding = Finding { symptom: Symptom::BrokenLinks, is_to_blame: false };
-    findings.extend(cut_off.into_iter().map(|id| (id, finding)));
-    let mut stalling = often_stalled(view, agreed(alike, testimony, |it| it.long_stalls.into()));
-    stalling.retain(|id| !findings.contains_key(id));
-    if findings.len() + stalling.len() <= most {
-        let finding = Finding { symptom: Symptom::LateAnswers, is_to_blame: false };
-        findings.extend(stalling.into_iter().map(|id| (id, finding)));
+    // A node with a slow disk still answers pings, so that explains no silence.
+    let explained = findings.iter().filter(|(_, it)| it.symptom != Symptom::SlowDisk);
+    let explained = explained.map(|(id, _)| id.whole_node()).collect();
+    let ends = ends_of_broken_links(silences, &explained, most);
+    let cut_off = alike.keys().copied().filter(|id| ends.contains(&id.whole_node())).collect();
+    let stalling = often_stalled(view, agreed(alike, testimony, |it| it.long_stalls.into()));
+    for (mut nodes, symptom) in [(cut_off, Symptom::BrokenLinks), (stalling, Symptom::LateAnswers)]
+    {
+        nodes.retain(|id| !findings.contains_key(id));
+        if findings.len() + nodes.len() <= most {
+            let finding = Finding { symptom, is_to_blame: false };
+            findings.extend(nodes.into_iter().map(|id| (id, finding)));
+        }
     }
     findings
 }
@@ -216,13 +239,13 @@ fn excuse_common_causes(
 /// The nodes that have several broken links which no other node explains, or none if they are over
 /// `most`. Either end of a single link may be at fault, so that counts against neither.
 fn ends_of_broken_links(
-    alike: &Reports,
-    is_explained: impl Fn(&NodeId) -> bool,
+    silences: &Silences,
+    explained: &BTreeSet<WholeNode>,
     most: usize,
-) -> Vec<NodeId> {
-    let counts = |id: &NodeId| alike.contains_key(id) && !is_explained(id);
-    let silent_to = |id: NodeId| alike[&id].silent.iter().copied().filter(counts);
-    let (mut ends, others): (Vec<_>, Vec<_>) = (alike.keys().copied().filter(counts))
+) -> Vec<WholeNode> {
+    let counts = |id: &WholeNode| !explained.contains(id);
+    let silent_to = |id: WholeNode| silences[&id].iter().copied().filter(counts);
+    let (mut ends, others): (Vec<_>, Vec<_>) = (silences.keys().copied().filter(counts))
         .partition(|id| silent_to(*id).count() >= Observations::MANY_SILENT);
     let mut links = BTreeMap::<_, BTreeSet<_>>::new();
     for one in others {

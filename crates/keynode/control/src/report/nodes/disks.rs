@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::operator::{Blocker, NodeInfo, NodeState, quoted};
+use keyfall_proto::operator::{Blocker, NodeChange, NodeInfo, NodeState, quoted};
 use keyfall_types::NodeId;
 
 use crate::report::Reporter;
@@ -32,9 +32,12 @@ impl Reporter {
     }
 
     /// Why a drain or an eviction was refused.
-    pub fn refusal_blockers(&self, addressee: NodeId) -> Vec<Blocker> {
+    pub fn refusal_blockers(&self, addressee: NodeId, change: NodeChange) -> Vec<Blocker> {
         let disks = self.state.members_meant_by(addressee);
-        if let [only] = disks[..] {
+        let drain_gaps = self.state.drain_gaps(&disks);
+        if change == NodeChange::Drain && !drain_gaps.is_empty() {
+            return self.explain_gaps(&drain_gaps);
+        } else if let [only] = disks[..] {
             return self.departure_blockers(only);
         }
         let mut causes = disks.iter().map(|id| self.state.departure_gaps(*id));
