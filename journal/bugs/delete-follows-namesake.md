@@ -1,11 +1,13 @@
-# Delete follows namesake
+# `tenant delete` followed a namesake
 
-**This is open.** A model-run test of keys and evidence found it, with `repro/open/keys-tenant_delete_says_nothing_was_deleted`.
+A model-run test of the key commands found it. Its script is `repro/open/keys-tenant_delete_says_nothing_was_deleted`.
 
-**How it shows.** `tenant delete` can say "Nothing was deleted" of a tenant that it has deleted. It follows the tenant by name, so this happens if the name is used again before the command ends. Repeating the command would delete the new tenant.
+**How it showed.** If the name was used again between two polls, the command said "Nothing was deleted" of a deleted tenant.
 
-**The cause, by reading.** The command polls by name. It takes the namesake's lack of a deletion for a deletion that was cancelled.
+**The cause.** It followed the tenant by name.
 
-**A proposed fix.** Answer the order with the tenant's id, and follow that. Nothing was tried yet.
+**The fix.** From format 6, a tenant answers to `NAME (deleted ID)` even before its name has passed on. The deletion's answer has that as `lasting_name`, and the command follows it. `reprotect` still follows by name, since a tenant's token may ask under no other. It would wait on a namesake if a whole deletion and creation fell between two of its polls.
 
-**The test.** `test_a_deletion_is_reported_though_the_name_is_used_again` is expected to fail.
+**The cost.** None.
+
+**The test.** `test_a_deletion_is_reported_though_the_name_is_used_again`.

@@ -948,6 +948,7 @@ components:
       type: object
       properties:
         tenant: { type: string }
+        lasting_name: { type: [string, "null"], description: "Once its deletion has begun, a name that no later tenant takes over" }
         phase: { $ref: "#/components/schemas/Phase" }
         job: { type: [integer, "null"] }
         active_version: { type: integer }

@@ -44,7 +44,6 @@ def test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot(lab: L
     expect(listing.stderr or '"revoke"' in listing.stdout, "it silently lacks the revocation")
 
 
-@open_bug("audit-names-another-admin")
 def test_an_order_is_audited_under_the_token_in_its_config(lab: Lab) -> None:
     lab.found()
     copy = lab.scratch / "copy"

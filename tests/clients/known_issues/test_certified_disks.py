@@ -25,7 +25,6 @@ def certify_without_storage_4(lab: Lab) -> None:
     require(outstanding_after_a_job(lab) == ["storage-4"], "its disk is not outstanding")
 
 
-@open_bug("inspect-calls-unreadable-disk-empty")
 def test_inspect_fails_on_a_folder_that_it_may_not_read(lab: Lab) -> None:
     acme(lab, 20)
     home = lab.home("storage-1")

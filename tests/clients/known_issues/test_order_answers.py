@@ -13,7 +13,6 @@ from .verdicts import expect, open_bug, require, within
 ONCE = {"Idempotency-Key": "once"}
 
 
-@open_bug("delete-follows-namesake")
 def test_a_deletion_is_reported_though_the_name_is_used_again(lab: Lab) -> None:
     acme(lab, 20)
     lab.dev("stop", "storage-3")  # The deletion cannot end before the command is suspended.

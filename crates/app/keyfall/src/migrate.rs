@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_disk::RealDisk;
+use keyfall_member::claim_file;
 use keyfall_node::NodeConfig;
 use serde::Serialize;
 
@@ -37,11 +38,15 @@ pub fn run(Args { node, dir }: Args, out: Output) -> Result<()> {
         let nodes = cluster.inventory.nodes.iter();
         files.extend(nodes.map(|node| cluster.node_dir(&node.name).join(CONFIG_FILE)));
     }
-    let mut configs = files.iter().map(|it| NodeConfig::load(it)).collect::<Result<Vec<_>>>()?;
-    configs.retain(|config| config.data_dir.exists());
+    let mut configs = Vec::new();
+    for file in files {
+        let config = NodeConfig::load(&file)?;
+        // A bare mount point has no claim, and must not pass for data that needs nothing.
+        configs.extend(claim_file(&config.data_dir)?.map(|_| config));
+    }
     ensure!(
         !configs.is_empty(),
-        "found no `data_dir`; run `keyfall migrate --node FILE` on each node's own host, with its \
+        "found no `data_dir` with data; run `keyfall migrate --node FILE` on each node's own host, with its \
          disks mounted"
     );
     // No node changes while another still runs.

@@ -37,7 +37,8 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
 /// Refuses a new key node a volume on which it could erase no key. One that has run must still start,
 /// so that it can answer a leak.
 pub fn refuse_copy_on_write(config: &NodeConfig) -> Result<()> {
-    let is_new = |_: &_| claim_file(&config.data_dir).is_none();
+    // A folder that cannot be read is refused later, with better advice.
+    let is_new = |_: &_| matches!(claim_file(&config.data_dir), Ok(None));
     let Some(root_key) = config.root_key.clone().filter(is_new) else { return Ok(()) };
     for path in [config.data_dir.join("keys"), root_key] {
         let path = std::path::absolute(path)?;
@@ -100,7 +101,7 @@ impl Pins {
 
 /// Otherwise the lack would first show during a leak, when the sweep opens a segment.
 fn check_direct_io(dir: &Path) -> Result<()> {
-    let file = claim_file(dir).context("its files have gone")?;
+    let file = claim_file(dir)?.context("its files have gone")?;
     let opened =
         RealDisk::read_only(dir)?.open(&file.strip_prefix(dir)?.to_string_lossy(), Access::Direct);
     opened.map(drop).context("its file system has no direct I/O (O_DIRECT); use ext4 or XFS")

@@ -55,7 +55,7 @@ impl Identities {
     pub async fn listen(config: &NodeConfig) -> Result<Self> {
         let mut hangups = signal(SignalKind::hangup())?;
         let (dir, stores) = (config.identity_dir.clone(), config.kind == NodeKind::Storage);
-        if dir.join(LEFT_FILE).exists() {
+        if dir.join(LEFT_FILE).try_exists()? {
             erase(&dir, None)?;
             return Err(left_earlier(config).await);
         }
@@ -136,10 +136,10 @@ pub(crate) fn erase(dir: &Path, leftovers: Option<&Leftovers>) -> Result<()> {
     let path = dir.join(identity_file(Role::Key));
     let erase = || {
         let left = dir.join(LEFT_FILE);
-        if !left.exists() {
+        if !left.try_exists()? {
             keyfall_disk::replace(&left, &leftovers.map(Format::encode).unwrap_or_default())?;
         }
-        if path.exists() {
+        if path.try_exists()? {
             let mut file = OpenOptions::new().write(true).open(&path)?;
             file.write_all(&vec![0; file.metadata()?.len() as usize])?;
             file.sync_data()?;

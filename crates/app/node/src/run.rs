@@ -171,7 +171,7 @@ fn find_root_key(path: &Path, config: &NodeConfig) -> Result<RootKeyLookup> {
     let find = move || Ok(RootKeyFile::outside(&file, &data_dir)?.with_kms(kms));
     if !config.data_dir.join("keys").try_exists()? {
         // `keyfall init` makes none, so that none lies in the operator's folder without need.
-        if !path.exists() {
+        if !path.try_exists()? {
             keyfall_keys::create_root_key(path)?;
         }
         return Ok(Box::pin(std::future::ready(Ok(find()?))));

@@ -26,6 +26,8 @@ pub use pending::{PendingCall, oldest_call};
 pub use real::{Pin, RealDisk, drop_cache};
 pub use rot::{is_refusal, pause_after_check};
 pub use slots::{SlotFile, Slots, Slotted};
-pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
+pub use small_file::{
+    Format, FormatError, create_dir, existing, frame, remove, replace, sync_dir, unframe,
+};
 pub use text::{decode_text, read_text};
 pub use threads::Threads;

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keyfall_types::FormatVersion;
 use serde::Serialize;
@@ -136,9 +136,22 @@ pub fn remove(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Fails where it cannot tell, as in a folder that may not be read.
+pub fn existing(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<Vec<PathBuf>> {
+    let check = |path: PathBuf| match path.try_exists() {
+        Ok(exists) => exists.then_some(Ok(path)),
+        Err(cause) => {
+            Some(Err(io::Error::new(cause.kind(), format!("{}: {cause}", path.display()))))
+        }
+    };
+    paths.into_iter().filter_map(check).collect()
+}
+
 /// Creates a directory and its parents, so that they outlast a power cut.
 pub fn create_dir(path: &Path) -> io::Result<()> {
-    if let Some(parent) = path.parent().filter(|dir| !dir.as_os_str().is_empty() && !dir.exists()) {
+    if let Some(parent) = path.parent().filter(|dir| !dir.as_os_str().is_empty())
+        && !parent.try_exists()?
+    {
         create_dir(parent)?;
     }
     fs::create_dir_all(path)?;

@@ -295,6 +295,8 @@ impl RootKeyFile {
             file.own_marker().map_or(Ok(()), |name| file.writer.remove(&name))?;
             file.refuse_if_shared()?;
             file.erase_draft()?;
+            // A key that cannot be overwritten must keep the name under which it is reported.
+            file.writer.open(&file.name, Access::Cached)?;
             // This fails for a file that is mounted by itself, whose other users no marker shows.
             file.writer.rename(&file.name, &file.draft())?;
             file.erase_draft()?;

@@ -30,11 +30,7 @@ pub struct Holding {
 
 /// In order of tenant and version. The node may be running.
 pub fn inspect(data_dir: &Path) -> io::Result<Vec<Holding>> {
-    let dir = segments_dir(data_dir);
-    if data_dir.is_dir() && !dir.exists() {
-        return Ok(Vec::new());
-    }
-    let disk = RealDisk::read_only(&dir)?;
+    let disk = RealDisk::read_only(&segments_dir(data_dir))?;
     let (mut totals, mut names) = (BTreeMap::<SegmentKey, (u64, u64)>::new(), BTreeMap::new());
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
         let file = match disk.open(&name.file_name(), Access::Direct) {

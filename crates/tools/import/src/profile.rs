@@ -29,8 +29,8 @@ fn read_file(path_variable: &str, usual_name: &str) -> Result<Ini> {
     let usual = || Some(env::home_dir()?.join(".aws").join(usual_name));
     let mut file = Ini::new_cs();
     file.set_inline_comment_symbols(Some(&[]));
-    if let Some(path) =
-        variable(path_variable).map(PathBuf::from).or_else(usual).filter(|it| it.exists())
+    if let Some(path) = variable(path_variable).map(PathBuf::from).or_else(usual)
+        && path.try_exists().map_err(|cause| anyhow!("cannot read {}: {cause}", path.display()))?
     {
         let text = read_text(&path).map_err(|cause| cause.to_string());
         text.and_then(|text| file.read(text))

@@ -81,7 +81,7 @@ impl DevCluster {
 
     /// Makes the cluster's files unless they are there.
     pub fn prepare(path: &Path, shape: &Shape) -> Result<Self> {
-        if !ClusterDir::exists(path) {
+        if !ClusterDir::exists(path)? {
             let inventory = shape.inventory()?;
             inventory.nodes.iter().try_for_each(check_ports)?;
             ClusterDir::create(path, inventory)?;

@@ -137,9 +137,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 }
 
 async fn noting_new_key(key: &Path, command: impl Future<Output = Result<()>>) -> Result<()> {
-    let had_key = key.exists();
+    let had_key = key.try_exists()?;
     let outcome = command.await;
-    if !had_key && key.exists() {
+    if !had_key && key.try_exists()? {
         eprintln!(
             "Made a new backup key, {}. Only it opens this backup, so check that it is on the \
              medium that you meant.",
@@ -196,7 +196,7 @@ fn claim_for_restore(
 ) -> Result<(TcpListener, File)> {
     let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
     ensure!(
-        control || claim_file(dir).is_some(),
+        control || claim_file(dir)?.is_some(),
         "no node has run in {}; mount its disk, or if that is new, start the node once",
         dir.display()
     );
@@ -261,7 +261,7 @@ fn committed_keys(Backup(state): &Backup) -> Vec<KeyName> {
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
-    let claimed = claim_file(&data_dir);
+    let claimed = claim_file(&data_dir)?;
     check_owner(claimed.as_ref().unwrap_or(&data_dir), geteuid())?;
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());

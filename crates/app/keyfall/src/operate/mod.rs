@@ -58,7 +58,11 @@ impl Session {
     /// `None` unless the admin config is in it.
     pub fn cluster_folder(&self) -> Option<PathBuf> {
         let config = std::path::absolute(self.config.as_ref()?).ok()?;
-        config.parent().filter(|it| crate::setup::ClusterDir::exists(it)).map(PathBuf::from)
+        // Whoever opens a folder that cannot be read reports that.
+        config
+            .parent()
+            .filter(|it| crate::setup::ClusterDir::exists(it).unwrap_or(true))
+            .map(PathBuf::from)
     }
 }
 

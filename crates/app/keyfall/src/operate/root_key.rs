@@ -1,6 +1,6 @@
 //! `keyfall root-key`: the keys that seal each key node's key files.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use keyfall_admin::bodies::RootKeyRotation;
 
 use super::Session;
@@ -20,24 +20,31 @@ pub async fn run(Command::Rotate: Command, session: &Session) -> Result<()> {
     };
     let head = ["NODE", "NEW ROOT KEY'S FINGERPRINT", "KEY FILES"];
     session.out.report(&rotations, || output::table(head, rotations.iter().map(row)))?;
-    if let Some(failed) = rotations.iter().find(|rotation| rotation.rotated.is_none()) {
-        bail!(
+    let troubles = troubles(&rotations);
+    ensure!(troubles.is_empty(), troubles.join("\n"));
+    Ok(())
+}
+
+/// A repeat would not say again that an old key remains, so no failure may hide that.
+fn troubles(rotations: &[RootKeyRotation]) -> Vec<String> {
+    let failed = rotations.iter().find(|rotation| rotation.rotated.is_none()).map(|failed| {
+        format!(
             "some key nodes may still have their old root key; run this again once the cause is \
              mended. {}: {}",
             failed.node,
             output::list(&failed.error)
-        );
-    }
+        )
+    });
     let keeps_key =
         |it: &&RootKeyRotation| it.rotated.as_ref().is_some_and(|it| it.old_key_remains);
     let nodes = Vec::from_iter(rotations.iter().filter(keeps_key).map(|it| &it.node));
-    if !nodes.is_empty() {
-        bail!(
+    let unerased = (!nodes.is_empty()).then(|| {
+        format!(
             "the old root key of {} is replaced but NOT ERASED, since its file was read-only or on a \
              copy-on-write file system; move the root key to ext4 or XFS, rotate again, and wipe \
              that device",
             output::list(nodes)
-        );
-    }
-    Ok(())
+        )
+    });
+    failed.into_iter().chain(unerased).collect()
 }

@@ -171,10 +171,14 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
         &format!("This DELETES {tenant} and ALL ITS OBJECTS, and destroys its keys."),
     )?;
     let begun = api.delete::<TenantStatus>(&tenant_path(tenant, "")).await;
-    session.naming_blockers("the deletion", begun)?;
+    let begun = session.naming_blockers("the deletion", begun)?;
+    let followed = begun.lasting_name.as_deref().unwrap_or(tenant);
     eprintln!("The deletion goes on if you interrupt this. The same command follows it again.");
     let is_over = |status: &TenantStatus| status.deletion != Some(Deletion::Emptying);
-    if progress::follow(api, tenant, &mut ProgressDisplay::new(), is_over).await?.deletion.is_none()
+    if progress::follow(api, followed, &mut ProgressDisplay::new(), is_over)
+        .await?
+        .deletion
+        .is_none()
     {
         // Its access keys are revoked before its first object is deleted.
         let keys: Vec<AccessKeyInfo> = api.get(&tenant_path(tenant, "/access-keys")).await?;
@@ -190,7 +194,7 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
             "a version was locked just as the deletion began, so it has stopped. {effect}"
         )));
     }
-    reprotect::finish_one(api, tenant, session.out).await
+    reprotect::finish_one(api, followed, session.out).await
 }
 
 fn parse_rate(text: &str) -> Result<NonZeroU64, String> {

@@ -111,11 +111,11 @@ impl Bundle {
         look_up: impl FnOnce(&str) -> Vec<SocketAddr>,
     ) -> Result<()> {
         let (config_path, left) = (dir.join(CONFIG_FILE), dir.join(IDENTITY_DIR).join(LEFT_FILE));
-        if config_path.exists() {
+        if config_path.try_exists()? {
             let name = read_toml::<NodeConfig>(&config_path)?.name;
             let (dir, new) = (dir.display(), &self.config.name);
             ensure!(name == *new, "{dir} belongs to the node {name}; give {new} another --dir");
-            ensure!(!left.exists(), "{name} has left the cluster; add a new node");
+            ensure!(!left.try_exists()?, "{name} has left the cluster; add a new node");
         }
         let trust = Trust::from_pem(&self.trust)?;
         let identities = self.identities.iter().map(|pem| Identity::from_pem(pem, trust.clone()));
@@ -135,7 +135,7 @@ impl Bundle {
             let earlier = Admins::load(&path).unwrap_or_default();
             write_toml(&path, &admins.with_withdrawals_of(earlier))?;
         }
-        if config_path.exists() {
+        if config_path.try_exists()? {
             return self.add_new_voters(&config_path);
         }
         if let Some(genesis) = &self.genesis {

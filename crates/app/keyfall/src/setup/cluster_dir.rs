@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use keyfall_disk::existing;
 use keyfall_net::Role;
 use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
 use keyfall_node::{LEFT_FILE, TRUST_FILE, identity_file, read_toml};
@@ -56,13 +57,13 @@ pub struct ClusterDir {
 }
 
 impl ClusterDir {
-    pub fn exists(path: &Path) -> bool {
-        path.join(INVENTORY_FILE).exists()
+    pub fn exists(path: &Path) -> Result<bool> {
+        Ok(!existing([path.join(INVENTORY_FILE)])?.is_empty())
     }
 
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(
-            Self::exists(path),
+            Self::exists(path)?,
             "{} holds no cluster; check --dir, or make one with `keyfall dev up` or `keyfall init`",
             path.display()
         );
@@ -92,7 +93,7 @@ impl ClusterDir {
         create_private_dir(path)?;
         let lock = lock(path)?;
         ensure!(
-            !Self::exists(path),
+            !Self::exists(path)?,
             "{} already holds a cluster; add to it with `keyfall node add`, or give another --dir",
             path.display()
         );
@@ -216,9 +217,10 @@ impl ClusterDir {
         if node.kind == NodeKind::KeyVoter {
             self.inventory.nodes.iter().try_for_each(|node| self.refresh(node, None))?;
         }
-        if !node.is_storage() && self.client_config_path().exists() {
-            let token = read_toml::<ClientConfig>(&self.client_config_path())?.token;
-            self.write_client_config(&self.client_config_path(), token)?;
+        if !node.is_storage() {
+            for path in self.client_configs()? {
+                self.write_client_config(&path, read_toml::<ClientConfig>(&path)?.token)?;
+            }
         }
         Ok(())
     }
@@ -244,7 +246,7 @@ impl ClusterDir {
         let present = self.endpoints()?;
         let mut former = Vec::from_iter(self.inventory.key_nodes().map(endpoint));
         former.retain(|url| !present.contains(url));
-        for path in self.client_configs() {
+        for path in self.client_configs()? {
             let mut config: ClientConfig = read_toml(&path)?;
             if config.endpoints.iter().any(|url| former.contains(url)) {
                 // An old config may name none of the nodes that are left.
@@ -256,10 +258,10 @@ impl ClusterDir {
         Ok(())
     }
 
-    pub(super) fn client_configs(&self) -> impl Iterator<Item = PathBuf> {
+    pub(super) fn client_configs(&self) -> Result<Vec<PathBuf>> {
         let others = self.inventory.admins.names();
         let others = others.map(|name| self.path.join(format!("admin-{name}.toml")));
-        [self.client_config_path()].into_iter().chain(others).filter(|path| path.exists())
+        Ok(existing([self.client_config_path()].into_iter().chain(others))?)
     }
 
     /// The node's bundle as it stands: its own certificates, and the cluster's CAs and admins.
@@ -267,17 +269,17 @@ impl ClusterDir {
         let dir = self.node_dir(&node.name);
         let identities = bundle::roles(node).iter().map(|role| self.identity(node, *role));
         let identities = identities.collect::<Result<_>>()?;
-        let genesis = Some(dir.join(GENESIS_FILE)).filter(|path| path.exists());
+        let genesis = existing([dir.join(GENESIS_FILE)])?.pop();
         self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
     }
 
     /// Whether it ran from this folder, and has erased its identity here.
-    pub fn has_left(&self, node: &NodeEntry) -> bool {
-        self.node_dir(&node.name).join(IDENTITY_DIR).join(LEFT_FILE).exists()
+    pub fn has_left(&self, node: &NodeEntry) -> Result<bool> {
+        Ok(!existing([self.node_dir(&node.name).join(IDENTITY_DIR).join(LEFT_FILE)])?.is_empty())
     }
 
     fn identity(&self, node: &NodeEntry, role: Role) -> Result<String> {
-        ensure!(!self.has_left(node), "{} has left the cluster; add a new node", node.name);
+        ensure!(!self.has_left(node)?, "{} has left the cluster; add a new node", node.name);
         let path = self.node_dir(&node.name).join(IDENTITY_DIR).join(identity_file(role));
         keyfall_disk::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
     }
@@ -297,7 +299,7 @@ impl ClusterDir {
 
     /// Brings a node's folder up to date, with new certificates if `authority` is given.
     pub fn refresh(&self, node: &NodeEntry, authority: Option<&Authority>) -> Result<()> {
-        if self.has_left(node) {
+        if self.has_left(node)? {
             return Ok(());
         }
         let mut bundle = self.current_bundle(node)?;
@@ -336,12 +338,12 @@ impl ClusterDir {
     /// keeps those that have left, so later ones count as replacements once there are three.
     pub fn signers(&self) -> Result<usize> {
         let counted = self.path.join(SIGNERS_FILE);
-        if counted.exists() {
+        if counted.try_exists()? {
             return Ok(read_toml::<Signers>(&counted)?.signers);
         }
         let voters: Vec<_> = self.inventory.of_kind(NodeKind::KeyVoter).collect();
-        let mut genesis = voters.iter().map(|node| self.node_dir(&node.name).join(GENESIS_FILE));
-        let founders = match genesis.find(|path| path.exists()) {
+        let genesis = voters.iter().map(|node| self.node_dir(&node.name).join(GENESIS_FILE));
+        let founders = match existing(genesis)?.into_iter().next() {
             Some(path) => {
                 let nodes = read_toml::<Genesis>(&path)?.nodes;
                 nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter).count()

@@ -257,7 +257,7 @@ pub fn join(args: Join, out: Output) -> Result<()> {
     check_owner(&args.dir, geteuid())?;
     bundle.bind_to_host(&args.dir)?;
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
-    let joined_before = config.exists();
+    let joined_before = config.try_exists()?;
     bundle.install(&args.dir)?;
     let host_key = args.dir.join(IDENTITY_DIR).join(HOST_KEY_FILE);
     if HostKey::load(&host_key)?.is_none() {

@@ -76,9 +76,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     };
     let trust = trust_fingerprint(&Trust::load(&cluster.trust_path())?);
     let step = PkiStep { step: step.into(), trust };
-    if let Some(why) =
-        cluster.tell(session, async |api| api.post("/pki-steps", &step).await).await?
-    {
+    let told = cluster.tell(session, async |api| api.post("/pki-steps", &step).await).await;
+    if let Some(why) = told.unwrap_or_else(|refusal| Some(format!("{refusal:#}"))) {
         eprintln!("This step is NOT in the audit: {why}");
     }
     let ca_expires = warn_of_expiry(&cluster)?;
@@ -156,8 +155,11 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
     let authority = cluster.newest_authority()?;
     let lacking = "still use the old CA's certificate (see `keyfall pki renew`)";
     require(&cluster, step, session, |node| node.issued_by_newest_ca, lacking).await?;
-    for node in cluster.inventory.nodes.iter().filter(|node| !cluster.has_left(node)) {
-        ensure!(cluster.is_issued_by(&authority, node)?, "run `keyfall pki renew` first");
+    for node in &cluster.inventory.nodes {
+        ensure!(
+            cluster.has_left(node)? || cluster.is_issued_by(&authority, node)?,
+            "run `keyfall pki renew` first"
+        );
     }
     if Trust::load(&cluster.trust_path())?.to_pem() == authority.trust().to_pem() {
         // This step has run before if some node still trusts more.

@@ -1,10 +1,13 @@
 //! `keyfall admin-token`: who may use the admin API. Two tokens can be valid at once, so one can be
 //! replaced without a gap.
 
+use std::path::Path;
+use std::sync::Once;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyfall_admin::bodies::{AdminInfo, Done, ErrorCode, Grant, NewAdmin, Role};
+use keyfall_net::pki::Trust;
 use keyfall_node::read_toml;
 use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::operator::Names;
@@ -111,7 +114,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             if let Some(why) = untold {
                 bail!(
                     "the token of {name} is gone from the folder, but key nodes MAY STILL ACCEPT IT: {why}\n\
-                     Run this again once that has passed. Meanwhile, for each key node:\n  {}",
+                     Run this again once that has passed: nothing else withdraws it. Key nodes that start \
+                     without a leader refuse it until they have one, if they get their new files:\n  {}",
                     cluster.delivery()
                 );
             }
@@ -168,22 +172,43 @@ impl ClusterDir {
         grant.check().map(|()| grant).map_err(exit::usage)
     }
 
-    /// This cluster's API and its admins, under the caller's token or else one from the folder.
+    /// The caller's admin config, unless that is only a `KEYFALL_CONFIG` left over from another cluster.
+    fn own_config<'a>(&self, session: &'a Session) -> Result<Option<&'a Path>> {
+        let Some(path) = session.config.as_deref() else { return Ok(None) };
+        let check = || {
+            let ClientConfig { token, ca, .. } = read_toml(path)?;
+            ensure!(
+                self.inventory.admins.holder(&token).is_some()
+                    || Trust::load(&path.with_file_name("").join(ca))?
+                        .shares_a_ca_with(&Trust::load(&self.trust_path())?),
+                "{} is not an admin config of the cluster in {}",
+                path.display(),
+                self.path().display()
+            );
+            Ok(Some(path))
+        };
+        let is_inherited = std::env::var_os("KEYFALL_CONFIG").is_some_and(|it| it == path);
+        check().or_else(|error| if is_inherited { Ok(None) } else { Err(error) })
+    }
+
+    /// This cluster's API and its admins. The audit names the token's holder, so one from the folder is
+    /// used only if the caller has none.
     pub(super) async fn api(&self, session: &Session) -> Result<(Api, Vec<String>)> {
-        let own = session.config.iter().filter(|path| {
-            // `KEYFALL_CONFIG` may be left over from another cluster.
-            read_toml::<ClientConfig>(path)
-                .is_ok_and(|c| self.inventory.admins.holder(&c.token).is_some())
-        });
-        for config in own.cloned().chain(self.client_configs()) {
-            let api = Api::open(Some(&config))?;
-            match api.get("/admin-tokens").await {
-                Err(error)
-                    if matches!(
-                        refusal(&error),
-                        Some(ErrorCode::Unauthorized | ErrorCode::Forbidden)
-                    ) => {}
-                admins => return Ok((api, admins?)),
+        let open = async |config: &Path| {
+            let api = Api::open(Some(config))?;
+            api.get("/admin-tokens").await.map(|admins| (api, admins))
+        };
+        if let Some(config) = self.own_config(session)? {
+            return open(config).await;
+        }
+        for config in self.client_configs()? {
+            match open(&config).await {
+                Err(error) if refuses_token(&error) => {}
+                opened => {
+                    static TELL: Once = Once::new();
+                    TELL.call_once(|| eprintln!("Using the token in {}.", config.display()));
+                    return opened;
+                }
             }
         }
         bail!("it accepts no token in the folder; name an admin config with --config")
@@ -195,6 +220,7 @@ impl ClusterDir {
         session: &Session,
         order: impl AsyncFnOnce(&Api) -> Result<Done>,
     ) -> Result<Option<String>> {
+        self.own_config(session)?;
         let error = match self.api(session).await {
             Ok((api, _)) => match order(&api).await {
                 Ok(Done {}) => return Ok(None),
@@ -208,10 +234,15 @@ impl ClusterDir {
                 }
                 Err(error) => error,
             },
+            Err(error) if refuses_token(&error) => return Err(error),
             Err(error) => error,
         };
         Ok(Some(format!("{error:#}")))
     }
+}
+
+fn refuses_token(error: &anyhow::Error) -> bool {
+    matches!(refusal(error), Some(ErrorCode::Unauthorized | ErrorCode::Forbidden))
 }
 
 fn refusal(error: &anyhow::Error) -> Option<ErrorCode> {

@@ -189,6 +189,9 @@ fn added_nodes_are_placed_as_the_first_were_and_share_no_folder() {
 fn inspect_refuses_a_missing_folder() {
     let dir = TempDir::new().unwrap();
     assert_says(keyfall(dir.path(), "inspect nowhere"), 1, &["nowhere", "data_dir"]);
+    assert_says(keyfall(dir.path(), "inspect ."), 1, &["data_dir"]);
+    std::fs::create_dir(dir.path().join("segments")).unwrap();
+    assert_says(keyfall(dir.path(), "inspect ."), 1, &["mount that volume"]);
     assert!(!dir.path().join("nowhere").exists());
 }
 

@@ -217,7 +217,7 @@ fn check_may_replace(Backup(earlier): &Backup, Backup(later): &Backup, dir: &Pat
 fn check_is_there(dir: &Path, place: &str, Backup(state): &Backup) -> Result<()> {
     let was_made_here = |known: &BackupInfo| known.place == place && known.finished_at.is_some();
     ensure!(
-        dir.join("keys").exists() || !state.backup_infos().iter().any(was_made_here),
+        dir.join("keys").try_exists()? || !state.backup_infos().iter().any(was_made_here),
         "{} lacks the backup that was made there. Mount it, or give another folder. If it is \
          destroyed, run `keyfall backup forget {}` first",
         dir.display(),

@@ -55,6 +55,10 @@ impl Trust {
         Self::new(files::certificates(pem)?)
     }
 
+    pub fn shares_a_ca_with(&self, other: &Self) -> bool {
+        self.certificates.iter().any(|certificate| other.certificates.contains(certificate))
+    }
+
     pub fn to_pem(&self) -> String {
         self.certificates.iter().map(files::certificate_pem).collect()
     }

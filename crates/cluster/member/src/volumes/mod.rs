@@ -109,7 +109,7 @@ pub fn read_disk_mark(data_dir: &dyn Disk) -> io::Result<Option<DiskMark>> {
 }
 
 /// A file that a node has made in `data_dir`, if one has run there.
-pub fn claim_file(data_dir: &Path) -> Option<PathBuf> {
+pub fn claim_file(data_dir: &Path) -> io::Result<Option<PathBuf>> {
     let names = [SUPERBLOCK_FILE].into_iter().chain(format_4::CLAIM_FILES);
-    names.map(|name| data_dir.join(name)).find(|file| file.exists())
+    Ok(keyfall_disk::existing(names.map(|name| data_dir.join(name)))?.into_iter().next())
 }

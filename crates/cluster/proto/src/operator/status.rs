@@ -68,6 +68,9 @@ pub struct TenantStatus {
     pub deletion: Option<Deletion>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub latency: super::JobLatency,
+    /// Once its deletion has begun, a name that no later tenant takes over.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub lasting_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -108,6 +108,8 @@ impl Service {
                 self.commit(Command::DeleteTenant(DeletionStep::Cancel(tenant))).await
             }
             Emptiness::NoBucketLeft => {
+                // An order for all tenants that has prepared a key for this one would be refused whole.
+                let _turn = self.making_keys.lock().await;
                 self.commit(Command::DeleteTenant(DeletionStep::Emptied(tenant))).await
             }
         }

@@ -304,7 +304,7 @@ impl Service {
         change: &KeyOrder,
     ) -> ControlResult<()> {
         let parts = ids.chunks(MAX_TENANTS_PER_CALL).map(Vec::from).collect();
-        self.commit_key_parts(order, parts, change).await
+        self.commit_key_parts(order, parts, change, false).await
     }
 
     async fn commit_key_parts(
@@ -312,6 +312,7 @@ impl Service {
         order: &Order,
         parts: Vec<Vec<TenantId>>,
         change: &KeyOrder,
+        is_for_all: bool,
     ) -> ControlResult<()> {
         for (part, ids) in (0..).zip(parts).filter(|(_, ids)| !ids.is_empty()) {
             let _turn = self.making_keys.lock().await;
@@ -324,6 +325,7 @@ impl Service {
             let skips_open_jobs = *change == KeyOrder::Reprotect { again: false };
             let ids = ids.iter().filter(|id| {
                 !(state.tenants[*id].lately_made_by(order).is_some()
+                    || is_for_all && state.view.tenants[*id].is_emptied()
                     || skips_open_jobs
                         && (state.jobs.contains_key(*id)
                             || state.tenants[*id].has_version_from(order)))
@@ -360,7 +362,7 @@ impl Service {
         } else {
             vec![tenants.clone()]
         };
-        let outcome = self.commit_key_parts(&order, parts, &change).await;
+        let outcome = self.commit_key_parts(&order, parts, &change, is_all).await;
         let state = self.replica.state();
         // What an earlier copy revoked needs the steps below, even if the rest is refused.
         let refusal = match outcome {
@@ -388,7 +390,7 @@ impl Service {
             let revision = tenants.iter().map(revoked).max().unwrap_or_default();
             tokio::join!(self.fence_up_to(revision), self.await_audit());
         }
-        if is_incident {
+        if is_incident && !state.has_new_credential_key_since(&order) {
             self.replace_credential_key().await?;
         }
         refusal.map_or(Ok(changes), Err)

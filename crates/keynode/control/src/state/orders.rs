@@ -295,6 +295,11 @@ impl State {
         self.tenant_names.values().copied().filter(is_meant).collect()
     }
 
+    /// Then a repeat of the order need not replace it again.
+    pub fn has_new_credential_key_since(&self, order: &Order) -> bool {
+        self.orders.get(order).is_some_and(|(_, record)| self.cluster_keys.made > record.revision)
+    }
+
     /// Splits `tenants` into parts of at most `most`. Every copy of an order puts a tenant in the
     /// same part, since that goes by its place among all tenants that were ever made.
     pub fn parts_of(&self, tenants: &[TenantId], most: usize) -> Vec<Vec<TenantId>> {

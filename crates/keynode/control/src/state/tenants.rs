@@ -113,11 +113,22 @@ impl TenantRecord {
 
 impl State {
     pub fn tenant_named(&self, name: &str) -> ControlResult<TenantId> {
-        self.tenant_names.get(name).copied().ok_or_else(|| {
+        let holder = self.tenant_names.get(name).copied();
+        holder.or_else(|| self.tenant_with_lasting_name(name)).ok_or_else(|| {
             ControlError::NotFound(format!(
                 "no tenant is named {name:?}; see `keyfall tenant list`"
             ))
         })
+    }
+
+    /// A tenant answers to the name that it has once another has taken its own, even before that.
+    pub fn lasting_name(&self, id: TenantId) -> Option<String> {
+        (self.format() >= FormatVersion::V6).then(|| self.view.tenants[&id].name_once_taken(id))
+    }
+
+    fn tenant_with_lasting_name(&self, name: &str) -> Option<TenantId> {
+        let id = *self.tenant_names.get(name.rsplit_once(" (")?.0)?;
+        (self.lasting_name(id)? == name).then_some(id)
     }
 
     /// The tenant that has `name`, and the deleted ones that had it.

@@ -125,8 +125,14 @@ impl Cluster {
         let _in_place = self.moving.read().await;
         let mut holdings = Vec::new();
         for disk in node.disks() {
-            let dir = Some(disk.pulled_dir()).filter(|it| it.exists()).unwrap_or(disk.data_dir);
-            holdings.extend(self.cli.inspect(&dir).await?);
+            let dir =
+                if disk.pulled_dir().try_exists()? { disk.pulled_dir() } else { disk.data_dir };
+            // A disk that was wiped is refused until its node has claimed it.
+            let is_claimed = dir.join("segments/superblock").try_exists()?;
+            match self.cli.inspect(&dir).await {
+                Err(_) if !is_claimed => {}
+                found => holdings.extend(found?),
+            }
         }
         Ok(holdings)
     }

@@ -198,7 +198,7 @@ async fn kill_pair(context: &Context<'_>, pair: &[Node]) -> Result<()> {
 /// The image is taken now, of a crashed or a cleanly stopped node, or was taken for an earlier rollback.
 async fn roll_back(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
     let (cluster, image) = (context.cluster, context.round.scratch_dir().join(node.full_name()));
-    if !image.exists() || rng.random() {
+    if !image.try_exists()? || rng.random() {
         let cleanly = rng.random();
         if cleanly { cluster.stop(node).await } else { cluster.kill(node).await }?;
         disk::copy(&node.data_dir, &image).await?;

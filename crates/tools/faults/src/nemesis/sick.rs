@@ -131,10 +131,12 @@ async fn add_stray_file(context: &Context<'_>, node: &Node, rng: &mut SmallRng) 
     if !is_kept && incarnation().await? == incarnation_before {
         context.find(Problem::ErasedUnknown, format!("{} is gone", stray.display()));
     }
-    if stray.exists() {
+    if stray.try_exists()? {
         fs::remove_file(&stray)?;
     }
-    if let Some(folder) = stray.parent().filter(|it| it.ends_with("lost+found") && it.exists()) {
+    if let Some(folder) = stray.parent().filter(|it| it.ends_with("lost+found"))
+        && folder.try_exists()?
+    {
         fs::remove_dir(folder)?;
     }
     Ok(())

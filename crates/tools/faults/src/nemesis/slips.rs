@@ -109,7 +109,7 @@ pub async fn restore_old_backup(
     rng: &mut SmallRng,
 ) -> Result<()> {
     let backup = Backup::named(context, "forgotten");
-    if !backup.folder.exists() {
+    if !backup.folder.try_exists()? {
         context.eventually("a backup", async || backup.create(voter).await).await?;
         await_sweep_of_every_tenant(context).await;
     }

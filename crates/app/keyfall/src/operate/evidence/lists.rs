@@ -50,7 +50,7 @@ pub async fn export(
         let as_newest = nth == 0 && is_newest_certified && certificate.exposure_list.is_none();
         let list = of((!as_newest).then_some(certificate.serial));
         lacks.extend(save(api, &list, folder, &name).await?);
-        if folder.join(&name).exists() {
+        if folder.join(&name).try_exists()? {
             if certificate.exposure_list.is_none() {
                 lacks.push(format!("{name} cannot be checked, since its certificate has no hash."));
             }
@@ -97,7 +97,7 @@ pub async fn verify(path: &Path, certificate: Certificate) -> Result<Found> {
     ensure!(is_named_rightly, "{} holds certificate {serial}", path.display());
     let Some(parts) = certificate.exposure_list else { return Ok(Found::Unhashed) };
     let list = path.with_file_name(file_name(serial));
-    if !list.exists() {
+    if !list.try_exists()? {
         return Ok(Found::Absent);
     }
     check::file(&list, parts).await.with_context(|| list.display().to_string())?;
