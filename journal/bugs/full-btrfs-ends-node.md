@@ -1,11 +1,13 @@
-# Full btrfs ends node
+# A btrfs volume that was kept full ended its node
 
-**This is open.** A model-run test of what the code assumes about other software found it, with `repro/open/assume-full_btrfs_stops_reads`.
+A model-run test of what Keyfall assumes of other systems found it. Its script is `repro/open/assume-full_btrfs_stops_reads`.
 
-**How it shows.** A storage node exits on a btrfs volume that another program keeps full. Use ext4 or XFS, or mount with `nodatacow`.
+**How it showed.** Storage nodes exited with "No space left on device" while another program kept their volumes full.
 
-**The cause, by reading.** The superblock and the Raft log rely on overwriting in place, but on btrfs an overwrite needs a new block. With `nodatacow` no node ended.
+**The cause.** What must change on a full disk is overwritten in place, but on btrfs that needs a new block.
 
-**A proposed fix.** Set `FS_NOCOW_FL` on each volume's folder before its first file is made. Nothing was tried yet.
+**The fix.** On btrfs, each new file of a node's volumes gets the attribute `NOCOW`. The attribute cannot be given to a file that has data, so an earlier release's files lack it, and so does a file's first overwrite after a snapshot. ZFS has no such attribute.
 
-**The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full` is expected to fail.
+**The cost.** btrfs neither checksums nor compresses such files. Keyfall has checksums of its own, and ciphertext does not compress. Creating a file takes one more system call.
+
+**The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full`.

@@ -1,11 +1,13 @@
-# Full data directory ends node
+# A full data directory beside mounts ended its node
 
-**This is open.** A model-run test of power cuts and volumes found it, with `repro/open/power-full_data_dir_beside_mounts_ends_node`.
+A model-run test of power cuts and volumes found it. Its script is `repro/open/power-full_data_dir_beside_mounts_ends_node`.
 
-**How it shows.** With `catalog/` and `segments/` on mounts, a full data directory restarts the node at each split of a range. `status` does not name the node.
+**How it showed.** With `catalog/` and `segments/` on mounts, a full data directory restarted the node at each split, and `status` did not name it.
 
-**The cause, by reading.** `Database::sync` replaces `catalog.mark` in the data directory, whose volume has no ballast, and the error is fatal.
+**The cause.** Each sync of the catalog replaced `catalog.mark` there, and nothing measured that volume.
 
-**A proposed fix.** Overwrite the mark in place, and give that volume a ballast. Nothing was tried yet.
+**The fix.** On a full volume the mark is overwritten in place. A torn one costs nothing, as the rows have the same count. The trouble `catalog-space` now covers this volume too.
 
-**The test.** `test_a_full_data_directory_beside_mounts_does_not_restart_its_node` is expected to fail.
+**The cost.** None.
+
+**The test.** `test_a_full_data_directory_beside_mounts_does_not_restart_its_node`.

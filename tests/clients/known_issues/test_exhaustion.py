@@ -72,7 +72,6 @@ def test_empty_buckets_with_many_rules_take_little_memory(lab: Lab) -> None:
     expect(not has_grown, f"100 buckets took {peak_mib(lab, STORAGE) - before} MiB")
 
 
-@open_bug("full-btrfs-ends-node", strict=False)
 def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab) -> None:
     """The other program must win the space that the node's ballast frees."""
     need(shutil.which("mkfs.btrfs") and "btrfs" in Path("/proc/filesystems").read_text(), "btrfs")
@@ -94,7 +93,6 @@ def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab) -> None:
     expect(not within(50, has_ended, every=0.1), "its process has ended")
 
 
-@open_bug("full-data-directory-ends-node")
 def test_a_full_data_directory_beside_mounts_does_not_restart_its_node(lab: Lab) -> None:
     lab.plan()
     data = lab.data("storage-3")
@@ -112,6 +110,7 @@ def test_a_full_data_directory_beside_mounts_does_not_restart_its_node(lab: Lab)
         return bool(re.search("No space left.*; restarting", lab.log("storage-3")))
 
     expect(not within(60, has_restarted, every=0.01), "a split has restarted the node")
+    expect("storage-3" in problems(lab), "`status` does not name the node")
 
 
 @open_bug("audit-volume-has-no-reserve")

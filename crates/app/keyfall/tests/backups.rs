@@ -131,7 +131,7 @@ async fn a_backup_is_left_alone_without_its_key() {
     for has_another_key in [false, true] {
         let (code, said) = cluster.try_run(&backup("create", "backup", &nodes[0]));
         assert!(code == 1 && said.contains("opens no key"), "{code}: {said}");
-        assert_eq!(key.exists(), has_another_key);
+        assert_eq!(key.try_exists().unwrap(), has_another_key);
         assert!(contents(cluster.dir().join("backup")) == before);
         keyfall_keys::create_root_key(&key).unwrap();
     }
@@ -179,7 +179,7 @@ async fn archived_entries_leave_the_key_nodes_and_can_still_be_read_and_checked(
     cluster.dev(&format!("stop {}", nodes[2].name));
     cluster.run(&format!("audit archive old --node {} --yes", nodes[0].config_path().display()));
     cluster.dev(&format!("start {}", nodes[2].name));
-    let has_it = |node: &Node| node.data_dir.join("audit").join(&chain).exists();
+    let has_it = |node: &Node| node.data_dir.join("audit").join(&chain).try_exists().unwrap();
     eventually("the erasure", || (!nodes.iter().any(has_it)).then_some(()));
     let archived = cluster.json_lines("audit list acme --archive old");
     assert!(before.iter().all(|line| archived.contains(line)), "{archived:?}");
@@ -266,7 +266,7 @@ async fn a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
     });
     let left = files_under(&nodes[2].data_dir.join("keys"));
     assert!(left.iter().all(|file| file.ends_with("roster") || file.ends_with("superblock")));
-    assert!(!root_key(&nodes[2]).exists());
+    assert!(!root_key(&nodes[2]).try_exists().unwrap());
     read(&s3[1], "first").await;
 }
 

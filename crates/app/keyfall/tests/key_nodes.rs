@@ -345,7 +345,7 @@ fn a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs(
     cluster.dev(&format!("start {} --no-wait", leaver.name));
 
     let identity = leaver.dir().join("identity/node.pem");
-    common::eventually("the erasure", || (!identity.exists()).then_some(()));
+    common::eventually("the erasure", || (!identity.try_exists().unwrap()).then_some(()));
     assert!(!has_keys());
 }
 
@@ -435,7 +435,9 @@ async fn a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure() {
     eventually("the eviction", || (cluster.try_run("node evict key-3 --yes").0 == 0).then_some(()));
     swap_keys(&leaver);
     cluster.dev("start key-3 --no-wait");
-    eventually("the erasure", || (!leaver.dir().join("identity/node.pem").exists()).then_some(()));
+    eventually("the erasure", || {
+        (!leaver.dir().join("identity/node.pem").try_exists().unwrap()).then_some(())
+    });
     cluster.run("reprotect acme --yes");
     assert_eq!(cluster.json("certificate show acme")["disks_outstanding"][0]["node"], "key-3");
 }

@@ -218,7 +218,10 @@ fn a_cluster_is_sealed_before_it_has_a_tenant() {
     cluster.dev("down");
     for node in cluster.storage_nodes() {
         let catalog = node.data_dir.join("catalog/1");
-        assert!(catalog.join("sealed-rows/manifest").exists() && !catalog.join("rows").exists());
+        assert!(
+            catalog.join("sealed-rows/manifest").try_exists().unwrap()
+                && !catalog.join("rows").try_exists().unwrap()
+        );
         let first_log = std::fs::read(catalog.join("raft/000000000001.log")).unwrap();
         assert!(first_log.starts_with(b"KFRAFT\x03\x00"), "the log began in the clear");
     }

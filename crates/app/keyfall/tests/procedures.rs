@@ -290,7 +290,7 @@ fn an_archive_with_entries_that_the_cluster_never_had_is_not_intact() {
     }
     for file in keyfall_testing::files_under(&other.dir().join("old/audit")) {
         let copy = cluster.dir().join("old/audit").join(file.file_name().unwrap());
-        if !copy.exists() {
+        if !copy.try_exists().unwrap() {
             std::fs::copy(&file, copy).unwrap();
         }
     }
@@ -314,7 +314,7 @@ fn a_voter_that_leaves_without_its_root_key_erases_its_keys_and_identity() {
     common::eventually("the eviction", || (cluster.try_run(&evict).0 == 0).then_some(()));
 
     let identity = leaver.dir().join("identity/node.pem");
-    common::eventually("the erasure", || (!identity.exists()).then_some(()));
+    common::eventually("the erasure", || (!identity.try_exists().unwrap()).then_some(()));
     assert_eq!(key_files(), 0);
 }
 

@@ -223,7 +223,7 @@ mod tests {
         let (folder, running) = (leave_proof(&machine), claim(&machine));
         let survives = |idle| {
             remove_orphans(folder.parent().unwrap(), idle);
-            folder.exists()
+            folder.try_exists().unwrap()
         };
         fs::remove_dir(machine.1.path()).unwrap();
         assert!(survives(Duration::ZERO), "its node runs");

@@ -27,7 +27,7 @@ pub enum Work {
     Audit,
     /// Tell the time, by which it judges clients' signatures. Never part of a [`Standing`].
     Clock,
-    /// Find space for new rows, on a volume that is the catalog's alone. It still takes copies.
+    /// Find space for the catalog, on a volume that has no segments. It still takes copies.
     /// Never reported before format 5.
     CatalogSpace,
     /// Keep running for long after a start. Control adds it to the node's standing, from format 6 on.

@@ -46,7 +46,7 @@ async fn run() {
     let objects: u64 = objects.expect("give the number of objects");
     let scratch = tempfile::tempdir().unwrap();
     let dir = std::env::args().nth(2).map_or(scratch.path().into(), PathBuf::from);
-    let to_write = if dir.join("catalog").exists() { 0 } else { objects };
+    let to_write = if dir.join("catalog").try_exists().unwrap() { 0 } else { objects };
     let (network, mut view) = (Network::new(1), first_view());
     // Later than any earlier run's.
     view.nodes[&NODE].start = Start(Timestamp::now().0);

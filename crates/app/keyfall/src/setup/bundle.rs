@@ -295,7 +295,7 @@ mod tests {
         assert!(bundle.install(host.path()).unwrap_err().to_string().contains("has left"));
         std::fs::remove_file(host.path().join(CONFIG_FILE)).unwrap();
         bundle.install_with(host.path(), |_| Vec::new()).unwrap();
-        assert!(!left.exists());
+        assert!(!left.try_exists().unwrap());
     }
 
     #[test]

@@ -315,7 +315,7 @@ fn telling_bytes(seen: &Seen) -> Vec<Vec<u8>> {
 
 async fn assert_opens(archive: &Path) {
     let (cluster, seen) = unpack(archive);
-    let is_sealed = cluster.storage_nodes()[0].data_dir.join("sealed").exists();
+    let is_sealed = cluster.storage_nodes()[0].data_dir.join("sealed").try_exists().unwrap();
     assert!(is_sealed || cluster.files_with(&telling_bytes(&seen)).len() >= 9);
     cluster.dev("up");
     let is_newest = || cluster.json("status")["format"] == FormatVersion::NEWEST.0;
@@ -367,7 +367,7 @@ fn restore_every_voter(cluster: &Cluster, backup: &str) {
 
 async fn assert_its_backup_restores(archive: &Path) {
     let (cluster, seen) = unpack(archive);
-    let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
+    let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").try_exists().unwrap();
     restore_every_voter(&cluster, "backup --backup-key backup.key");
     if !has_views {
         start_unconfirmed(&cluster);

@@ -118,7 +118,9 @@ fn a_volume_that_a_new_incarnation_lacks_before_the_format_rises_stays_outstandi
     begin_second_incarnation(&cluster, &node);
     unmount(&node, "segments");
     cluster.dev("start storage-1 --no-wait");
-    eventually("a stamp", || node.data_dir.join("segments/stamp").exists().then_some(()));
-    assert!(node.data_dir.join("member").exists(), "the format has risen");
+    eventually("a stamp", || {
+        node.data_dir.join("segments/stamp").try_exists().unwrap().then_some(())
+    });
+    assert!(node.data_dir.join("member").try_exists().unwrap(), "the format has risen");
     assert_eq!(outstanding_after_a_job(&cluster), ["storage-1"]);
 }

@@ -179,7 +179,7 @@ fn a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other()
     let advice = cluster.try_run("pki new-ca --dir .");
     assert_says(join("other"), 1, &["pki renew"]);
     assert_says(advice, 0, &["runuser -u keyfall -- keyfall join"]);
-    assert!(!cluster.dir().join("other").exists());
+    assert!(!cluster.dir().join("other").try_exists().unwrap());
     assert_says(join("host"), 0, &["Updated"]);
     assert_eq!(read("host/identity/ca.pem"), read("ca.pem"));
     assert_eq!(read("host/identity/node.pem"), identity);

@@ -50,7 +50,7 @@ fn a_busy_port_is_named_and_dev_leaves_nothing_behind() {
     assert_says(server, 1, &[&port.to_string(), "in use", "change `listen`"]);
     let dev = keyfall(dir.path(), &format!("dev up --dir d --port {port}"));
     assert_says(dev, 1, &[&port.to_string(), "in use", "--port"]);
-    assert!(!dir.path().join("d").exists());
+    assert!(!dir.path().join("d").try_exists().unwrap());
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_cluster_that_could_not_keep_its_promises_is_not_made() {
         assert_says(run(&format!("init --dir d {HOSTS} --set {zero}")), 2, &["does not turn"]);
     }
     assert_says(run(&format!("init --dir d {HOSTS} ../up=127.0.0.1")), 2, &["cannot be a name"]);
-    assert!(!dir.path().join("d").exists());
+    assert!(!dir.path().join("d").try_exists().unwrap());
 
     let ca = fs::read(dir.path().join("c/ca.key")).unwrap();
     assert_says(run(&format!("init --dir c {HOSTS}")), 1, &["already holds a cluster", "node add"]);
@@ -125,7 +125,7 @@ fn an_empty_name_or_zone_is_refused() {
     let run = |line: &str| keyfall(dir.path(), line);
     assert_says(run(&format!("init --dir d {HOSTS} =127.0.0.1")), 2, &["\"\" cannot be a name"]);
     assert_says(run(&format!("init --dir d {HOSTS} 127.0.0.1@")), 2, &["zone", "is empty"]);
-    assert!(!dir.path().join("d").exists());
+    assert!(!dir.path().join("d").try_exists().unwrap());
     edit(&dir.path().join("c/cluster.toml"), |text| text.replace("\"storage-2\"", "\"\""));
     let added = run("node add late=127.0.0.2 --dir c");
     assert_says(added, 2, &["cluster.toml", "\"\" cannot be a name"]);
@@ -170,7 +170,7 @@ fn an_expired_join_token_installs_nothing() {
     let run = |line: &str| keyfall(dir.path(), line);
     let token = run("node token key-1 --valid-for 0s --dir c").1;
     assert_says(run(&format!("join {token} --dir h")), 1, &["expired", "node token key-1"]);
-    assert!(!dir.path().join("h").exists());
+    assert!(!dir.path().join("h").try_exists().unwrap());
     assert_says(run("node token key-1 --valid-for 31days --dir c"), 1, &["30 days"]);
 }
 
@@ -192,7 +192,7 @@ fn inspect_refuses_a_missing_folder() {
     assert_says(keyfall(dir.path(), "inspect ."), 1, &["data_dir"]);
     std::fs::create_dir(dir.path().join("segments")).unwrap();
     assert_says(keyfall(dir.path(), "inspect ."), 1, &["mount that volume"]);
-    assert!(!dir.path().join("nowhere").exists());
+    assert!(!dir.path().join("nowhere").try_exists().unwrap());
 }
 
 #[test]

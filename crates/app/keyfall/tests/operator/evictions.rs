@@ -65,12 +65,12 @@ async fn a_node_evicted_while_down_erases_its_catalog_once_that_is_safe_and_then
         cluster.dev(line);
     }
     std::thread::sleep(Duration::from_secs(8));
-    assert!(catalog.exists());
+    assert!(catalog.try_exists().unwrap());
     assert_eq!(voters_that_give_the_key(&node).await, 3);
 
     cluster.dev("up");
     assert_eq!(audited(&cluster, "cluster", "catalogs-erased"), "storage-3");
-    assert!(!catalog.exists());
+    assert!(!catalog.try_exists().unwrap());
     let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(30) };
     polling.until("the refusals", async || voters_that_give_the_key(&node).await == 0).await;
 
@@ -81,10 +81,10 @@ async fn a_node_evicted_while_down_erases_its_catalog_once_that_is_safe_and_then
     cluster.dev("start storage-3");
     assert!(await_problem(&cluster, "sealing-key-withheld").contains("node resume storage-3"));
     assert_eq!(voters_that_give_the_key(&node).await, 0);
-    assert!(catalog.exists());
+    assert!(catalog.try_exists().unwrap());
     cluster.run("node resume storage-3");
     eventually("it to rejoin", || (state_of(&cluster, "storage-3") == "member").then_some(()));
-    eventually("the erasure", || (!catalog.exists()).then_some(()));
+    eventually("the erasure", || (!catalog.try_exists().unwrap()).then_some(()));
     assert_filled(&client).await;
 }
 

@@ -19,7 +19,7 @@ fn swap_disks(cluster: &Cluster, put: &str, take: &str) {
     for name in VICTIMS {
         let dir = data_dir(cluster, name);
         std::fs::rename(&dir, dir.with_extension(put)).unwrap();
-        if dir.with_extension(take).exists() {
+        if dir.with_extension(take).try_exists().unwrap() {
             std::fs::rename(dir.with_extension(take), &dir).unwrap();
         }
         cluster.dev(&format!("start {name}"));

@@ -195,10 +195,10 @@ fn a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none() {
     let identity = cluster.dir().join("nodes/key-3/identity/node.pem");
     cluster.wait_until_settled();
     cluster.run("node drain key-3 --wait --yes");
-    eventually("the erasure", || (!identity.exists()).then_some(()));
+    eventually("the erasure", || (!identity.try_exists().unwrap()).then_some(()));
     cluster.run("pki renew --dir .");
     cluster.run("admin-token add dana --dir .");
-    assert!(!identity.exists());
+    assert!(!identity.try_exists().unwrap());
     assert_says(cluster.try_run("node token key-3 --dir ."), 1, &["has left"]);
     assert_says(cluster.try_run("server --config nodes/key-3/keyfall.toml"), 1, &["has left"]);
 }

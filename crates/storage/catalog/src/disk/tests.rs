@@ -239,6 +239,21 @@ fn a_damaged_mark_that_was_forgotten_stays_gone_after_a_power_cut() {
     }
 }
 
+#[test]
+fn a_sync_beside_a_full_data_directory_still_exposes_rows_that_go_back() {
+    let (rows, data_dir) = (MemoryDisk::new(1 << 30), MemoryDisk::new(1 << 20));
+    let open = |rows: &MemoryDisk, data_dir: &MemoryDisk| {
+        Database::open(open_store(rows, 1).unwrap(), Arc::new(data_dir.clone()), Incarnation::FIRST)
+    };
+    let database = open(&rows, &data_dir);
+    database.sync().unwrap();
+    let earlier_rows = rows.image();
+    data_dir.set_capacity(0);
+    database.sync().unwrap();
+    assert!(open(&rows.image(), &data_dir.synced_image()).is_ok());
+    assert!(open(&earlier_rows, &data_dir.synced_image()).is_err_and(|it| is_damage(&it)));
+}
+
 #[tokio::test]
 async fn a_log_with_permits_replays_as_it_was_first_applied() {
     let (home, replica) = found();

@@ -113,11 +113,12 @@ impl Ranges {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || {
             io::Result::Ok((
-                space::open_own_ballast(&*disk)?,
+                space::OwnVolumes::open(&disk)?,
                 open_replicas(&founder, disk, runtime)?,
             ))
         };
-        let (own_volume, (log, replicas, arrivals)) = data_dir.run(DiskQueue::Writes, open).await?;
+        let (own_volumes, (log, replicas, arrivals)) =
+            data_dir.run(DiskQueue::Writes, open).await?;
         let home = replicas.clone();
         member.once_quiet(move || home.forget_all());
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
@@ -179,9 +180,7 @@ impl Ranges {
         server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
-        if let Some(ballast) = own_volume {
-            server.spawn(space::tend_own_volume(server.clone(), ballast));
-        }
+        own_volumes.tend(&server);
         exposure::keep_fences(&server);
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })

@@ -43,21 +43,47 @@ fn level_of_disk(balance: Balance) -> SpaceLevel {
     }
 }
 
-/// The store tends the ballast of the segments' volume, so this is only for one of the catalog's own. Blocks.
-pub fn open_own_ballast(data_dir: &dyn Disk) -> io::Result<Option<Arc<Ballast>>> {
-    let is_apart = !data_dir.share_a_volume(FOLDER, SEGMENTS);
-    is_apart.then(|| Ballast::open(&data_dir.folder(FOLDER)?)).transpose()
+/// The volumes that the catalog writes to, and that the store neither tends nor reports on.
+pub struct OwnVolumes {
+    folders: Vec<Arc<dyn Disk>>,
+    /// Of the rows' volume.
+    ballast: Option<Arc<Ballast>>,
 }
 
-/// The store reports only on its own volume, so this names the catalog's.
-pub async fn tend_own_volume(server: Arc<Server>, ballast: Arc<Ballast>) {
-    let cause = format!("{} is full", server.data_dir.path().join(FOLDER).display());
-    let report = |balance: io::Result<Balance>| {
-        let is_full = balance.is_ok_and(|it| level_of_disk(it) > SpaceLevel::Enough);
-        let is_told = is_full && server.member.view().format >= FormatVersion::V5;
-        server.member.report_trouble(Work::CatalogSpace, is_told.then(|| cause.clone()));
+impl OwnVolumes {
+    /// Blocks.
+    pub fn open(data_dir: &Arc<dyn Disk>) -> io::Result<Self> {
+        let is_apart = !data_dir.share_a_volume(FOLDER, SEGMENTS);
+        let rows = is_apart.then(|| data_dir.folder(FOLDER)).transpose()?;
+        let ballast = rows.as_ref().map(Ballast::open).transpose()?;
+        let is_alone = [FOLDER, SEGMENTS].iter().all(|it| !data_dir.share_a_volume("", it));
+        let folders = rows.into_iter().chain(is_alone.then(|| data_dir.clone())).collect();
+        Ok(Self { folders, ballast })
+    }
+
+    pub fn tend(self, server: &Arc<Server>) {
+        if let Some(ballast) = self.ballast {
+            server.spawn(async move { ballast.keep(|_| ()).await });
+        }
+        if !self.folders.is_empty() {
+            server.spawn(report_if_full(server.clone(), self.folders));
+        }
+    }
+}
+
+async fn report_if_full(server: Arc<Server>, folders: Vec<Arc<dyn Disk>>) {
+    let is_full = |folder: &Arc<dyn Disk>| {
+        folder.balance().is_ok_and(|it| level_of_disk(it) > SpaceLevel::Enough)
     };
-    ballast.keep(report).await;
+    loop {
+        let folders = folders.clone();
+        let full =
+            server.data_dir.run(Queue::Reads, move || folders.into_iter().find(is_full)).await;
+        let told = full.filter(|_| server.member.view().format >= FormatVersion::V5);
+        let cause = told.map(|folder| format!("{} is full", folder.path().display()));
+        server.member.report_trouble(Work::CatalogSpace, cause);
+        sleep(MEASURE_EVERY).await;
+    }
 }
 
 impl Spaces {

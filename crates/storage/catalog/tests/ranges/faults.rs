@@ -86,8 +86,10 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     let voting = || cluster.ranges_on(victim).iter().any(|range| range.generation > 1);
     eventually("a new voter", voting).await;
     cluster.until_recovered(&[victim]).await;
-    eventually("the old one's removal", || !cluster.data_dir(victim).join("catalog/1").exists())
-        .await;
+    eventually("the old one's removal", || {
+        !cluster.data_dir(victim).join("catalog/1").try_exists().unwrap()
+    })
+    .await;
     // With another node gone, nothing commits without it.
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;
@@ -176,7 +178,7 @@ async fn a_start_finishes_the_removal_of_an_earlier_catalog() {
     cluster.kill(node).await;
     std::fs::create_dir_all(left.join("rows")).unwrap();
     cluster.start_node(node).await.unwrap();
-    assert!(!left.exists());
+    assert!(!left.try_exists().unwrap());
     cluster.stop().await;
 }
 
