@@ -73,15 +73,27 @@ async fn a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
 #[tokio::test]
 async fn the_voters_together_count_each_read_under_a_revoked_key_once() {
     let (cluster, client) = with_objects(12).await;
+    // A repair would release keys too.
+    for node in cluster.storage_nodes() {
+        let inspect = format!("inspect {}", node.data_dir.display());
+        eventually("every copy", || {
+            (cluster.json(&inspect)[0]["copies"].as_u64()? >= 12).then_some(())
+        });
+    }
     cluster.run("sweep pause acme");
     cluster.run("key revoke acme --yes");
     for key in 0..12 {
         client.get("data", &key.to_string(), None).await.unwrap();
     }
-    let count = |voter| Http::to(&cluster, voter, true).metric("custodian_unwraps_total") as u64;
-    let sum = || ["key-1", "key-2", "key-3"].map(count).iter().sum::<u64>();
-    // A read whose shares are slow asks again, and its key is then released twice.
-    assert!(eventually("every read", || Some(sum()).filter(|sum| *sum >= 12)) < 24);
+    let sum = |metric| {
+        let count = |voter| Http::to(&cluster, voter, true).metric(metric) as u64;
+        ["key-1", "key-2", "key-3"].map(count).iter().sum::<u64>()
+    };
+    // A slow read also asks for other copies, each with a key of its own. Each key takes two shares or three.
+    eventually("every read to count, and no key to count twice", || {
+        let keys = sum("custodian_unwraps_total");
+        (keys >= 12 && 2 * keys <= sum("key_shares_total")).then_some(())
+    });
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-# Two tests that failed by chance
+# Tests that failed by chance
 
 **`a_storage_node_that_missed_a_forgotten_key_does_not_speak_for_the_others`** failed in 6 of 12 runs. The refusal advised `node resume`, where the test wanted `node abandon`.
 
@@ -7,3 +7,5 @@ The test took a voter's image, and stopped the storage node two seconds later. S
 The test now forces each case. In one the node stops before the image. In the other, `nor_does_one_that_proves_the_loss_of_an_earlier_order`, it stores a later order first.
 
 **The status page's tests** failed once in CI, whose output was cut. Eleven runs on a busy machine passed. Two runs on two crowded cores failed alike: the page showed the loaded node as limping, so the test found two red nodes where it wanted one, and later tests found its job unfinished. That this was CI's failure is inferred. The test now passes over a limping node, and still wants exactly one other red node. Each test also closes its pages, which went on asking the cluster every second.
+
+**`the_voters_together_count_each_read_under_a_revoked_key_once`** had failed once with no known cause, and did so again on a machine at five times its cores. It wanted under 24 keys released for 12 reads. That cluster's audit had 29 releases, by three custodians: slow reads had asked for their other copies too, and each copy has its own key. So the metric was right. The test now compares it with the shares that were given. Where the old test allowed just under two counts for a release, the new one allows one and a half.
