@@ -10,7 +10,7 @@ Only the chosen options were built.
 | Who decides? | The range, as it applies each expiry, with the same function as the search | A plain conditional delete. It cannot see that a version is current again, or that the rule has gone |
 | Where are the rules? | In a row beside the home. Ranges get only their epoch, by the installation that versioning uses, and a command carries its one rule | In the bucket's state, which every request decodes |
 | What is a version's age? | The steady clock since its commit, which costs 7 bytes a version | Its date. One leader with a clock in 1970 would have its writes deleted at once. Keeping the reading only in buckets with rules fails for rules that come later |
-| Since when is it noncurrent? | The command names a newer version that still exists | A date in the row, which each overwrite and each removal of a newer version would have to mend |
+| Since when is it noncurrent? | The command names a newer version that still exists. Later, one that goes was made to [hand its date down](bugs/noncurrent-days-start-again.md) | A date in the row, which each overwrite and each removal of a newer version would have to mend |
 
 The reading of the steady clock also keeps [earlier outages](bugs/earlier-outage-delays-dates.md) out of ages. Only a rule with a `Date` is late by those.
 

@@ -1,11 +1,13 @@
 # Answer lacks vary
 
-**This is open.** A model-run test of users' tasks found it, with `repro/open/user-cors_answer_lacks_vary`.
+A model-run test of users' tasks found it, with `repro/open/user-cors_answer_lacks_vary`.
 
-**How it shows.** An answer lacks `Vary: Origin` unless a CORS rule matched. A cache may give it to a page, whose browser then blocks it.
+**How it showed.** An answer lacks `Vary: Origin` unless a CORS rule matched. A cache may give it to a page, whose browser then blocks it.
 
-**The cause, by reading.** Only `Wish::granted_by` adds `Vary`.
+**The cause.** Only `Wish::granted_by` added `Vary`.
 
-**A proposed fix.** Add it to every answer to a presigned read. Nothing was tried yet.
+**The fix.** Every other answer to a read gets `Vary: Origin`, which needs no lookup of the rules.
 
-**The test.** `test_an_answer_to_no_origin_varies_by_origin` is expected to fail.
+**The cost.** 14 bytes in each such answer.
+
+**The test.** `test_an_answer_to_no_origin_varies_by_origin` failed without the fix and passes with it. The script and its control hold.

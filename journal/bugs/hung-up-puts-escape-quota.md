@@ -1,11 +1,13 @@
 # Hung up puts escape quota
 
-**This is open.** A model-run test of S3 found it, with `repro/open/s3-hung_up_puts_escape_the_quota`.
+A model-run test of S3 found it, with `repro/open/s3-hung_up_puts_escape_the_quota`.
 
-**How it shows.** A PUT whose client hangs up during the commit is stored, but not counted for ten minutes. A tenant so stored seven times its quota in 15 s.
+**How it showed.** A PUT whose client hangs up during the commit is stored, but not counted for ten minutes. A tenant so stored seven times its quota in 15 s.
 
-**The cause, by reading.** `Backend::change` reports a write only after the commit has returned, and a hang-up drops that future.
+**The cause.** `Backend::change` reported a write only after the commit had returned, and a hang-up drops that future.
 
-**A proposed fix.** Report from a drop guard. Nothing was tried yet.
+**The fix.** A drop guard reports it. That alone is not enough, since the count that it causes can come before a slow commit, as after a timeout too. So a change with no known outcome is reported again, at doubling intervals, for two minutes. A task that carries the commit on was rejected: it would escape admission, and retry a write that nobody wants.
 
-**The test.** `test_puts_whose_clients_hang_up_count_for_the_quota` is expected to fail.
+**The cost.** Up to seven more counts after such writes, if they could have reached the quota.
+
+**The test.** `test_puts_whose_clients_hang_up_count_for_the_quota`, with a commit 0.3 s or 4 s after the hang-up, failed without the fix and passes with it. The script and its control hold.

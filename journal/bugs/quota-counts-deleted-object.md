@@ -1,11 +1,15 @@
 # Quota counts deleted object
 
-**This is open.** A model-run test of S3 found it, with `repro/open/s3-quota_refuses_tenant_well_below_it`.
+A model-run test of S3 found it, with `repro/open/s3-quota_refuses_tenant_well_below_it`.
 
-**How it shows.** A tenant well below its quota can get `QuotaExceeded`. If it deletes an object and at once uploads the next, both can be counted. The audit then has a false `quota-reached`.
+**How it showed.** A tenant well below its quota can get `QuotaExceeded`. If it deletes an object and at once uploads the next, both can be counted. The audit then has a false `quota-reached`.
 
-**The cause, by reading.** `enforce_quota` sleeps for half a lease, and then adds the newest running uploads to a count that has a since deleted object.
+**The cause.** `enforce_quota` slept for half a lease, and then added the newest running uploads to a count that had a since deleted object.
 
-**A proposed fix.** Count again after the sleep if a delete was reported. Nothing was tried yet.
+**The fix.** Only uploads that ran from before the count until after it are added. That is what was running before, less what has been committed since, and no more than is running afterwards. Counting twice and taking the lesser was rejected, since each count can find another object. A count in which a merge and a split made two ranges overlap is now made again.
 
-**The test.** `test_a_tenant_that_stays_below_its_quota_is_not_refused` is expected to fail.
+**The cost.** Beside many quick writes, a slow upload counts for less, by what those commit in half a lease.
+
+**What is left.** Ranges count at slightly different times, so data that moves from one to another during a count can be in it twice.
+
+**The test.** `test_a_tenant_that_stays_below_its_quota_is_not_refused` failed without the fix and passes with it. The script and its control hold. `an_upload_does_not_count_beside_an_object_that_was_deleted_before_it` forces the order.

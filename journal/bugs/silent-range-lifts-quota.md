@@ -8,8 +8,10 @@ Script: `clients-cut_off_node_ends_quota`. A model-run test with real clients fo
 
 **Fix.** While a storage node is unfit, a slow count of a tenant that writes is joined by short ones. If the ranges that answer reach the quota by themselves, it is enforced.
 
-**Cost.** Such a tenant is counted every 10 s meanwhile.
+That left two faults. What the silent range held did not count, and no partial count could show that a tenant was below its quota again. So control's leader now remembers each range's last count, and a silent range stands at that. A figure from before a delete can lift a refusal, but not cause one. Short counts also begin after 30 s if every node is fit. A first version made them for idle tenants too, which `a_count_that_does_not_end_holds_up_no_other_quota` caught.
 
-**Left.** What the silent range holds does not count until it answers. And a partial count cannot show that a tenant is below its quota again, so that refusal lasts as long as the silence.
+**Cost.** Such a tenant is counted every 10 s meanwhile, if it writes or deletes.
 
-**Test.** `a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others`.
+**Left.** A new leader remembers nothing, and a range that splits as it falls silent has no figure. A refusal then lasts as long as the silence. A delete just before the silence keeps that range's data from counting. An overwrite by a smaller object is not reported as a delete, so the larger one can still count.
+
+**Test.** `a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others`, `a_range_that_gives_no_count_holds_what_it_held` and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody`.

@@ -304,6 +304,7 @@ paths:
                 properties:
                   tenant: { type: string }
                   bytes: { type: integer }
+                  record_bytes: { type: integer, description: "What the catalog takes for delete markers and unfinished uploads. It counts for the quota beside `bytes`" }
                   objects: { type: integer }
                   quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: integer, x-absent-if-unset: true }, bytes_per_s: { type: integer, x-absent-if-unset: true } } }
         default: { $ref: "#/components/responses/Error" }

@@ -47,7 +47,6 @@ def test_listing_bulk_deletes_takes_little_of_a_key_voters_memory(lab: Lab) -> N
     expect(grown < 100, f"150 records took {grown} MiB")
 
 
-@open_bug("lifecycle-passes-are-unbounded")
 def test_empty_buckets_with_many_rules_take_little_memory(lab: Lab) -> None:
     tenant, before = acme(lab).tenant, peak_mib(lab, STORAGE)
     actions = (

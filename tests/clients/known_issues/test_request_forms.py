@@ -18,7 +18,7 @@ from cluster import MIB
 from .faults import failing
 from .lab import Bucket, Lab
 from .scenes import acme, as_importer
-from .verdicts import expect, open_bug, require
+from .verdicts import expect, require
 
 VERSIONING = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 
@@ -45,7 +45,6 @@ def long_copy(
     hold.end()
 
 
-@open_bug("copy-refuses-id-with-plus")
 def test_an_imported_version_with_a_plus_in_its_id_can_be_copied(lab: Lab) -> None:
     bucket, version = acme(lab, locked=True), "3sL4kqtJlcpXroDTDmJ+rmSpXd3dIbrHY"
     origin = {"version-id": version, "modified": "1700000000000"}
@@ -59,7 +58,6 @@ def test_an_imported_version_with_a_plus_in_its_id_can_be_copied(lab: Lab) -> No
     expect(copy.status == 200, f"it gets {copy.code}", sign=copy.status == 400)
 
 
-@open_bug("signed-tab-and-hash-are-refused")
 def test_a_signature_may_keep_a_headers_tab(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
     bucket = acme(lab)
     monkeypatch.setattr(SigV4Auth, "_header_value", lambda _, value: value)  # As MinIO's SDK does.
@@ -69,7 +67,6 @@ def test_a_signature_may_keep_a_headers_tab(lab: Lab, monkeypatch: pytest.Monkey
     expect(answer.status == 200, f"it gets {answer.code}", sign=answer.status == 403)
 
 
-@open_bug("signed-tab-and-hash-are-refused")
 def test_a_presigned_url_may_sign_its_bodys_hash(lab: Lab) -> None:
     tenant, headers = acme(lab).tenant, {"X-Amz-Content-SHA256": hashlib.sha256(b"x").hexdigest()}
     request = AWSRequest("PUT", f"{tenant.url}/data/key", headers)
@@ -79,9 +76,11 @@ def test_a_presigned_url_may_sign_its_bodys_hash(lab: Lab) -> None:
     answer = raw.send(tenant, "PUT", str(request.url), headers, b"x")
 
     expect(answer.status == 200, f"it gets {answer.code}", sign=answer.status == 403)
+    for sent in (headers, {}, {"X-Amz-Content-SHA256": hashlib.sha256(b"y").hexdigest()}):
+        other = raw.send(tenant, "PUT", str(request.url), sent, b"y")
+        expect(other.status in (400, 403), f"another body gets {other.status}")
 
 
-@open_bug("answer-lacks-vary")
 def test_an_answer_to_no_origin_varies_by_origin(lab: Lab) -> None:
     bucket = acme(lab, 1)
     bucket.tenant.client().put_bucket_cors(
@@ -98,7 +97,6 @@ def test_an_answer_to_no_origin_varies_by_origin(lab: Lab) -> None:
     expect(varies, "a cache may give it to the allowed page", sign=answer.status == 200)
 
 
-@open_bug("deleted-marker-repeats-versions")
 def test_a_listing_goes_on_from_a_long_copy_that_was_deleted(lab: Lab) -> None:
     with long_copy(lab, {}, versioned=True) as (bucket, answer):
         copied = answer.getheader("x-amz-version-id")
@@ -111,7 +109,6 @@ def test_a_listing_goes_on_from_a_long_copy_that_was_deleted(lab: Lab) -> None:
     expect(newest.encode() not in page.body, "the page begins again with the newest version")
 
 
-@open_bug("size-in-header-is-misread")
 def test_a_size_with_a_unit_is_no_condition_for_a_delete(lab: Lab) -> None:
     bucket = acme(lab)
     bucket.must("PUT", "key", b"12345")

@@ -6,6 +6,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 
+import pytest
+
 import raw
 from cluster import MIB
 
@@ -39,7 +41,6 @@ def noncurrent(days: int, condition: str = "") -> str:
     return f"<Filter>{condition}</Filter>{action}"
 
 
-@open_bug("quota-counts-deleted-object", strict=False)
 def test_a_tenant_that_stays_below_its_quota_is_not_refused(lab: Lab) -> None:
     """It shows only if a count falls on the end of an upload."""
     bucket = acme(lab)
@@ -67,7 +68,6 @@ def test_a_tenant_that_stays_below_its_quota_is_not_refused(lab: Lab) -> None:
     expect(not within(60, reaches_quota, every=0), "with at most 7 of its 10 MB, it is refused")
 
 
-@open_bug("open-uploads-escape-quota")
 def test_a_tenant_at_its_quota_starts_no_upload(lab: Lab) -> None:
     bucket = acme(lab, 2)
     lab.order("tenant", "quota", "acme", "--bytes", "1000", "--objects", "1")
@@ -78,8 +78,41 @@ def test_a_tenant_at_its_quota_starts_no_upload(lab: Lab) -> None:
     expect(answer.code == "QuotaExceeded", "it stores 8 kB more", sign=answer.status == 200)
 
 
-@open_bug("hung-up-puts-escape-quota", strict=False)
-def test_puts_whose_clients_hang_up_count_for_the_quota(lab: Lab) -> None:
+@pytest.mark.parametrize("kind", ["uploads", "parts", "markers"])
+def test_records_with_no_data_count_for_the_quota(lab: Lab, kind: str) -> None:
+    bucket, key = acme(lab, locked=True), "k" * 1000
+    bucket.must("PUT", "kept", b"x")
+    upload = bucket.tenant.client().create_multipart_upload(Bucket="data", Key=key)["UploadId"]
+    lab.order("tenant", "quota", "acme", "--bytes", "20kB")
+    time.sleep(3)
+
+    for n in range(1, 25):
+        method, target = {
+            "uploads": ("POST", f"{key}?uploads"),
+            "parts": ("PUT", f"{key}?partNumber={n}&uploadId={upload}"),
+            "markers": ("DELETE", key),
+        }[kind]
+        bucket.send(method, target)
+
+    expect(within(20, lambda: is_refused(bucket)), "24 kB of records fit in a quota of 20")
+    assert lab.admin("tenant", "usage", "acme")[0]["record_bytes"] >= 19_999
+    answers = [bucket.must("DELETE", name) for name in ("kept", "kept", "missing")]
+    assert ["x-amz-delete-marker" in it.headers for it in answers] == [True, False, False]
+
+
+@open_bug("buckets-escape-quota")
+def test_a_tenant_at_its_quota_makes_no_bucket(lab: Lab) -> None:
+    bucket = acme(lab, 2)
+    lab.order("tenant", "quota", "acme", "--bytes", "1000", "--objects", "1")
+    require(within(30, lambda: is_refused(bucket)), "the quota was not enforced")
+
+    answer = raw.send_signed(bucket.tenant, "PUT", "/more")
+
+    expect(answer.code == "QuotaExceeded", "it has one more", sign=answer.status == 200)
+
+
+@pytest.mark.parametrize("commit_after", [0.3, 4])
+def test_puts_whose_clients_hang_up_count_for_the_quota(lab: Lab, commit_after: float) -> None:
     """On a slow machine the clients can hang up before the commits have begun."""
     hold = failing(lab, "sync", "*/storage-*/catalog/*", "hold")
     lab.plan()
@@ -97,7 +130,7 @@ def test_puts_whose_clients_hang_up_count_for_the_quota(lab: Lab) -> None:
                 "PUT", target, bytes(400_000), raw.sign(bucket.tenant, "PUT", target)
             )
         time.sleep(1)
-    time.sleep(0.3)
+    time.sleep(commit_after)
     hold.end()
 
     is_stopped = within(20, lambda: is_refused(bucket), every=2)
@@ -105,7 +138,6 @@ def test_puts_whose_clients_hang_up_count_for_the_quota(lab: Lab) -> None:
     expect(is_stopped or used < 1_000_000, f"with {used} bytes under a quota of 1 MB, it writes on")
 
 
-@open_bug("cut-link-lowers-rate", strict=False)
 def test_one_cut_link_does_not_lower_a_tenants_rate(lab: Lab) -> None:
     """It shows if the far node shares out the rate of one of the tenants, whose ids are random."""
     lab.found()
@@ -128,9 +160,8 @@ def test_one_cut_link_does_not_lower_a_tenants_rate(lab: Lab) -> None:
     expect(not late, f"at 5 of their 8 requests a second, tenants were refused {late} times")
 
 
-@open_bug("rate-starves-a-download", strict=False)
 def test_downloads_take_turns_under_a_tenants_rate(lab: Lab) -> None:
-    """Each is due a chunk every four seconds, but the turns are drawn by lot."""
+    """Each is due a chunk every four seconds."""
     bucket = acme(lab)
     bucket.must("PUT", "key", bytes(48 * MIB))
     lab.order("tenant", "quota", "acme", "--bytes-per-s", str(8 * MIB))
@@ -152,7 +183,6 @@ def test_downloads_take_turns_under_a_tenants_rate(lab: Lab) -> None:
     expect(not starved, f"{starved} of 32 downloads got nothing for 16 s")
 
 
-@open_bug("refused-marker-stops-expiry")
 def test_rules_remove_versions_on_disks_too_full_for_markers(lab: Lab) -> None:
     bucket = versioned_bucket_with_short_days(lab, disk_mib=256)
     bucket.store(40, prefix="cache/")
@@ -172,7 +202,6 @@ def test_rules_remove_versions_on_disks_too_full_for_markers(lab: Lab) -> None:
     expect(is_gone, "under a rule of one day, the version is there after 25")
 
 
-@open_bug("noncurrent-days-start-again", strict=False)
 def test_a_version_expires_though_its_successors_keep_expiring(lab: Lab) -> None:
     """A stall of the machine for eight seconds lets it expire."""
     bucket = versioned_bucket_with_short_days(lab)

@@ -103,6 +103,9 @@ pub struct SurveyFinding {
     /// The chunks that were passed over because they are written off. Unknown before format 6.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub excused: Option<BTreeSet<ChunkId>>,
+    /// As in [`crate::quota::TenantUsage`].
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub record_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

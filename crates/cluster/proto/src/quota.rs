@@ -25,10 +25,19 @@ pub struct Quota {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
-    /// Of every version, and of the parts of unfinished uploads.
+    /// The sum of [`TenantUsage`]'s two kinds.
     pub bytes: u64,
     /// Versions, without delete markers.
     pub objects: u64,
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, more| Self {
+            bytes: sum.bytes.saturating_add(more.bytes),
+            objects: sum.objects.saturating_add(more.objects),
+        })
+    }
 }
 
 impl Quota {
@@ -59,8 +68,7 @@ pub struct Activity {
 
 impl Activity {
     pub fn add(&mut self, more: Self) {
-        self.added.bytes = self.added.bytes.saturating_add(more.added.bytes);
-        self.added.objects = self.added.objects.saturating_add(more.added.objects);
+        self.added = [self.added, more.added].into_iter().sum();
         self.has_deleted |= more.has_deleted;
     }
 }
@@ -74,7 +82,12 @@ pub struct GetUsage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantUsage {
     pub tenant: String,
+    /// Of every version, and of the parts of unfinished uploads.
     pub bytes: u64,
+    /// What the catalog takes to record delete markers, unfinished uploads and their parts. They
+    /// count for the quota of bytes, since no other limits them. Zero before format 6.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub record_bytes: u64,
     pub objects: u64,
     pub quota: Quota,
 }

@@ -156,6 +156,7 @@ interface Health {
 
 interface Usage {
   bytes: number;
+  record_bytes: number;
   objects: number;
   quota: { bytes: number | null; objects: number | null; requests_per_s?: number; bytes_per_s?: number };
 }

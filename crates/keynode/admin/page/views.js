@@ -332,12 +332,13 @@ export function showFoundKey(found, wasSought) {
 }
 
 /** @param {Usage} usage */
-export function usageSentence({ bytes: size, objects, quota }) {
+export function usageSentence({ bytes: size, record_bytes, objects, quota }) {
   const limits = [
     quota.bytes === null ? [] : bytes(quota.bytes),
     quota.objects === null ? [] : `${quota.objects} versions`,
     quota.requests_per_s ? `${quota.requests_per_s} requests/s` : [],
     quota.bytes_per_s ? `${bytes(quota.bytes_per_s)}/s` : [],
   ];
-  return `${bytes(size)} in ${objects} object versions. Quota: ${limits.flat().join(" and ") || "none"}.`;
+  const records = record_bytes ? `, and ${bytes(record_bytes)} in records of delete markers and uploads` : "";
+  return `${bytes(size)} in ${objects} object versions${records}. Quota: ${limits.flat().join(" and ") || "none"}.`;
 }

@@ -110,6 +110,7 @@ fn main() {
             lacking,
             exposed: None,
             excused: None,
+            record_bytes: 0,
         }])
     });
     time(state, "destructions", findings);

@@ -17,6 +17,7 @@ pub mod rebuilds;
 pub mod report;
 pub mod sampler;
 pub mod state;
+mod tally;
 
 pub use driver::{
     Control, ControlConfig, StartError, refuse_orders_until_open, salvage, stage_restore,

@@ -69,6 +69,7 @@ impl Gateway {
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
             region: config.region.clone(),
             chunk_bytes: config.chunk_bytes,
+            unsettled: Default::default(),
             key_uses: Default::default(),
             lifecycles: data::Lifecycles::new(config.lifecycle_day)?,
         });

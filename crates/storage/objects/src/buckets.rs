@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 
-use crate::rows::{decode, load, name_of, scan_span, store};
+use crate::rows::{decode, load, name_of, remove_some, scan_span, store};
 use crate::{
     Author, BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle,
     Phase, Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes, reconciling, settings,
@@ -174,7 +174,8 @@ pub(crate) fn install(
     store(rows, Table::Buckets, mine.start.0.to_vec(), state);
     if state.phase == Phase::Gone
         && !(uploads::abort_some(rows, &mine, clock.release_time())
-            && client_changes::forget_some(rows, &mine))
+            && remove_some(rows, Table::ClientChanges, &mine)
+            && remove_some(rows, Table::Sequences, &mine))
     {
         return Installed::ContinueAt(mine.start);
     }

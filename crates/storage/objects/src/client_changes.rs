@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::catalog::{Position, Span};
+use keyfall_proto::catalog::Position;
 use keyfall_types::{Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{load, row_key, scan_span, store};
-use crate::uploads::ROWS_PER_COMMAND;
+use crate::rows::{load, row_key, store};
 use crate::{
     Amendment, Author, BucketName, Etag, HomeChange, Origin, Refusal, Rows, RowsMut, Table,
     Version, settings,
@@ -145,12 +144,4 @@ pub(crate) fn of_bucket(
         _ => {}
     }
     Ok(changes)
-}
-
-/// For a bucket that is deleted. Returns whether none is left.
-pub(crate) fn forget_some(rows: &mut dyn RowsMut, span: &Span) -> bool {
-    let found: Vec<_> =
-        scan_span(rows, Table::ClientChanges, span).take(ROWS_PER_COMMAND).collect();
-    found.iter().for_each(|(key, _)| rows.delete(Table::ClientChanges, key));
-    found.len() < ROWS_PER_COMMAND
 }

@@ -96,7 +96,15 @@ pub(crate) fn remember(
         rows,
         Table::Exposed,
         key,
-        &(last_job, Version { object, imported_id: version.imported_id.clone(), ..*version }),
+        &(
+            last_job,
+            Version {
+                object,
+                imported_id: version.imported_id.clone(),
+                replaced: None,
+                ..*version
+            },
+        ),
     );
 }
 
@@ -130,6 +138,7 @@ struct Placed {
     version: Version,
     /// As in its [`Row`].
     removed: Option<JobId>,
+    row_bytes: usize,
 }
 
 impl Placed {
@@ -144,7 +153,7 @@ impl Placed {
             Table::Current => Position(key),
             _ => split_point(&key).expect("a catalog row's key is damaged"),
         };
-        Self { place: history_key(&at, version.sequence), version, removed }
+        Self { place: history_key(&at, version.sequence), version, removed, row_bytes: row.len() }
     }
 
     /// The order of [`Table::Exposed`]. A list's hash depends on it, so no removal may change it.
@@ -240,15 +249,16 @@ fn chunk_ids(rows: &dyn Rows, at: &Position, layout: Layout) -> Option<Vec<Strin
 }
 
 /// Counts the versions in `span` and those that are held. Counts and hashes those that a job exposed.
+/// Also returns the bytes of the delete markers' rows.
 pub(crate) fn count(
     rows: &dyn Rows,
     span: &Span,
     mut list: Option<&mut (Exposure, PartHasher)>,
     clock: Clock,
-) -> SurveyCounts {
+) -> (SurveyCounts, u64) {
     let exposed_versions = list.is_some().then_some(0);
     let mut sum = SurveyCounts { exposed_versions, ..SurveyCounts::default() };
-    let (mut unhashed, mut fields) = (0, Vec::new());
+    let (mut unhashed, mut fields, mut marker_bytes) = (0, Vec::new(), 0);
     for one in in_order(rows, span) {
         let (mut counts, version) = (SurveyCounts::default(), &one.version);
         if let Some(object) = version.object.as_ref().filter(|_| one.removed.is_none()) {
@@ -256,6 +266,9 @@ pub(crate) fn count(
             if object.attributes.lock.protects(clock, false) {
                 (counts.held_versions, counts.held_bytes) = (1, object.size);
             }
+        }
+        if version.object.is_none() && one.removed.is_none() {
+            marker_bytes += (one.place.len() + one.row_bytes) as u64;
         }
         if let Some((exposure, hasher)) = &mut list
             && let Some(object) = one.exposed_object(exposure).filter(|it| !is_late(exposure, it))
@@ -277,5 +290,5 @@ pub(crate) fn count(
     if let Some((_, hasher)) = list {
         hasher.add(unhashed, &fields);
     }
-    sum
+    (sum, marker_bytes)
 }

@@ -1,8 +1,10 @@
 //! Which commands make the catalog larger for good, and so must wait while its disks are full.
 
-use keyfall_proto::catalog::Span;
+use keyfall_proto::catalog::{ObjectName, Span};
 
-use crate::{Amendment, Command, Expiring, HomeChange, ObjectChange, Rows, Versioning, buckets};
+use crate::{
+    Amendment, Command, Expiring, HomeChange, ObjectChange, Rows, Versioning, buckets, history,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Growth {
@@ -32,7 +34,7 @@ pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
             | ObjectChange::StartUpload { .. },
         ) => Growth::Data,
         Command::Object(name, change)
-            if deletes_latest(change)
+            if may_add_marker(rows, name, change)
                 && buckets::config_for_read(rows, bounds, name)
                     .is_ok_and(|config| config.versioning != Versioning::Never) =>
         {
@@ -42,11 +44,13 @@ pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
     }
 }
 
-fn deletes_latest(change: &ObjectChange) -> bool {
+fn may_add_marker(rows: &dyn Rows, name: &ObjectName, change: &ObjectChange) -> bool {
     match change {
         ObjectChange::Delete { version, .. } => version.is_none(),
         ObjectChange::Expire(expiry) => {
             matches!(expiry.target, Expiring::Version { successor: None, .. })
+                // Otherwise it removes a lone marker.
+                && history::current(rows, &name.position()).is_some()
         }
         _ => false,
     }

@@ -8,7 +8,7 @@
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_types::VersionId;
 
-use crate::rows::{decode, load, row_key, scan_span, store};
+use crate::rows::{decode, load, remove_some, row_key, scan_span, store};
 use crate::{Refusal, Rows, RowsMut, Scan, Table, Version};
 
 pub(crate) fn version_id(sequence: u64, nonce: u64) -> VersionId {
@@ -79,7 +79,7 @@ pub(crate) fn latest(rows: &dyn Rows, at: &Position) -> Option<Version> {
     current(rows, at).or_else(|| newest_in_history(rows, at, top(rows, at)))
 }
 
-/// Known even for a version that is gone, unless its id was null or chosen.
+/// Known even for a version that is gone, unless its id was null, or was chosen and left no trace.
 pub(crate) fn sequence_of(rows: &dyn Rows, at: &Position, id: VersionId) -> Option<u64> {
     if id != VersionId::NULL {
         return load(rows, Table::Sequences, &row_key(at, &id.0)).or(Some(start_of(id)));
@@ -148,13 +148,31 @@ pub(crate) fn update(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
     }
 }
 
+/// Tells the next older version since when it is noncurrent, as `version` goes and a newer one stays.
+pub(crate) fn hand_down_birth(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    let older = older_than(rows, at, version.sequence).next();
+    if let Some(older) = older.filter(|older| older.replaced.is_none()) {
+        put_in_history(rows, at, &Version { replaced: Some(version.birth().into()), ..older });
+    }
+}
+
 /// Removes a version. If it was the latest, the one before it takes its place.
-pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version, notes_top: bool) {
-    if has_chosen_id(version) {
+pub(crate) fn remove(
+    rows: &mut dyn RowsMut,
+    at: &Position,
+    version: &Version,
+    notes_top: bool,
+    keeps_traces: bool,
+) {
+    // A listing may go on from its id, so its place is kept while the key has versions.
+    if has_chosen_id(version) && !keeps_traces {
         rows.delete(Table::Sequences, &row_key(at, &version.id.0));
     }
-    let heir = match current(rows, at) {
+    let mut heir = match current(rows, at) {
         Some(current) if current.sequence != version.sequence => {
+            if keeps_traces {
+                hand_down_birth(rows, at, version);
+            }
             return take_from_history(rows, at, version);
         }
         Some(_) => {
@@ -167,12 +185,25 @@ pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version, n
         }
     };
     forget_top(rows, at);
+    if let Some(heir) = &mut heir {
+        if keeps_traces && heir.sequence > version.sequence {
+            hand_down_birth(rows, at, version);
+        }
+        // Its noncurrent days start afresh when it is next replaced.
+        if heir.replaced.take().is_some() {
+            put_in_history(rows, at, heir);
+        }
+    }
     match heir {
         Some(heir) if heir.object.is_some() => {
             take_from_history(rows, at, &heir);
             push(rows, at, None, &heir);
         }
         Some(marker) if notes_top => store(rows, Table::Tops, at.0.to_vec(), &marker.sequence),
+        None if keeps_traces => {
+            // Any that are left go with the bucket.
+            remove_some(rows, Table::Sequences, &Span::starting_with(at.0.to_vec()));
+        }
         _ => {}
     }
 }

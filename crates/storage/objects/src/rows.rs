@@ -9,6 +9,8 @@ use keyfall_types::FormatVersion;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::uploads::ROWS_PER_COMMAND;
+
 /// Each variant gives what follows the position in a key, then the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[repr(u8)]
@@ -39,7 +41,7 @@ pub enum Table {
     Tops,
     /// The inverted sequence number and the layout; a job, and a removed `Version` that lists up to its own may have.
     Exposed,
-    /// The id of a version that does not start with its sequence number; that number.
+    /// The id of a version that does not start with its sequence number; that number. It may outlast the version.
     Sequences,
     /// A byte that names the setting; a bucket's lifecycle or CORS rules, or what clients have changed
     /// of it, beside its home.
@@ -115,6 +117,13 @@ pub(crate) fn scan_span<'a>(rows: &'a dyn Rows, table: Table, span: &Span) -> Sc
         return Box::new(std::iter::empty());
     }
     rows.scan(table, &span.start.0, span.end.as_ref().map(|end| &end.0[..]))
+}
+
+/// Removes as many rows as one command may. Returns whether none is left.
+pub(crate) fn remove_some(rows: &mut dyn RowsMut, table: Table, span: &Span) -> bool {
+    let found: Vec<_> = scan_span(rows, table, span).take(ROWS_PER_COMMAND).collect();
+    found.iter().for_each(|(key, _)| rows.delete(table, key));
+    found.len() < ROWS_PER_COMMAND
 }
 
 /// Panics on a row that it cannot read: a replica that carried on would diverge from its peers.

@@ -128,6 +128,13 @@ impl<'a> Writer<'a> {
                 };
                 check_conditions(&commit.conditions, &latest)?;
             }
+            if commit.is_at_quota
+                && commit.origin.is_none()
+                && current.is_none()
+                && !self.replaces_null()
+            {
+                return Ok(self.report(None));
+            }
             return Ok(self.push(current, None, commit));
         }
         if commit.origin.is_some() {
@@ -141,6 +148,11 @@ impl<'a> Writer<'a> {
         Ok(self.report(None))
     }
 
+    fn replaces_null(&self) -> bool {
+        self.bucket.versioning != Versioning::Enabled
+            && history::find(self.rows, &self.at, Some(VersionId::NULL)).is_ok()
+    }
+
     fn delete_version(&mut self, id: VersionId, bypass: bool, commit: &Commit) -> Outcome {
         let Ok(version) = history::find(self.rows, &self.at, Some(id)) else {
             return Ok(Changed { version: Some(id), ..self.report(None) });
@@ -151,7 +163,13 @@ impl<'a> Writer<'a> {
         }
         check_conditions(&commit.conditions, &version)?;
         // The steady clock shows that every replica knows the row that saves the search.
-        history::remove(self.rows, &self.at, &version, self.clock.steady.is_some());
+        history::remove(
+            self.rows,
+            &self.at,
+            &version,
+            self.clock.steady.is_some(),
+            commit.keeps_traces,
+        );
         self.note_removal(&version, commit.author);
         self.release(&version, commit);
         Ok(self.report(Some(&version)))
@@ -326,7 +344,8 @@ impl<'a> Writer<'a> {
             Imported::arriving(&self.at, id, origin).forget(self.rows);
         }
         let imported_id = commit.origin.as_ref().map(|origin| origin.id.clone());
-        let version = Version { sequence, id, modified, object, steady_time, imported_id };
+        let version =
+            Version { sequence, id, modified, object, steady_time, imported_id, replaced: None };
         history::push(self.rows, &self.at, current.as_ref(), &version);
         // S3 names no version when it stores an object under the null id.
         self.report(Some(&version).filter(|_| id != VersionId::NULL || version.object.is_none()))
@@ -334,9 +353,10 @@ impl<'a> Writer<'a> {
 
     /// No lock is in the way: a bucket with Object Lock always has versioning enabled, and an import has looked.
     fn drop_null_version(&mut self, current: &mut Option<Version>, commit: &Commit) {
+        let is_versioned = self.bucket.versioning != Versioning::Never;
         let null = if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
             null
-        } else if self.bucket.versioning != Versioning::Never
+        } else if is_versioned
             && let Ok(null) = history::find(self.rows, &self.at, Some(VersionId::NULL))
         {
             history::take_from_history(self.rows, &self.at, &null);
@@ -344,6 +364,9 @@ impl<'a> Writer<'a> {
         } else {
             return;
         };
+        if is_versioned && commit.keeps_traces {
+            history::hand_down_birth(self.rows, &self.at, &null);
+        }
         // An ordinary overwrite is spared the search, since no import replaces what it writes.
         if null.imported_id.is_some() {
             self.note_removal(&null, commit.author);

@@ -141,11 +141,21 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             for name in names {
                 usages.push(api.get(&tenant_path(&name, "/usage")).await?);
             }
-            let row = |TenantUsage { tenant, bytes, objects, quota }: &TenantUsage| {
-                [tenant.clone(), output::bytes(*bytes), objects.to_string(), describe(*quota)]
-            };
+            let row =
+                |TenantUsage { tenant, bytes, record_bytes, objects, quota }: &TenantUsage| {
+                    [
+                        tenant.clone(),
+                        output::bytes(*bytes),
+                        objects.to_string(),
+                        output::bytes(*record_bytes),
+                        describe(*quota),
+                    ]
+                };
             out.report(&usages, || {
-                output::table(["TENANT", "BYTES", "OBJECTS", "QUOTA"], usages.iter().map(row))
+                output::table(
+                    ["TENANT", "BYTES", "OBJECTS", "RECORDS", "QUOTA"],
+                    usages.iter().map(row),
+                )
             })
         }
         Command::Quota { tenant, bytes, objects, requests_per_s, bytes_per_s, none: _ } => {

@@ -178,12 +178,9 @@ impl Service {
         self.note_stored_view(node, request.renewal.stored_view);
         self.note_fences(node, request.renewal.start, request.fenced);
         self.note_release(node, request.renewal.start, request.reads);
-        for (tenant, activity) in &request.load.activity {
-            self.activity.lock().entry(*tenant).or_default().add(*activity);
-        }
         self.pacing.lock().waits.note_stalls(node, &request.load.stalls);
         self.pacing.lock().note(node, &request.load);
-        self.loads.lock().insert(node, Arc::new(request.load));
+        self.note_load(node, request.load);
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.
         _ = self.renewals.try_send(((node, request.renewal), reply));

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::orders::tenant_ids;
 use super::service::Service;
 use crate::report::{self, Reporter};
-use crate::state::{Command, Outcome};
+use crate::state::{Command, Outcome, SurveyRecord};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const STORE_WAIT: Duration = Duration::from_millis(500);
@@ -128,6 +128,15 @@ impl Service {
         tenant: TenantId,
         patience: Duration,
     ) -> ControlResult<(SurveyCounts, bool)> {
+        let found = self.count_by_range(tenant, patience).await?;
+        Ok(found.map(|it| (it.counts(), it.has_passed())).unwrap_or_default())
+    }
+
+    pub(super) async fn count_by_range(
+        &self,
+        tenant: TenantId,
+        patience: Duration,
+    ) -> ControlResult<Option<SurveyRecord>> {
         let id = match self.propose(Command::Count(tenant)).await? {
             Outcome::Counting(survey) => survey,
             other => unreachable!("a count gave {other:?}"),
@@ -136,11 +145,9 @@ impl Service {
             .replica
             .wait_until(|state| state.surveys.get(&id).is_none_or(|survey| survey.has_passed()));
         _ = timeout(patience, counted).await;
-        let found = self.replica.with(|state| {
-            state.surveys.get(&id).map(|survey| (survey.counts(), survey.has_passed()))
-        });
+        let found = self.replica.with(|state| state.surveys.get(&id).cloned());
         self.commit(Command::EndCount(id)).await?;
-        Ok(found.unwrap_or_default())
+        Ok(found)
     }
 
     async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {

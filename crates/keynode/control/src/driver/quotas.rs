@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_net::Peer;
-use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
+use keyfall_proto::catalog::Span;
+use keyfall_proto::control::{ControlError, ControlResult, NodeLoad, SurveyFinding};
 use keyfall_proto::operator::{Administer, Administration, Order};
 use keyfall_proto::quota::{Activity, GetUsage, Quota, TenantUsage, Usage};
 use keyfall_proto::view::Tenant;
@@ -19,12 +20,15 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::questions::COUNT_WAIT;
 use super::service::Service;
-use crate::state::{CLUSTER_ACTOR, Command, State};
+use crate::state::{CLUSTER_ACTOR, Command, State, SurveyRecord};
+use crate::tally::Tally;
 
 const TICK: Duration = Duration::from_secs(1);
 const COUNTS_AT_ONCE: usize = 8;
 /// A count that has taken this long is no longer among those.
 const SLOW_COUNT: Duration = Duration::from_secs(5);
+/// While all nodes are fit, a count is taken to be merely slow for this long.
+const SLOWEST_COUNT: Duration = Duration::from_secs(30);
 /// A tenant that stays close to its quota is being counted for a fifth of the time at most.
 const REST_PER_COUNT: u32 = 4;
 /// How long a count holds with no word of activity. The first is short, as writes are being refused.
@@ -35,7 +39,10 @@ const LAPSE_PER_COUNT: u32 = 20;
 
 /// What one leader has counted.
 #[derive(Default)]
-pub struct Counts(Mutex<BTreeMap<TenantId, Counted>>);
+pub struct Counts {
+    whole: Mutex<BTreeMap<TenantId, Counted>>,
+    tallies: Mutex<BTreeMap<TenantId, Tally>>,
+}
 
 struct Counted {
     quota: Quota,
@@ -58,6 +65,18 @@ impl Counted {
 
 fn plus(usage: Usage, bytes: u64) -> Usage {
     Usage { bytes: usage.bytes.saturating_add(bytes), ..usage }
+}
+
+fn usage_in(finding: &SurveyFinding) -> Usage {
+    Usage { bytes: finding.counts.bytes + finding.record_bytes, objects: finding.counts.versions }
+}
+
+fn by_span(found: &SurveyRecord) -> impl Iterator<Item = (Span, Usage)> {
+    found.findings().map(|finding| (finding.span.clone(), usage_in(finding)))
+}
+
+fn unanswered() -> ControlError {
+    ControlError::Unavailable("some ranges of the catalog did not answer".into())
 }
 
 fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
@@ -92,34 +111,80 @@ impl Service {
     ) -> ControlResult<TenantUsage> {
         let state = self.read().await?;
         let id = state.tenant_named(&tenant)?;
-        let Usage { bytes, objects } = self.count_usage(id).await?;
-        Ok(TenantUsage { tenant, bytes, objects, quota: state.view.tenants[&id].quota })
+        let found = self.count_by_range(id, COUNT_WAIT).await?.filter(SurveyRecord::has_passed);
+        let found = found.ok_or_else(unanswered)?;
+        let (counts, quota) = (found.counts(), state.view.tenants[&id].quota);
+        let record_bytes = found.findings().map(|it| it.record_bytes).sum();
+        Ok(TenantUsage {
+            tenant,
+            bytes: counts.bytes,
+            record_bytes,
+            objects: counts.versions,
+            quota,
+        })
     }
 
-    async fn count_usage(&self, tenant: TenantId) -> ControlResult<Usage> {
-        let (counts, true) = self.count(tenant, COUNT_WAIT).await? else {
-            return Err(ControlError::Unavailable(
-                "some ranges of the catalog did not answer".into(),
-            ));
-        };
-        Ok(Usage { bytes: counts.bytes, objects: counts.versions })
+    /// Under one lock, so that an upload is never seen as running without word of its end.
+    pub(super) fn note_load(&self, node: NodeId, load: NodeLoad) {
+        let mut activity = self.activity.lock();
+        for (tenant, more) in &load.activity {
+            activity.entry(*tenant).or_default().add(*more);
+        }
+        self.loads.lock().insert(node, Arc::new(load));
     }
 
-    /// Returns once the ranges that answer have reached the quota by themselves. While a node is down,
-    /// a count may wait in vain for one range, and the tenant goes on writing to the others.
-    async fn part_at_quota(&self, tenant: TenantId, quota: Quota) -> ControlResult<Usage> {
+    /// Since the tenant's latest count began.
+    fn activity_of(&self, id: TenantId) -> Activity {
+        self.activity.lock().get(&id).copied().unwrap_or_default()
+    }
+
+    async fn count_whole(&self, counts: &Counts, id: TenantId) -> ControlResult<Usage> {
+        let is_exact = |found: &SurveyRecord| found.has_passed() && !found.has_overlap();
+        let found =
+            self.count_by_range(id, COUNT_WAIT).await?.filter(is_exact).ok_or_else(unanswered)?;
+        counts.tallies.lock().entry(id).or_default().note_count(by_span(&found));
+        Ok(found.findings().map(usage_in).sum())
+    }
+
+    /// A whole count may wait in vain for one range, while the tenant writes and deletes in the others.
+    /// This returns once short counts of those show that it has crossed its quota, either way.
+    /// It counts only on news of activity or of another quota. `has_news` is that from before.
+    async fn count_until_crossed(
+        &self,
+        counts: &Counts,
+        id: TenantId,
+        has_news: bool,
+    ) -> ControlResult<Usage> {
+        let quota = self.replica.with(|state| state.view.tenants[&id].quota);
+        let (began, mut judged) =
+            (Instant::now(), (!has_news).then_some((Activity::default(), quota)));
         loop {
             sleep(SLOW_COUNT).await;
-            let are_all_fit =
-                |state: &State| state.storage_members().all(|(id, _)| state.view.is_fit(id));
-            let is_active = self.activity.lock().contains_key(&tenant);
-            if !is_active || self.replica.with(are_all_fit) {
+            let (tenant, are_all_fit) = self.replica.with(|state| {
+                let are_all_fit = state.storage_members().all(|(id, _)| state.view.is_fit(id));
+                (state.view.tenants[&id].clone(), are_all_fit)
+            });
+            let facts = (self.activity_of(id), tenant.quota);
+            if are_all_fit && began.elapsed() < SLOWEST_COUNT
+                || judged.replace(facts) == Some(facts)
+            {
                 continue;
             }
-            let (counts, _) = self.count(tenant, SLOW_COUNT).await?;
-            let least = Usage { bytes: counts.bytes, objects: counts.versions };
-            if quota.is_reached_by(least) {
-                return Ok(least);
+            let found = self.count_by_range(id, SLOW_COUNT).await?;
+            let mut tallies = counts.tallies.lock();
+            let tally = tallies.entry(id).or_default();
+            if facts.0.has_deleted {
+                tally.note_delete();
+            }
+            tally.note_count(found.iter().flat_map(by_span));
+            let bound = match tenant.is_at_quota {
+                true => tally.most(&Span::of_tenant(id)),
+                false => Some(tally.least()),
+            };
+            if let Some(usage) =
+                bound.filter(|it| tenant.quota.is_reached_by(*it) != tenant.is_at_quota)
+            {
+                return Ok(usage);
             }
         }
     }
@@ -157,11 +222,12 @@ impl Service {
         let tenants = self.replica.with(|state| state.view.tenants.clone());
         let is_limited = |it: &Arc<Tenant>| it.quota.limits_storage() && !it.is_emptied();
         // Gateways report no activity of the others, so their counts go out of date unseen.
-        counts.0.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
+        counts.whole.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
+        counts.tallies.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
         let due = tenants.into_iter().filter(|(id, tenant)| {
-            let since = self.activity.lock().get(id).copied().unwrap_or_default();
+            let since = self.activity_of(*id);
             is_limited(tenant) && {
-                let (running, mut counts) = (self.uploads(*id), counts.0.lock());
+                let (running, mut counts) = (self.uploads(*id), counts.whole.lock());
                 counts.entry(*id).and_modify(|counted| counted.note_uploads(running));
                 is_due(tenant, counts.get(id), since)
             }
@@ -178,25 +244,41 @@ impl Service {
         reported.into_iter().filter(|(node, _)| is_up(*node)).collect()
     }
 
+    /// Adds the uploads that ran from before a count until after it, if they could reach the quota.
+    /// One that ended meanwhile may be in the count, and one that began later may have taken the
+    /// place of something in it.
+    async fn with_uploads(&self, id: TenantId, quota: Quota, usage: Usage, before: u64) -> Usage {
+        if quota.is_reached_by(usage) || !quota.is_reached_by(plus(usage, before)) {
+            return usage;
+        }
+        // Only renewals from after the count tell of all the uploads that it found complete.
+        sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
+        let after = self.uploads(id).values().sum();
+        plus(usage, before.saturating_sub(self.activity_of(id).added.bytes).min(after))
+    }
+
     async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
-        let tenant = self.replica.with(|state| state.view.tenants.get(&id).cloned());
-        let Some(tenant) = tenant else { return Ok(()) };
-        counts.0.lock().remove(&id);
-        self.activity.lock().remove(&id);
+        let tenant = || self.replica.with(|state| state.view.tenants.get(&id).cloned());
+        let Some(before) = tenant() else { return Ok(()) };
+        let last = counts.whole.lock().remove(&id);
+        let since = self.activity.lock().remove(&id).unwrap_or_default();
+        if since.has_deleted {
+            counts.tallies.lock().entry(id).or_default().note_delete();
+        }
+        // A tenant at its quota will delete, and by then it must be known which ranges are silent.
+        let has_news = before.is_at_quota
+            || since != Activity::default()
+            || last.is_some_and(|it| it.quota != before.quota);
         let (began, uploads) = (Instant::now(), self.uploads(id));
         let (usage, is_whole) = tokio::select! {
             biased;
-            usage = self.count_usage(id) => (usage?, true),
-            least = self.part_at_quota(id, tenant.quota), if !tenant.is_at_quota => (least?, false),
+            usage = self.count_whole(counts, id) => (usage?, true),
+            bound = self.count_until_crossed(counts, id, has_news) => (bound?, false),
         };
         let took = began.elapsed();
-        let (mut all, quota) = (usage, tenant.quota);
-        let with_uploads = || plus(usage, self.uploads(id).values().sum());
-        if !quota.is_reached_by(usage) && quota.is_reached_by(with_uploads()) {
-            // Only renewals from after the count leave out the uploads that it found complete.
-            sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
-            all = with_uploads();
-        }
+        let Some(tenant) = tenant() else { return Ok(()) };
+        let quota = tenant.quota;
+        let all = self.with_uploads(id, quota, usage, uploads.values().sum()).await;
         let is_news = |state: &State| {
             // The command has only its name, which a deleted tenant may have left to another.
             !state.view.tenants[&id].is_emptied()
@@ -213,7 +295,7 @@ impl Service {
         }
         if is_whole {
             counts
-                .0
+                .whole
                 .lock()
                 .insert(id, Counted { quota, usage, ended: Instant::now(), took, uploads });
         }

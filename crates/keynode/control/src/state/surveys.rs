@@ -89,7 +89,7 @@ impl SurveyRecord {
     }
 
     /// Then [`Self::counts`] has some rows twice.
-    fn has_overlap(&self) -> bool {
+    pub fn has_overlap(&self) -> bool {
         let spans = || self.findings.values().map(|finding| &finding.span);
         spans().zip(spans().skip(1)).any(|(left, right)| left.intersect(right).is_some())
     }
@@ -106,6 +106,11 @@ impl SurveyRecord {
 
     pub fn range_count(&self) -> u64 {
         self.findings.len() as u64
+    }
+
+    /// In the order of their spans.
+    pub fn findings(&self) -> impl Iterator<Item = &SurveyFinding> {
+        self.findings.values()
     }
 
     pub fn counts(&self) -> SurveyCounts {

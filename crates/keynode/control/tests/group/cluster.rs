@@ -281,6 +281,7 @@ async fn give_evidence(net: &Net, member: &Member, view: &ClusterView) {
             lacking,
             exposed: None,
             excused: None,
+            record_bytes: 0,
         }];
         _ = member.call_control(ReportSurveys { findings }).await;
     }

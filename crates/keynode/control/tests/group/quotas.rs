@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use keyfall_member::Member;
 use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::control::{ReportSurveys, SurveyCounts, SurveyFinding};
 use keyfall_proto::operator::*;
 use keyfall_proto::quota::Quota;
-use keyfall_types::RangeId;
+use keyfall_types::{RangeId, SurveyId, TenantId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -43,10 +44,113 @@ async fn a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others() {
                 lacking,
                 exposed: None,
                 excused: Default::default(),
+                record_bytes: 0,
             };
             member.call_control(ReportSurveys { findings: vec![finding] }).await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
     }
     assert!(member.view().tenants[&id].is_at_quota);
+}
+
+/// A tenant with two ranges and a quota of 1,000 bytes, as one storage node sees it.
+struct Limited {
+    _cluster: Cluster,
+    member: Member,
+    id: TenantId,
+    answered: BTreeSet<SurveyId>,
+}
+
+impl Limited {
+    async fn new() -> Self {
+        let mut cluster = Cluster::new().await;
+        STORAGE.iter().for_each(|id| cluster.nodes[id].is_scanning.store(true, Ordering::Relaxed));
+        cluster.crash(STORAGE[0]).await;
+        cluster.call(CreateTenants { order: order(), names: vec!["full".into()] }).await.unwrap();
+        let quota = Quota { bytes: Some(1000), ..Quota::default() };
+        let change = Administration::SetQuota { tenant: "full".into(), quota };
+        cluster.call(Administer { order: order(), change }).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let member = cluster.member(STORAGE[1]).await;
+        let id = *member.view().tenants.iter().find(|(_, it)| it.name == "full").unwrap().0;
+        Self { _cluster: cluster, member, id, answered: BTreeSet::new() }
+    }
+
+    fn report(&self, added: u64, has_deleted: bool, uploading: u64) {
+        self.member.update_load(|load| {
+            let activity = load.activity.entry(self.id).or_default();
+            (activity.added.bytes, activity.has_deleted) = (added, has_deleted);
+            load.uploading.insert(self.id, uploading);
+        });
+    }
+
+    /// Answers for the ranges that are not `None`. Returns whether a count was waiting.
+    async fn answer(&mut self, ranges: [Option<u64>; 2]) -> bool {
+        let (view, whole) = (self.member.view(), Span::of_tenant(self.id));
+        let split =
+            ObjectName { tenant: self.id, bucket: "data".into(), key: "m".into() }.position();
+        let spans =
+            [Span { end: Some(split.clone()), ..whole.clone() }, Span { start: split, ..whole }];
+        let mut findings = Vec::new();
+        for &survey in view.surveys.keys().filter(|it| self.answered.insert(**it)) {
+            findings.extend(spans.iter().zip(ranges).filter_map(|(span, bytes)| {
+                Some(SurveyFinding {
+                    survey,
+                    range: RangeId(1),
+                    span: span.clone(),
+                    counts: SurveyCounts { bytes: bytes?, ..SurveyCounts::default() },
+                    lacking: Vec::new(),
+                    exposed: None,
+                    excused: None,
+                    record_bytes: 0,
+                })
+            }));
+        }
+        let was_waiting = !findings.is_empty();
+        if was_waiting {
+            self.member.call_control(ReportSurveys { findings }).await.unwrap();
+        }
+        sleep(Duration::from_millis(100)).await;
+        was_waiting
+    }
+
+    /// Answers so for 40 s.
+    async fn is_refused_with(&mut self, ranges: [Option<u64>; 2]) -> bool {
+        for _ in 0..400 {
+            self.answer(ranges).await;
+        }
+        self.member.view().tenants[&self.id].is_at_quota
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_gives_no_count_holds_what_it_held() {
+    let mut tenant = Limited::new().await;
+    assert!(tenant.is_refused_with([Some(600), Some(600)]).await);
+    assert!(tenant.is_refused_with([Some(600), None]).await);
+    tenant.report(0, true, 0);
+    assert!(!tenant.is_refused_with([Some(100), None]).await);
+    tenant.report(400, false, 0);
+    assert!(tenant.is_refused_with([Some(500), None]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody() {
+    let mut tenant = Limited::new().await;
+    assert!(!tenant.is_refused_with([Some(0), Some(900)]).await);
+    tenant.report(500, true, 0);
+    assert!(!tenant.is_refused_with([Some(500), None]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_does_not_count_beside_an_object_that_was_deleted_before_it() {
+    let mut tenant = Limited::new().await;
+    tenant.report(0, false, 600);
+    assert!(!tenant.is_refused_with([Some(0), Some(0)]).await);
+    // Overwrites cause a count, which finds the upload complete.
+    tenant.report(300, false, 600);
+    while !tenant.answer([Some(600), Some(0)]).await {}
+    tenant.report(600, true, 600);
+    sleep(Duration::from_secs(5)).await;
+    assert!(!tenant.member.view().tenants[&tenant.id].is_at_quota);
 }

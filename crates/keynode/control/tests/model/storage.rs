@@ -320,6 +320,7 @@ impl World<'_> {
                 lacking: Vec::new(),
                 exposed: None,
                 excused: None,
+                record_bytes: 0,
             }]));
             return Some(());
         };

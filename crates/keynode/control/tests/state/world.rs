@@ -431,5 +431,6 @@ pub fn finding(survey: SurveyId, span: Span) -> SurveyFinding {
         lacking: Vec::new(),
         exposed: None,
         excused: None,
+        record_bytes: 0,
     }
 }

@@ -114,6 +114,7 @@ type List = Option<(Exposure, PartHasher)>;
 struct Scanned {
     span: Span,
     counts: SurveyCounts,
+    record_bytes: u64,
     shortfalls: Vec<Shortfall>,
     /// There were more shortfalls than are listed.
     overflowed: bool,
@@ -186,6 +187,7 @@ impl Surveyor<'_> {
         let mut scanned = Scanned {
             span: span.clone(),
             counts: SurveyCounts::default(),
+            record_bytes: 0,
             shortfalls: Vec::new(),
             overflowed: false,
             excused: BTreeSet::new(),
@@ -204,9 +206,10 @@ impl Surveyor<'_> {
                 turn = large.acquire().await;
                 self.fill(&mut batch, &mut scanned.list, &reader).await?;
             }
-            let Census { chunks, counts, rest } = batch;
+            let Census { chunks, counts, record_bytes, rest } = batch;
             let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
             scanned.counts = scanned.counts + counts;
+            scanned.record_bytes += record_bytes;
             let checked = self.check(&reader, Span { start, end }, chunks, &mut scanned.excused);
             scanned.shortfalls.extend(checked.await?);
             scanned.overflowed |= scanned.shortfalls.len() >= MAX_SHORTFALLS;
@@ -247,7 +250,7 @@ impl Surveyor<'_> {
         let read = move |rows: &dyn Rows| {
             (extents::census(rows, &span, lent.as_mut(), clock, enough), lent)
         };
-        let (Census { chunks, counts, rest }, lent) = match enough {
+        let (Census { chunks, counts, record_bytes, rest }, lent) = match enough {
             // A small tenant's survey does not wait behind other background work.
             FIRST_SLICE_CHUNKS => reader.scan(read).await?,
             _ => reader.scan_in_background(read).await?,
@@ -256,6 +259,7 @@ impl Surveyor<'_> {
             |chunk: &ChunkRef| self.survey.copies_needed > 0 && self.survey.covers(chunk);
         batch.chunks.extend(chunks.into_iter().filter(is_asked));
         batch.counts = batch.counts + counts;
+        batch.record_bytes += record_bytes;
         (batch.rest, *list) = (rest, lent);
         Ok(())
     }
@@ -332,6 +336,7 @@ impl Surveyor<'_> {
             range,
             span: scanned.span.clone(),
             counts: scanned.counts,
+            record_bytes: if format >= FormatVersion::V6 { scanned.record_bytes } else { 0 },
             lacking: scanned.shortfalls.iter().take(LACKING_REPORTED).map(describe).collect(),
         };
         self.server.leaders.findings.post((self.id, range), finding);

@@ -13,19 +13,20 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_access_log::Recorder;
 use keyfall_objects::{
-    Aging, Author, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Lifecycle,
-    ObjectChange, Query, buckets_with_lifecycle,
+    Aging, Author, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Growth, Lifecycle,
+    ObjectChange, Query, buckets_with_lifecycle, growth,
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::Quota;
 use keyfall_sched::{Class, Scheduler};
 use keyfall_types::{FormatVersion, RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use self::logging::LogEntry;
 use super::{Ranges, Server};
-use crate::Catalog;
+use crate::{Catalog, CatalogError};
 
 /// How often the ranges are searched for buckets with rules.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -37,6 +38,8 @@ const ROWS_PER_PAGE: usize = 1000;
 const PAGE_BYTES: usize = 256 << 10;
 const BYTES_PER_EXPIRY: usize = 4 << 10;
 const PASSES_AT_ONCE: usize = 4;
+/// For the rules that all passes keep between pages. A pass with no room reads its rules for each page.
+const KEPT_RULE_BYTES: usize = 16 << 20;
 const EXPIRIES_IN_FLIGHT: usize = 16;
 /// So small buckets are looked at each minute, and large ones each hour.
 const REST_PER_PAGE: Duration = Duration::from_mins(1);
@@ -52,6 +55,7 @@ struct Expirer {
     recorder: Arc<Recorder>,
     expired: Counter,
     failures: Counter,
+    rule_memory: Arc<Semaphore>,
 }
 
 /// What a pass is about. If any of it changes, the pass begins again.
@@ -66,8 +70,9 @@ struct Scope {
 struct Pass {
     scope: Scope,
     next_page_at: Instant,
-    /// With the length of a day, and the number of pages so far. `None` between passes.
-    search: Option<(ExpirySearch, Duration, u32)>,
+    /// With the number of pages so far, and whether it has met full disks. `None` between passes.
+    search: Option<(ExpirySearch, u32, bool)>,
+    rules: Option<(Lifecycle, OwnedSemaphorePermit)>,
 }
 
 impl Ranges {
@@ -90,7 +95,8 @@ impl Ranges {
             "Passes of lifecycle rules that had to begin again",
             failures.clone(),
         );
-        Expirer { server, catalog, scheduler, recorder, expired, failures }.run()
+        let rule_memory = Arc::new(Semaphore::new(KEPT_RULE_BYTES));
+        Expirer { server, catalog, scheduler, recorder, expired, failures, rule_memory }.run()
     }
 }
 
@@ -127,7 +133,12 @@ impl Expirer {
                 let same = old.remove(&start).filter(|pass| pass.scope == scope);
                 passes.insert(
                     start,
-                    same.unwrap_or(Pass { scope, next_page_at: Instant::now(), search: None }),
+                    same.unwrap_or(Pass {
+                        scope,
+                        next_page_at: Instant::now(),
+                        search: None,
+                        rules: None,
+                    }),
                 );
             }
         }
@@ -145,20 +156,22 @@ impl Expirer {
 
     /// Returns how long to rest.
     async fn take_page(&self, pass: &mut Pass) -> Result<Duration, Failure> {
-        let (mut search, day, pages) = match pass.search.take() {
-            Some(under_way) => under_way,
+        let Scope { bucket, span, epoch, .. } = &pass.scope;
+        let (rules, memory) = match pass.rules.take() {
+            Some((rules, memory)) => (rules, Some(memory)),
             None => {
-                let Scope { bucket, span, epoch, .. } = &pass.scope;
                 let answer = self.catalog.read(Query::Lifecycle(bucket.clone())).await?;
                 let rules = answer.ok().and_then(|answer| Lifecycle::try_from(answer).ok());
                 // Otherwise a change of the bucket is on its way to this range.
                 let Some(rules) = rules.filter(|rules| rules.epoch == *epoch) else {
                     return Ok(PERIOD);
                 };
-                let day = rules.day;
-                (ExpirySearch::new(bucket, span, rules), day, 0)
+                let memory = self.rule_memory.clone().try_acquire_many_owned(rules.bytes() as u32);
+                (rules, memory.ok())
             }
         };
+        let begin = || (ExpirySearch::new(bucket.clone(), span.clone()), 0, false);
+        let (mut search, pages, is_full) = pass.search.take().unwrap_or_else(begin);
         drop(self.scheduler.turn(Class::Compaction, PAGE_BYTES).await);
         let member = &self.server.member;
         let steady = member.steady_clock().filter(|_| !member.view().restoration.awaits_disks);
@@ -167,31 +180,42 @@ impl Expirer {
         let clock =
             Clock { now: Timestamp::now(), retention_now: member.retention_clock(), steady };
         let upgraded_at = member.view().clocks.upgraded_at;
-        let due = {
+        let (due, search, rules) = {
             let hosted = self.server.hosted(pass.scope.range);
             let reader = hosted.and_then(|hosted| hosted.replica.reader());
-            let span = &pass.scope.span;
             let reader =
                 reader.filter(|reader| reader.span().intersect(span).as_ref() == Some(span));
             let Some(reader) = reader else { return Ok(PERIOD) };
+            let bounds = reader.span().clone();
             let page = reader.scan_in_background(move |rows| {
-                (search.next_page(rows, clock, least_time, upgraded_at, ROWS_PER_PAGE), search)
+                let mut due =
+                    search.next_page(&rules, rows, clock, least_time, upgraded_at, ROWS_PER_PAGE);
+                // Markers wait for a later pass, so that this one goes on and frees space.
+                if is_full {
+                    due.retain(|(name, expiry)| {
+                        let change = ObjectChange::Expire(expiry.clone().into());
+                        growth(rows, &bounds, &Command::Object(name.clone(), change))
+                            == Growth::None
+                    });
+                }
+                (due, search, rules)
             });
-            let (due, rest) = page.await?;
-            search = rest;
-            due
+            page.await?
         };
         let expire = |(name, expiry)| self.expire(name, expiry);
-        stream::iter(due).map(Ok).try_for_each_concurrent(EXPIRIES_IN_FLIGHT, expire).await?;
+        let expiries = stream::iter(due).map(expire).buffer_unordered(EXPIRIES_IN_FLIGHT);
+        let is_full = expiries.try_collect::<Vec<_>>().await?.contains(&true) || is_full;
         if search.is_done() {
-            return Ok((REST_PER_PAGE * (pages + 1)).min(day / LEAST_PASSES_PER_DAY));
+            return Ok((REST_PER_PAGE * (pages + 1)).min(rules.day / LEAST_PASSES_PER_DAY));
         }
-        pass.search = Some((search, day, pages + 1));
+        pass.search = Some((search, pages + 1, is_full));
+        pass.rules = memory.map(|memory| (rules, memory));
         Ok(Duration::ZERO)
     }
 
     /// A refusal is no failure: the version or the rule has changed since the search.
-    async fn expire(&self, name: ObjectName, expiry: Expiry) -> Result<(), Failure> {
+    /// Returns whether the disks were too full for it.
+    async fn expire(&self, name: ObjectName, expiry: Expiry) -> Result<bool, Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
         let has_format_6 = member.view().format >= FormatVersion::V6;
@@ -200,13 +224,20 @@ impl Expirer {
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
+            keeps_traces: has_format_6,
             ..Commit::default()
         };
         // Before format 6, only the search is as strict.
         let aging = if has_format_6 { expiry.aging } else { Aging::WholeDays };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
-        let reply = self.catalog.write(Command::Object(name, change)).await?;
+        let reply = match self.catalog.write(Command::Object(name, change)).await {
+            Err(CatalogError::Full) => {
+                entry.end_for_lack_of_space();
+                return Ok(true);
+            }
+            reply => reply?,
+        };
         let has_expired = reply.is_ok();
         entry.end(reply);
         if has_expired {
@@ -217,6 +248,6 @@ impl Expirer {
                 });
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

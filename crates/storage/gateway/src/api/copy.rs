@@ -237,8 +237,11 @@ impl Caller {
     /// Some clients write a space in the source as a plus, and others leave a plus unescaped. s3s
     /// gives the second reading. The one that exists is meant.
     async fn meant_source(&self, literal: CopySource, headers: &HeaderMap) -> S3Result<CopySource> {
-        let text = text_header(headers, "x-amz-copy-source").filter(|text| text.contains('+'));
-        let spaced = text.and_then(|text| CopySource::parse(&text.replace('+', "%20")).ok());
+        let text = text_header(headers, "x-amz-copy-source").unwrap_or_default();
+        // No version id has a space.
+        let (name, version) = text.split_at(text.find("?versionId=").unwrap_or(text.len()));
+        let spaced = name.contains('+').then(|| name.replace('+', "%20") + version);
+        let spaced = spaced.and_then(|text| CopySource::parse(&text).ok());
         let Some(spaced) = spaced else { return Ok(literal) };
         match (self.exists(&literal).await?, self.exists(&spaced).await?) {
             (true, true) => Err(s3_error!(

@@ -123,6 +123,10 @@ impl Caller {
         ];
         let commit =
             self.with_origin(self.commit(conditions.into_iter().flatten().collect()), headers)?;
+        if commit.origin.is_some() && target.version_id.is_none() {
+            // An imported marker is new data.
+            self.backend.check_quota(self.tenant)?;
+        }
         let change = |version, bypass_governance| ObjectChange::Delete {
             version,
             bypass_governance,

@@ -19,7 +19,6 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, convert, tags};
-use crate::data::Lifecycles;
 use crate::error::{custom, unavailable};
 use crate::panics::uncontained;
 
@@ -85,7 +84,7 @@ impl Caller {
         self.require_format_5("lifecycle rules")?;
         let (bucket, day) = (self.bucket(bucket), self.backend.lifecycles.day);
         let lifecycle = Lifecycle { rules, day, epoch: 0 };
-        if Lifecycles::bytes_of(&lifecycle) > MAX_BYTES {
+        if lifecycle.bytes() > MAX_BYTES {
             return Err(s3_error!(MaxMessageLengthExceeded, "A bucket's rules may take 1 MiB."));
         }
         let record = RecordLifecycleChange {

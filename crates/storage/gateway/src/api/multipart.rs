@@ -40,6 +40,7 @@ impl Caller {
         let attributes = attributes::from_headers(&headers, &self)?;
         Claims::refuse_in("the start of an upload", &headers)?;
         let checksum = checksum_kind(&headers)?;
+        self.backend.check_quota(self.tenant)?;
         let answer = attributes::encryption_headers(&attributes);
         // Starts with the time, so that a key's uploads are listed in the order they began.
         let upload = u128::from(Timestamp::now().0) << 80 | rand::random::<u128>() >> 48;

@@ -42,10 +42,6 @@ impl Lifecycles {
         }
         Ok(Self { day, cache: Cache::with_weighter(USUAL_BUCKETS, CACHE_BYTES, StoredBytes) })
     }
-
-    pub fn bytes_of(lifecycle: &Lifecycle) -> usize {
-        keyfall_types::to_marked(lifecycle).len() + size_of_val(&lifecycle.rules[..])
-    }
 }
 
 impl Backend {
@@ -59,7 +55,7 @@ impl Backend {
         }
         let read = Box::pin(self.read::<Lifecycle>(Query::Lifecycle(bucket)));
         let rules = Arc::new(tokio::time::timeout(PATIENCE, read).await.ok()?.ok()?);
-        cache.insert((home, rules.epoch), (rules.clone(), Lifecycles::bytes_of(&rules) as u64));
+        cache.insert((home, rules.epoch), (rules.clone(), rules.bytes() as u64));
         Some(rules)
     }
 }

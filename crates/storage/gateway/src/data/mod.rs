@@ -1,5 +1,6 @@
 //! The gateway's dealings with the catalog and the replicas.
 
+mod activity;
 mod buckets;
 mod download;
 mod emptying;
@@ -17,7 +18,6 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::MAX_CHUNK_BYTES;
-use keyfall_proto::quota::{Activity, Usage};
 use keyfall_replicas::Replicas;
 use s3s::{S3Error, S3Result, s3_error};
 
@@ -46,6 +46,7 @@ pub(crate) struct Backend {
     pub chunk_bytes: usize,
     pub key_uses: key_uses::KeyUses,
     pub lifecycles: Lifecycles,
+    pub unsettled: activity::Unsettled,
 }
 
 /// The memory that storing a body of this size holds at most.
@@ -80,22 +81,6 @@ fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T
     T::try_from(reply.map_err(Failure::Refused)?).map_err(|_| {
         Failure::Unknown(s3_error!(InternalError, "The catalog answered another question."))
     })
-}
-
-fn activity_of(change: &ObjectChange) -> Activity {
-    let (bytes, objects) = match change {
-        ObjectChange::Put { body, .. } => (body.written.size(), 1),
-        ObjectChange::PutPart { body, .. } => (body.written.size(), 0),
-        ObjectChange::CompleteUpload { .. } => (0, 1),
-        _ => (0, 0),
-    };
-    let has_deleted = matches!(
-        change,
-        ObjectChange::Delete { .. }
-            | ObjectChange::AbortUpload(_)
-            | ObjectChange::CompleteUpload { .. }
-    );
-    Activity { added: Usage { bytes, objects }, has_deleted }
 }
 
 impl Backend {
@@ -153,11 +138,13 @@ impl Backend {
     ) -> Result<Changed, Failure> {
         // The range's leader looks again, but its view may be older than this one.
         change.note_exposure(self.member.view().exposure_to_note(name.tenant));
-        let (tenant, activity) = (name.tenant, activity_of(&change));
+        let unreported = self.report_later(&name, &change);
         let changed =
             self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;
-        if self.has_quota(tenant) {
-            self.member.update_load(|load| load.activity.entry(tenant).or_default().add(activity));
+        if let Some(unreported) = unreported
+            && !matches!(changed, Err(Failure::Unknown(_)))
+        {
+            unreported.settle();
         }
         changed
     }

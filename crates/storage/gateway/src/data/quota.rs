@@ -11,6 +11,10 @@ impl Backend {
         self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota.limits_storage())
     }
 
+    pub fn is_at_quota(&self, tenant: TenantId) -> bool {
+        self.check_quota(tenant).is_err()
+    }
+
     pub fn check_quota(&self, tenant: TenantId) -> S3Result {
         self.refuse_if(tenant, |tenant| tenant.is_at_quota)
     }
@@ -61,7 +65,7 @@ impl Drop for Uploading<'_> {
         if self.reported == 0 {
             return;
         }
-        let is_at_quota = self.backend.check_quota(self.tenant).is_err();
+        let is_at_quota = self.backend.is_at_quota(self.tenant);
         self.backend.member.update_load(|load| {
             let all = load.uploading.remove(&self.tenant).unwrap_or_default();
             if all > self.reported {

@@ -60,6 +60,15 @@ impl Front {
     }
 }
 
+/// An answer that grants nothing varies by origin too, or a cache would give it to an allowed page.
+pub(super) fn amend_answer(headers: &mut HeaderMap, method: &Method, granted: Option<HeaderMap>) {
+    if let Some(granted) = granted {
+        headers.extend(granted);
+    } else if method.is_safe() {
+        headers.insert(VARY, HeaderValue::from_static("Origin"));
+    }
+}
+
 /// A refusal does not tell whether the access key or the bucket exists.
 pub(super) fn answer_preflight(
     head: &Parts,

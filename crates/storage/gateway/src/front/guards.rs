@@ -29,6 +29,10 @@ const SIGNATURE_PARAMETERS: [&str; 8] = [
     "x-amz-signedheaders",
 ];
 
+/// s3s reads these only up to their first character that is no digit.
+const NUMBER_HEADERS: [&str; 3] =
+    ["x-amz-if-match-size", "x-amz-max-parts", "x-amz-part-number-marker"];
+
 pub(super) type Parameters<'a> = Vec<(Cow<'a, str>, Cow<'a, str>)>;
 
 pub(super) fn check_before_signature(head: &Parts) -> S3Result {
@@ -40,6 +44,7 @@ pub(super) fn check_before_signature(head: &Parts) -> S3Result {
 pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<HeaderMap> {
     adopt_query_headers(head, parameters)?;
     refuse_misplaced(head)?;
+    check_numbers(&head.headers)?;
     head.headers.remove(AUTHORIZATION);
     let mut withheld = HeaderMap::new();
     let names = head.headers.keys().filter(|name| api::parses_header(name.as_str()));
@@ -177,6 +182,14 @@ fn refuse_misplaced(head: &Parts) -> S3Result {
     Ok(())
 }
 
+fn check_numbers(headers: &HeaderMap) -> S3Result {
+    let is_number = |text: &str| text.is_empty() || text.parse::<i64>().is_ok();
+    let wrong = headers.iter().find(|(name, value)| {
+        NUMBER_HEADERS.contains(&name.as_str()) && !value.to_str().is_ok_and(is_number)
+    });
+    wrong.map_or(Ok(()), |(name, _)| Err(s3_error!(InvalidArgument, "{name} is no whole number.")))
+}
+
 /// Takes the bucket from a host under this domain. Any other host is addressed by path.
 #[derive(Clone)]
 pub(super) struct Domain(String);
@@ -225,6 +238,16 @@ mod tests {
         let prepared = check_before_signature(&head)
             .and_then(|()| prepare(&mut head, &parameters(&uri).collect()));
         prepared.map_err(|error| error.code().as_str().to_owned())
+    }
+
+    #[test]
+    fn a_number_in_a_header_is_read_whole_or_refused() {
+        let with = |size| prepared("DELETE", "/b/k", &[("x-amz-if-match-size", size)]);
+        assert!(with("5").is_ok());
+        for size in ["5GB", "5,000", "5.5", "5 000"] {
+            assert_eq!(with(size).unwrap_err(), "InvalidArgument");
+        }
+        assert!(prepared("DELETE", "/b/k?x-amz-if-match-size=5GB", &[]).is_err());
     }
 
     #[test]

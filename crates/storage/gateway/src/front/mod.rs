@@ -132,7 +132,7 @@ impl Front {
             response = counted.map_or_else(render, |()| response);
         }
         let (status, headers) = (response.status(), response.headers_mut());
-        headers.extend(state.cors_headers.take().unwrap_or_default());
+        cors::amend_answer(headers, &method, state.cors_headers.take());
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
         }

@@ -40,6 +40,15 @@ pub(super) struct Claim<'a> {
     signature: &'a str,
 }
 
+/// One way to write what clients sign in different ways.
+#[derive(Clone, Copy)]
+struct Spelling<'a> {
+    path: &'a str,
+    /// A run of these in a header counts as one space.
+    blanks: &'a [u8],
+    payload: &'a str,
+}
+
 /// Checks one signature after another: the request's, and then those of its body's chunks.
 pub(super) struct Chain {
     key: hmac::Key,
@@ -132,8 +141,8 @@ impl<'a> Claim<'a> {
         });
         let context = format!("{}\n{}", self.time, self.scope);
         let chain = Chain { key, context, previous: self.signature.into() };
-        let holds = |path: &str| {
-            let hash = digest(&SHA256, &self.canonical_request(head, path, parameters));
+        let holds = |spelling| {
+            let hash = digest(&SHA256, &self.canonical_request(head, spelling, parameters));
             chain.signs(
                 &format!("{ALGORITHM}\n{}\n{}", chain.context, hex::encode(hash)),
                 self.signature,
@@ -143,13 +152,35 @@ impl<'a> Claim<'a> {
         let decoded = Cow::<[u8]>::from(percent_decode_str(sent));
         let canonical = Cow::<str>::from(percent_encode(&decoded, ESCAPED_IN_PATH));
         // Some clients sign the path just as they send it.
-        if holds(&canonical) || canonical != sent && holds(sent) {
-            return Ok(chain);
+        let paths = [Some(&*canonical), (canonical != sent).then_some(sent)];
+        let values = |name: &&str| head.headers.get_all(*name);
+        let has_tab =
+            self.signed_headers.iter().flat_map(values).any(|it| it.as_bytes().contains(&b'\t'));
+        let blanks = [Some(&b" \t\n\x0c\r"[..]), has_tab.then_some(&b" "[..])];
+        // A presigned URL may sign its body's hash. The body is checked against that header anyway.
+        let hash = head.headers.get(PAYLOAD_HEADER).and_then(|hash| hash.to_str().ok());
+        let payloads = [Some(self.payload), hash.filter(|hash| *hash != self.payload)];
+        for path in paths.into_iter().flatten() {
+            for blanks in blanks.into_iter().flatten() {
+                if payloads
+                    .into_iter()
+                    .flatten()
+                    .any(|payload| holds(Spelling { path, blanks, payload }))
+                {
+                    return Ok(chain);
+                }
+            }
         }
         Err(s3_error!(SignatureDoesNotMatch, "The signature is wrong. Check the secret key."))
     }
 
-    fn canonical_request(&self, head: &Parts, path: &str, parameters: &Parameters) -> Vec<u8> {
+    fn canonical_request(
+        &self,
+        head: &Parts,
+        spelling: Spelling,
+        parameters: &Parameters,
+    ) -> Vec<u8> {
+        let Spelling { path, blanks, payload } = spelling;
         let escape = |text: &str| percent_encode(text.as_bytes(), ESCAPED).to_string();
         let signed = parameters.iter().filter(|(name, _)| name != SIGNATURE_PARAMETER);
         let mut query: Vec<_> = signed.map(|(name, value)| [escape(name), escape(value)]).collect();
@@ -171,7 +202,7 @@ impl<'a> Claim<'a> {
                 .filter(|(other, _)| may_have_moved && other.eq_ignore_ascii_case(name));
             for (index, value) in sent.chain(moved.map(|pair| pair.1.as_bytes())).enumerate() {
                 text.extend((index > 0).then_some(b','));
-                let words = value.split(u8::is_ascii_whitespace);
+                let words = value.split(|byte| blanks.contains(byte));
                 for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
                     text.extend((index > 0).then_some(b' '));
                     text.extend_from_slice(word);
@@ -179,7 +210,7 @@ impl<'a> Claim<'a> {
             }
             text.push(b'\n');
         }
-        for part in ["\n", &self.signed_headers.join(";"), "\n", self.payload] {
+        for part in ["\n", &self.signed_headers.join(";"), "\n", payload] {
             text.extend_from_slice(part.as_bytes());
         }
         text
@@ -410,7 +441,12 @@ mod tests {
             let request = sent.into_iter().fold(request, |it, sent| it.header(name, sent));
             let head = request.body(()).unwrap().into_parts().0;
             let parameters: Vec<_> = parameters(&head.uri).collect();
-            Claim::of(&head, &parameters, NOW).unwrap().canonical_request(&head, "/", &parameters)
+            let spelling = Spelling { path: "/", blanks: b" ", payload: UNSIGNED_PAYLOAD };
+            Claim::of(&head, &parameters, NOW).unwrap().canonical_request(
+                &head,
+                spelling,
+                &parameters,
+            )
         };
         for name in ["x-amz-meta-a", "content-type"] {
             assert_eq!(signed_text(name, None), signed_text(name, Some("b")));

@@ -9,12 +9,18 @@ use tokio::time::Instant;
 
 /// A tenant that has been idle may use this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
+/// Bodies that share a rate each get a piece about this often.
+const ROUND: Duration = Duration::from_millis(500);
 /// A gateway that has held work back claims this many times its share, so that the share can grow.
 const CLAIMED_WHEN_SHORT: f64 = 2.0;
 /// This part of a rate goes to the gateways evenly, so that none is left with nothing.
 const SHARED_EVENLY: f64 = 0.1;
 const LEAST_CLAIM: f64 = 1e-6;
 pub const CLAIM_LASTS: Duration = Duration::from_secs(2);
+
+/// A place in a meter's queue: all that was charged before it.
+#[derive(Clone, Copy, Default)]
+pub struct Turn(u64);
 
 /// One limit of one tenant, at one gateway.
 pub struct Meter {
@@ -23,6 +29,7 @@ pub struct Meter {
     /// What was used, less what the time since has paid for.
     debt: f64,
     paid_until: Instant,
+    last_turn: Turn,
     /// Since the last claim.
     used: f64,
     was_short: bool,
@@ -38,6 +45,7 @@ impl Meter {
             share,
             debt,
             paid_until: now,
+            last_turn: Turn::default(),
             used,
             was_short,
             claimed_at: now,
@@ -67,19 +75,37 @@ impl Meter {
 
     /// Until more may be used.
     pub fn wait(&mut self, now: Instant) -> Duration {
+        self.wait_for(self.last_turn, now)
+    }
+
+    /// Until what was charged before `turn` is paid for.
+    pub fn wait_for(&mut self, turn: Turn, now: Instant) -> Duration {
         self.pay(now);
-        let owed = Duration::try_from_secs_f64(self.per_s().map_or(0.0, |per_s| self.debt / per_s));
+        let debt = (self.debt - (self.last_turn.0 - turn.0) as f64).max(0.0);
+        let owed = Duration::try_from_secs_f64(self.per_s().map_or(0.0, |per_s| debt / per_s));
         let wait = owed.unwrap_or(Duration::MAX).saturating_sub(BURST);
         self.was_short |= !wait.is_zero();
         wait
     }
 
-    pub fn charge(&mut self, amount: u64, now: Instant) {
+    pub fn charge(&mut self, amount: u64, now: Instant) -> Turn {
         self.pay(now);
+        let turn = self.last_turn;
         if self.limit_per_s.is_some() {
             self.debt += amount as f64;
             self.used += amount as f64;
+            self.last_turn.0 += amount;
         }
+        turn
+    }
+
+    /// The most that one of so many users may charge at once, so that the others' turns come soon.
+    pub fn piece(&mut self, users: usize, now: Instant) -> usize {
+        self.pay(now);
+        self.per_s().map_or(usize::MAX, |per_s| {
+            let unused = per_s * BURST.as_secs_f64() - self.debt;
+            unused.max(per_s * ROUND.as_secs_f64() / users as f64).max(1.0) as usize
+        })
     }
 
     /// Whether nothing is owed, and the claims have died away.

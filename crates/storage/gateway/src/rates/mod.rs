@@ -1,13 +1,14 @@
 //! Holds a tenant to its quota's rates of requests and bytes, which are for the whole cluster.
 //!
 //! Each gateway enforces a share of them by itself. Twice a second it tells the tenant's *home* gateway
-//! what it could use, and gets its next share. No request waits for that call, and if it fails, the
-//! last share stays.
+//! what it could use, and gets its next share. No request waits for that call. If it fails, the last
+//! share stays, and the next call goes through another gateway.
 
 mod meter;
 mod pace;
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use keyfall_net::{Net, requests};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -30,8 +32,18 @@ const CLAIM_EVERY: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 struct ClaimShares(TenantId, [f64; 2]);
 
+/// Has the claim passed on to that home, which the caller cannot reach.
+#[derive(Serialize, Deserialize)]
+struct RelayClaim(NodeId, ClaimShares);
+
+/// The claim of that gateway, which the caller passes on.
+#[derive(Serialize, Deserialize)]
+struct RelayedClaim(NodeId, ClaimShares);
+
 requests! {
     ClaimShares => [f64; 2], "gateway.claim-shares", Foreground, [Storage];
+    RelayClaim => Option<[f64; 2]>, "gateway.relay-claim", Foreground, [Storage];
+    RelayedClaim => [f64; 2], "gateway.relayed-claim", Foreground, [Storage];
 }
 
 pub(crate) struct Rates {
@@ -52,6 +64,18 @@ struct Meters {
 #[derive(Clone)]
 pub(crate) struct Throttle(Arc<Mutex<Meters>>);
 
+impl Throttle {
+    fn new(share: f64) -> Self {
+        let meter = || Meter::new(share, Instant::now());
+        Self(Arc::new(Mutex::new(Meters { requests: meter(), bytes: meter() })))
+    }
+
+    /// At least as many as the tenant has requests under way here.
+    fn users(&self) -> usize {
+        Arc::strong_count(&self.0)
+    }
+}
+
 fn gateways(view: &ClusterView) -> Vec<NodeId> {
     let gateways = view.gateways().map(|(id, _)| *id);
     gateways.filter(|id| view.is_up(*id) && !view.is_denied_keys(*id)).collect()
@@ -65,15 +89,23 @@ impl Rates {
 
     pub fn serve(self: Arc<Self>, net: &Net) {
         self.net.get_or_init(|| net.clone());
-        net.handle(move |peer, ClaimShares(tenant, wanted)| {
-            let (now, mut claims) = (Instant::now(), self.claims.lock());
-            let (tenants, forgot_at) = &mut *claims;
-            if now > *forgot_at + CLAIM_LASTS {
-                *forgot_at = now;
-                tenants.retain(|_, claims| claims.forget_old(now));
-            }
-            std::future::ready(tenants.entry(tenant).or_default().note(peer.node, wanted, now))
+        let (rates, onward) = (self.clone(), net.clone());
+        net.handle(move |peer, claim: ClaimShares| ready(rates.shares_of(peer.node, claim)));
+        net.handle(move |_, RelayedClaim(gateway, claim)| ready(self.shares_of(gateway, claim)));
+        net.handle(move |peer, RelayClaim(home, claim)| {
+            let net = onward.clone();
+            async move { net.call(home, RelayedClaim(peer.node, claim), CLAIM_EVERY).await.ok() }
         });
+    }
+
+    fn shares_of(&self, gateway: NodeId, ClaimShares(tenant, wanted): ClaimShares) -> [f64; 2] {
+        let (now, mut claims) = (Instant::now(), self.claims.lock());
+        let (tenants, forgot_at) = &mut *claims;
+        if now > *forgot_at + CLAIM_LASTS {
+            *forgot_at = now;
+            tenants.retain(|_, claims| claims.forget_old(now));
+        }
+        tenants.entry(tenant).or_default().note(gateway, wanted, now)
     }
 
     /// Waits briefly for the request's turn, or gives `SlowDown`. `None` if the tenant has no rate.
@@ -110,13 +142,18 @@ impl Rates {
 
     fn begin(self: &Arc<Self>, tenant: TenantId) -> Throttle {
         let even_share = 1.0 / gateways(&self.member.view()).len().max(1) as f64;
-        let meter = || Meter::new(even_share, Instant::now());
-        let throttle = Throttle(Arc::new(Mutex::new(Meters { requests: meter(), bytes: meter() })));
+        let throttle = Throttle::new(even_share);
         tokio::spawn(keep_claiming(Arc::downgrade(self), tenant, throttle.clone()));
         throttle
     }
 
-    async fn claim(&self, tenant: TenantId, throttle: &Throttle) -> Option<()> {
+    /// Calls through `relay`, if there is one. A failure changes it for the next call.
+    async fn claim(
+        &self,
+        tenant: TenantId,
+        throttle: &Throttle,
+        relay: &mut Option<NodeId>,
+    ) -> Option<()> {
         let wanted = {
             let (mut meters, now) = (throttle.0.lock(), Instant::now());
             self.follow_quota(tenant, &mut meters, now);
@@ -124,8 +161,18 @@ impl Rates {
         };
         let gateways = gateways(&self.member.view());
         let home = gateways[tenant.0.checked_rem(gateways.len() as u64)? as usize];
-        let call = self.net.get()?.call(home, ClaimShares(tenant, wanted), CLAIM_EVERY);
-        let [requests, bytes] = call.await.ok()?;
+        let (net, claim) = (self.net.get()?, ClaimShares(tenant, wanted));
+        let shares = match *relay {
+            None => net.call(home, claim, CLAIM_EVERY).await.ok(),
+            Some(relay) => {
+                net.call(relay, RelayClaim(home, claim), CLAIM_EVERY).await.ok().flatten()
+            }
+        };
+        if shares.is_none() && relay.take().is_none() {
+            let others = gateways.into_iter().filter(|id| ![home, self.member.me()].contains(id));
+            *relay = others.choose(&mut rand::rng());
+        }
+        let [requests, bytes] = shares?;
         let (mut meters, now) = (throttle.0.lock(), Instant::now());
         meters.requests.set_share(requests, now);
         meters.bytes.set_share(bytes, now);
@@ -143,8 +190,9 @@ impl Rates {
 }
 
 async fn keep_claiming(rates: Weak<Rates>, tenant: TenantId, throttle: Throttle) {
+    let mut relay = None;
     while let Some(rates) = rates.upgrade() {
-        tokio::join!(rates.claim(tenant, &throttle), sleep(CLAIM_EVERY));
+        tokio::join!(rates.claim(tenant, &throttle, &mut relay), sleep(CLAIM_EVERY));
         if rates.forget_if_idle(tenant, &throttle) {
             return;
         }

@@ -9,20 +9,23 @@ use hyper::body::{Body, Frame};
 use s3s::StdError;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::meter::Turn;
 use super::{CLAIM_EVERY, Throttle};
 
 pub(crate) struct Pace {
     throttle: Throttle,
     pause: Option<Pin<Box<Sleep>>>,
-    /// They have come, and wait for their turn.
-    held: Option<Bytes>,
+    /// They have come, and are not yet charged.
+    held: Bytes,
+    /// They are charged, and wait for their turn.
+    piece: Option<(Bytes, Turn)>,
     /// In all, so far.
     pub paused: Duration,
 }
 
 impl Pace {
     pub fn new(throttle: Throttle) -> Self {
-        Self { throttle, pause: None, held: None, paused: Duration::ZERO }
+        Self { throttle, pause: None, held: Bytes::new(), piece: None, paused: Duration::ZERO }
     }
 
     /// Yields the bytes of `source` as they may pass, and does not poll it meanwhile.
@@ -31,21 +34,30 @@ impl Pace {
         cx: &mut Context<'_>,
         source: impl FnOnce(&mut Context<'_>) -> Poll<Result<Option<Bytes>, E>>,
     ) -> Poll<Result<Option<Bytes>, E>> {
-        if self.held.is_none() {
-            self.held = ready!(source(cx))?;
+        if !self.is_holding() {
+            match ready!(source(cx))? {
+                Some(bytes) if !bytes.is_empty() => self.held = bytes,
+                nothing => return Poll::Ready(Ok(nothing)),
+            }
         }
-        if let Some(bytes) = self.held.as_ref().map(Bytes::len) {
-            ready!(self.poll_pass(cx, bytes));
+        let &mut (_, turn) = self.piece.get_or_insert_with(|| {
+            let (mut meters, now) = (self.throttle.0.lock(), Instant::now());
+            let bytes = meters.bytes.piece(self.throttle.users(), now).min(self.held.len());
+            (self.held.split_to(bytes), meters.bytes.charge(bytes as u64, now))
+        });
+        if self.held.is_empty() {
+            // An empty rest would keep its buffer, and a download needs that for its next chunk.
+            self.held = Bytes::new();
         }
-        Poll::Ready(Ok(self.held.take()))
+        ready!(self.poll_turn(cx, turn));
+        Poll::Ready(Ok(self.piece.take().map(|(bytes, _)| bytes)))
     }
 
     pub fn is_holding(&self) -> bool {
-        self.held.is_some()
+        self.piece.is_some() || !self.held.is_empty()
     }
 
-    /// Ready once these bytes may pass, and are charged.
-    fn poll_pass(&mut self, cx: &mut Context<'_>, bytes: usize) -> Poll<()> {
+    fn poll_turn(&mut self, cx: &mut Context<'_>, turn: Turn) -> Poll<()> {
         loop {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(cx));
@@ -53,9 +65,8 @@ impl Pace {
             }
             let (mut meters, now) = (self.throttle.0.lock(), Instant::now());
             // The share or the quota may change meanwhile.
-            let wait = meters.bytes.wait(now).min(CLAIM_EVERY);
+            let wait = meters.bytes.wait_for(turn, now).min(CLAIM_EVERY);
             if wait.is_zero() {
-                meters.bytes.charge(bytes as u64, now);
                 return Poll::Ready(());
             }
             self.paused += wait;
@@ -94,5 +105,36 @@ impl Body for PacedBody {
 
     fn is_end_stream(&self) -> bool {
         !self.pace.is_holding() && self.body.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::num::NonZeroU64;
+
+    use super::*;
+    use crate::budget::PATIENCE;
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_take_short_turns_and_together_keep_the_rate() {
+        let (throttle, began) = (Throttle::new(1.0), Instant::now());
+        throttle.0.lock().bytes.set_limit(NonZeroU64::new(100_000), began);
+        let download = async |mut pace: Pace| {
+            let mut got = 0;
+            while began.elapsed() < Duration::from_secs(100) {
+                let asked = Instant::now();
+                let chunk =
+                    |_: &mut Context<'_>| Poll::Ready(Ok::<_, ()>(Some(vec![0; 1 << 20].into())));
+                got += poll_fn(|cx| pace.poll_next(cx, chunk)).await.unwrap().unwrap().len();
+                let of_new_request = throttle.0.lock().bytes.wait(Instant::now());
+                assert!(asked.elapsed().max(of_new_request) < PATIENCE);
+            }
+            got
+        };
+        let downloads = (0..32).map(|_| download(Pace::new(throttle.clone())));
+        let got = futures::future::join_all(downloads).await;
+        assert!(got.iter().all(|bytes| *bytes > 300_000), "{got:?}");
+        assert!((10_000_000..10_200_000).contains(&got.iter().sum::<usize>()), "{got:?}");
     }
 }

@@ -12,8 +12,8 @@ use keyfall_types::Timestamp;
 
 pub use self::search::ExpirySearch;
 use crate::{
-    Aging, Clock, Expiration, Expiring, Expiry, Object, Rows, Rule, Upload, Version, history,
-    uploads,
+    Aging, Birth, Clock, Expiration, Expiring, Expiry, Object, Rows, Rule, Upload, Version,
+    history, uploads,
 };
 
 /// How far down a key's history one command counts newer objects.
@@ -27,26 +27,10 @@ struct Calendar {
     aging: Aging,
 }
 
-/// What is known of when a version was written, or an upload begun.
-#[derive(Clone, Copy)]
-struct Birth {
-    date: Timestamp,
-    steady_time: Option<Timestamp>,
-    /// Its date is another store's, and an operator has vouched for that.
-    is_imported: bool,
-}
-
-impl Birth {
-    fn of(version: &Version) -> Self {
-        let is_imported = version.imported_id.is_some();
-        Self { date: version.modified, steady_time: version.steady_time, is_imported }
-    }
-}
-
 /// Where a version stands among its key's.
-enum Place<'a> {
+enum Place {
     Latest { is_only: bool },
-    Noncurrent { successor: &'a Version, newer_objects: u32 },
+    Noncurrent { successor: Birth, newer_objects: u32 },
 }
 
 impl Calendar {
@@ -78,7 +62,7 @@ impl Calendar {
     }
 
     fn is_version_due(self, rule: &Rule, key: &str, version: &Version, place: &Place) -> bool {
-        let has_come = |when, of: &Version| self.has_come(when, Birth::of(of));
+        let has_come = |when| self.has_come(when, version.birth());
         let object = version.object.as_ref();
         let matches = match object {
             Some(object) => rule.filter.matches(key, object.size, &object.attributes.tags),
@@ -86,14 +70,10 @@ impl Calendar {
         };
         matches
             && match *place {
-                Place::Latest { .. } if object.is_some() => {
-                    rule.current.is_some_and(|when| has_come(when, version))
-                }
+                Place::Latest { .. } if object.is_some() => rule.current.is_some_and(has_come),
                 Place::Latest { is_only } => {
                     let by_age = rule.current.filter(|when| matches!(when, Expiration::Days(_)));
-                    is_only
-                        && (rule.lone_markers == Some(true)
-                            || by_age.is_some_and(|when| has_come(when, version)))
+                    is_only && (rule.lone_markers == Some(true) || by_age.is_some_and(has_come))
                 }
                 Place::Noncurrent { successor, newer_objects } => {
                     rule.noncurrent.is_some_and(|rule| {
@@ -101,7 +81,9 @@ impl Calendar {
                             newer_objects < rule.kept
                                 || it.attributes.lock.protects(self.clock, false)
                         };
-                        has_come(Expiration::Days(rule.days), successor)
+                        let is_over = |since| self.has_come(Expiration::Days(rule.days), since);
+                        (is_over(successor)
+                            || version.replaced.as_deref().copied().is_some_and(is_over))
                             && !object.is_some_and(is_kept)
                     })
                 }
@@ -142,7 +124,7 @@ pub(crate) fn is_due(rows: &dyn Rows, clock: Clock, name: &ObjectName, expiry: &
                 noncurrent.take(MOST_COUNTED_ROWS).take_while(|it| it.sequence > version.sequence);
             let enough = rule.noncurrent.map_or(0, |rule| rule.kept as usize);
             let newer_objects = newer.filter(|it| it.object.is_some()).take(enough).count() as u32;
-            Place::Noncurrent { successor: &next, newer_objects }
+            Place::Noncurrent { successor: next.birth(), newer_objects }
         }
         _ => return false,
     };

@@ -1,148 +1,170 @@
 //! Walks the keys that a bucket's rules cover, a page at a time.
 
-use std::time::Duration;
-
 use keyfall_proto::catalog::{ObjectName, Position, Span};
-use keyfall_types::Timestamp;
+use keyfall_types::{Timestamp, VersionId};
 
 use super::{Calendar, Place};
 use crate::rows::{decode, name_of, scan_span};
 use crate::{
-    Aging, BucketName, Clock, Commit, Expiring, Expiry, Lifecycle, Rows, Rule, Table, Version,
-    history, uploads,
+    Aging, Birth, BucketName, Clock, Commit, Expiring, Expiry, Lifecycle, Rows, Rule, Table,
+    Version, history, uploads,
 };
 
-/// One pass over a bucket's part of a range.
+/// How far one pass over a bucket's part of a range has come. It holds no rules, since those can be
+/// large, and a node makes many passes at once.
 pub struct ExpirySearch {
-    day: Duration,
-    epoch: u64,
-    /// What is left. The last goes first.
-    walks: Vec<Walk>,
+    bucket: BucketName,
+    bounds: Span,
+    /// `None` once it is done.
+    next: Option<(Subject, Position)>,
+    above: Option<Above>,
+}
+
+/// In the order of a pass.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Subject {
+    Versions,
+    Uploads,
 }
 
 /// The versions or the uploads under a prefix, with the rules for that prefix and longer ones.
-struct Walk {
-    span: Span,
-    is_of_uploads: bool,
-    rules: Vec<Rule>,
-    above: Option<Above>,
+struct Walk<'a> {
+    subject: Subject,
+    prefix: &'a str,
+    rules: Vec<&'a Rule>,
 }
 
 /// What stays of the newer versions of the key that is being walked.
 struct Above {
     key: String,
-    nearest: Version,
+    nearest: (VersionId, Birth),
     noncurrent_objects: u32,
 }
 
-type Due = Vec<(ObjectName, Expiring, Rule)>;
+struct Page<'a> {
+    rows: &'a dyn Rows,
+    calendar: Calendar,
+    rows_left: usize,
+    due: Vec<(ObjectName, Expiring, &'a Rule)>,
+}
 
-impl ExpirySearch {
-    pub fn new(bucket: &BucketName, bounds: &Span, lifecycle: Lifecycle) -> Self {
-        let Lifecycle { mut rules, day, epoch } = lifecycle;
-        rules.sort_by(|a, b| a.filter.prefix.cmp(&b.filter.prefix));
-        let mut walks = Vec::<Walk>::new();
-        for is_of_uploads in [true, false] {
-            let has_action = |rule: &Rule| match is_of_uploads {
-                true => rule.upload_days.is_some(),
-                false => {
-                    rule.current.is_some()
-                        || rule.noncurrent.is_some()
-                        || rule.lone_markers == Some(true)
-                }
-            };
-            for rule in rules.iter().filter(|rule| rule.is_enabled && has_action(rule)) {
-                let prefix = &rule.filter.prefix;
-                let covers = |walk: &&mut Walk| {
-                    walk.is_of_uploads == is_of_uploads
-                        && prefix.starts_with(&walk.rules[0].filter.prefix)
-                };
-                if let Some(walk) = walks.last_mut().filter(covers) {
-                    walk.rules.push(rule.clone());
-                } else if let Some(span) = bucket.span(prefix).intersect(bounds) {
-                    walks.push(Walk {
-                        span,
-                        is_of_uploads,
-                        rules: vec![rule.clone()],
-                        above: None,
-                    });
-                }
+impl Subject {
+    fn is_expired_by(self, rule: &Rule) -> bool {
+        match self {
+            Self::Uploads => rule.upload_days.is_some(),
+            Self::Versions => {
+                rule.current.is_some()
+                    || rule.noncurrent.is_some()
+                    || rule.lone_markers == Some(true)
             }
         }
-        Self { day, epoch, walks }
+    }
+}
+
+/// In the order of a pass.
+fn walks(rules: &[Rule]) -> Vec<Walk<'_>> {
+    let mut rules: Vec<_> = rules.iter().filter(|rule| rule.is_enabled).collect();
+    rules.sort_by_key(|rule| &rule.filter.prefix);
+    let mut walks = Vec::<Walk>::new();
+    for subject in [Subject::Versions, Subject::Uploads] {
+        for &rule in rules.iter().filter(|rule| subject.is_expired_by(rule)) {
+            let prefix = &rule.filter.prefix;
+            match walks.last_mut() {
+                Some(walk) if walk.subject == subject && prefix.starts_with(walk.prefix) => {
+                    walk.rules.push(rule);
+                }
+                _ => walks.push(Walk { subject, prefix, rules: vec![rule] }),
+            }
+        }
+    }
+    walks
+}
+
+impl ExpirySearch {
+    pub fn new(bucket: BucketName, bounds: Span) -> Self {
+        Self { next: Some((Subject::Versions, bounds.start.clone())), bucket, bounds, above: None }
     }
 
     pub fn is_done(&self) -> bool {
-        self.walks.is_empty()
+        self.next.is_none()
     }
 
     /// What is due among the next `most_rows`. Each expiry has a blank commit.
     pub fn next_page(
         &mut self,
+        lifecycle: &Lifecycle,
         rows: &dyn Rows,
         clock: Clock,
         least_time: Timestamp,
         upgraded_at: Option<Timestamp>,
         most_rows: usize,
     ) -> Vec<(ObjectName, Expiry)> {
-        let (day, epoch) = (self.day, self.epoch);
-        let Some(mut walk) = self.walks.pop() else { return Vec::new() };
-        let aging = Aging::ToMidnight { upgraded_at };
+        let Some((subject, from)) = self.next.take() else { return Vec::new() };
+        let (day, epoch, aging) =
+            (lifecycle.day, lifecycle.epoch, Aging::ToMidnight { upgraded_at });
         let calendar = Calendar { clock, least_time, day, aging };
-        let (due, next) = match walk.is_of_uploads {
-            true => walk.uploads(rows, calendar, most_rows),
-            false => walk.versions(rows, calendar, most_rows),
-        };
-        if let Some(next) = next {
-            walk.span.start = next;
-            self.walks.push(walk);
+        let mut page = Page { rows, calendar, rows_left: most_rows, due: Vec::new() };
+        let rest = Span { start: from, end: self.bounds.end.clone() };
+        for walk in walks(&lifecycle.rules).into_iter().filter(|walk| walk.subject >= subject) {
+            let bounds = if walk.subject == subject { &rest } else { &self.bounds };
+            let Some(span) = self.bucket.span(walk.prefix).intersect(bounds) else { continue };
+            let rows_before = page.rows_left;
+            let next = match walk.subject {
+                _ if rows_before == 0 => Some(span.start),
+                Subject::Versions => page.versions(&span, &walk.rules, &mut self.above),
+                Subject::Uploads => page.uploads(&span, &walk.rules),
+            };
+            if let Some(next) = next {
+                self.next = Some((walk.subject, next));
+                break;
+            }
+            // A seek that finds nothing counts as a row.
+            page.rows_left = page.rows_left.min(rows_before - 1);
         }
-        let expiry = |target, rule| Expiry {
+        let expiry = |target, rule: &Rule| Expiry {
             target,
-            rule,
+            rule: rule.clone(),
             day,
             epoch,
             least_time,
             commit: Commit::default(),
             aging,
         };
-        due.into_iter().map(|(name, target, rule)| (name, expiry(target, rule))).collect()
+        page.due.into_iter().map(|(name, target, rule)| (name, expiry(target, rule))).collect()
     }
 }
 
-impl Walk {
-    fn uploads(
-        &self,
-        rows: &dyn Rows,
-        calendar: Calendar,
-        most_rows: usize,
-    ) -> (Due, Option<Position>) {
-        let mut scan = scan_span(rows, Table::Uploads, &self.span);
-        let due = scan.by_ref().take(most_rows).filter_map(|(key, row)| {
+/// Both walks return where to go on, if the page ends before `span` does.
+impl<'a> Page<'a> {
+    fn uploads(&mut self, span: &Span, rules: &[&'a Rule]) -> Option<Position> {
+        let mut scan = scan_span(self.rows, Table::Uploads, span);
+        for (key, row) in scan.by_ref().take(self.rows_left) {
+            self.rows_left -= 1;
             let ((name, id), upload) = (name_of(&key), decode(&row));
-            let rule =
-                self.rules.iter().find(|it| calendar.is_upload_due(it, &name.key, &upload))?;
-            Some((name, Expiring::Upload(uploads::id_of(id)), rule.clone()))
-        });
-        (due.collect(), scan.next().map(|(key, _)| Position(key)))
+            let rule = rules.iter().find(|it| self.calendar.is_upload_due(it, &name.key, &upload));
+            self.due.extend(rule.map(|rule| (name, Expiring::Upload(uploads::id_of(id)), *rule)));
+        }
+        scan.next().map(|(key, _)| Position(key))
     }
 
     fn versions(
         &mut self,
-        rows: &dyn Rows,
-        calendar: Calendar,
-        most_rows: usize,
-    ) -> (Due, Option<Position>) {
+        span: &Span,
+        rules: &[&'a Rule],
+        last: &mut Option<Above>,
+    ) -> Option<Position> {
         let [current, older] =
-            [Table::Current, Table::History].map(|table| scan_span(rows, table, &self.span));
-        let (mut scan, mut due) = (history::merged(current, older).peekable(), Vec::new());
-        for _ in 0..most_rows {
-            let Some((key, row)) = scan.next() else { break };
+            [Table::Current, Table::History].map(|table| scan_span(self.rows, table, span));
+        let mut scan = history::merged(current, older).peekable();
+        while self.rows_left > 0
+            && let Some((key, row)) = scan.next()
+        {
+            self.rows_left -= 1;
             let (name, version) = (name_of(&key).0, decode::<Version>(&row));
-            let above = self.above.take().filter(|above| above.key == name.key);
+            let above = last.take().filter(|above| above.key == name.key);
             let place = match &above {
                 Some(above) => Place::Noncurrent {
-                    successor: &above.nearest,
+                    successor: above.nearest.1,
                     newer_objects: above.noncurrent_objects,
                 },
                 None => Place::Latest {
@@ -151,25 +173,25 @@ impl Walk {
                         .is_none_or(|(next, _)| !next.starts_with(&name.position().0)),
                 },
             };
-            let rule = self
-                .rules
+            let rule = rules
                 .iter()
-                .find(|it| calendar.is_version_due(it, &name.key, &version, &place));
-            let successor = above.as_ref().map(|above| above.nearest.id);
+                .find(|it| self.calendar.is_version_due(it, &name.key, &version, &place));
+            let successor = above.as_ref().map(|above| above.nearest.0);
             let target =
                 Expiring::Version { id: version.id, modified: version.modified, successor };
-            due.extend(rule.map(|rule| (name.clone(), target, rule.clone())));
-            self.above = Some(match above {
+            self.due.extend(rule.map(|rule| (name.clone(), target, *rule)));
+            let nearest = (version.id, version.birth());
+            *last = Some(match above {
                 // A version that goes cannot vouch for the age of those below it.
                 Some(above) if rule.is_some() => above,
                 Some(above) => {
                     let noncurrent_objects =
                         above.noncurrent_objects + u32::from(version.object.is_some());
-                    Above { key: name.key, nearest: version, noncurrent_objects }
+                    Above { key: name.key, nearest, noncurrent_objects }
                 }
-                None => Above { key: name.key, nearest: version, noncurrent_objects: 0 },
+                None => Above { key: name.key, nearest, noncurrent_objects: 0 },
             });
         }
-        (due, scan.next().map(|(key, _)| Position(key)))
+        scan.next().map(|(key, _)| Position(key))
     }
 }

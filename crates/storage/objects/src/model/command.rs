@@ -205,6 +205,13 @@ pub struct Commit {
     pub origin: Option<Box<Origin>>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub author: Author,
+    /// Every replica can keep what others need of a removed version: its birth for lifecycle rules,
+    /// and its place for listings.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub keeps_traces: bool,
+    /// A delete then adds no marker that would hide nothing.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub is_at_quota: bool,
 }
 
 /// Who makes a change, which matters to later imports.

@@ -115,6 +115,11 @@ impl Expiration {
 }
 
 impl Lifecycle {
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        keyfall_types::to_marked(self).len() + size_of_val(&self.rules[..])
+    }
+
     /// When a current object is first due, and by which rule.
     pub fn expiration_of(
         &self,

@@ -26,9 +26,26 @@ pub struct Version {
     /// If it was imported, its id in the other store. Clients see that, and `id` derives from it.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub imported_id: Option<String>,
+    /// The birth of the version that made it noncurrent, once that one has been removed.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub replaced: Option<Box<Birth>>,
+}
+
+/// What is known of when a version was written, or an upload begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub date: Timestamp,
+    pub steady_time: Option<Timestamp>,
+    /// Its date is another store's, and an operator has vouched for that.
+    pub is_imported: bool,
 }
 
 impl Version {
+    pub(crate) fn birth(&self) -> Birth {
+        let is_imported = self.imported_id.is_some();
+        Birth { date: self.modified, steady_time: self.steady_time, is_imported }
+    }
+
     pub fn shown_id(&self) -> String {
         shown_id(self.id, self.imported_id.as_deref())
     }

@@ -30,17 +30,17 @@ fn a_version_keeps_its_id_date_and_etag_and_comes_once_and_in_its_turn() {
     assert_eq!(ranges.import(FIRST, ""), Err(Refusal::PreconditionFailed));
     ranges.import(SECOND, FIRST).unwrap();
     assert_eq!(ranges.import(FIRST, SECOND), Err(Refusal::IdTaken));
-    ranges.put("a", Lock::default()).unwrap();
+    let last = ranges.put("a", Lock::default()).unwrap().version;
     for id in [SECOND, FIRST] {
         let version = ranges.find("a", version_named(id), Wanted::Nothing).unwrap().version;
         assert_eq!((&*version.shown_id(), version.modified), (id, Timestamp(5)));
         assert_eq!(version.object.unwrap().etag.parts, 2);
         ranges.delete("a", version_named(id), false).unwrap();
     }
-    assert_eq!(
-        (ranges.live_writes(), ranges.all[0].1.scan(Table::Sequences, &[], None).count()),
-        (1, 0)
-    );
+    assert_eq!(ranges.live_writes(), 1);
+    ranges.set_time(3 * 86_400_000);
+    ranges.delete("a", last, false).unwrap();
+    assert_eq!(ranges.all[0].1.scan(Table::Sequences, &[], None).count(), 0);
 }
 
 #[test]

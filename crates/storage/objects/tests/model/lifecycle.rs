@@ -55,9 +55,10 @@ impl Ranges {
         let rules: Lifecycle = answer(self.read(Query::Lifecycle(bucket()))).unwrap();
         let mut due = Vec::new();
         for (span, rows) in &self.all {
-            let mut search = ExpirySearch::new(&bucket(), span, rules.clone());
+            let mut search = ExpirySearch::new(bucket(), span.clone());
             while !search.is_done() {
                 due.extend(search.next_page(
+                    &rules,
                     rows,
                     self.clock,
                     self.clock.steady.unwrap(),
@@ -275,4 +276,89 @@ fn a_new_bucket_has_none_of_its_namesakes_rules() {
     let (span, rows) = &ranges.all[0];
     assert!(buckets_with_lifecycle(rows, span).is_empty());
     assert_eq!(rows.scan(Table::Settings, &[], None).count(), 0);
+}
+
+#[test]
+fn noncurrent_days_run_on_when_the_next_version_goes() {
+    for is_deleted in [false, true] {
+        let mut ranges = Ranges::with_rules(true, &[noncurrent(8, 0)]);
+        let ids = [0, 1, 4, 6].map(|day| {
+            ranges.set_time(day * DAY);
+            ranges.add("a")
+        });
+        if is_deleted {
+            ranges.delete("a", None, false).unwrap();
+        }
+        for id in &ids[1..3] {
+            ranges.delete("a", Some(*id), false).unwrap();
+        }
+        assert_eq!([9 * DAY - 1, 9 * DAY].map(|time| ranges.expire_at(time)), [0, 1]);
+        assert!(!ranges.has("a", ids[0]));
+    }
+}
+
+#[test]
+fn noncurrent_days_run_on_when_the_null_version_is_overwritten() {
+    let mut ranges = Ranges::with_rules(false, &[noncurrent(8, 0)]);
+    ranges.change_bucket(HomeChange::SetVersioning { enabled: true }).unwrap();
+    ranges.add("a");
+    ranges.change_bucket(HomeChange::SetVersioning { enabled: false }).unwrap();
+    for day in 1..9 {
+        assert_eq!(ranges.expire_at(day * DAY), 0);
+        ranges.add("a");
+    }
+    assert_eq!(ranges.expire_at(9 * DAY), 1);
+}
+
+#[test]
+fn a_version_that_was_the_latest_again_gets_all_its_noncurrent_days() {
+    for is_marker in [false, true] {
+        let mut ranges = Ranges::with_rules(true, &[noncurrent(8, 0)]);
+        match is_marker {
+            true => _ = ranges.delete("a", None, false).unwrap(),
+            false => _ = ranges.add("a"),
+        }
+        let [second, third] = [(); 2].map(|()| ranges.add("a"));
+        ranges.delete("a", Some(second), false).unwrap();
+        // Its gateway has not yet heard of format 6.
+        let (version, commit) = (Some(third), Commit::default());
+        ranges
+            .change("a", ObjectChange::Delete { version, bypass_governance: false, commit })
+            .unwrap();
+        assert_eq!(ranges.expire_at(20 * DAY), 0);
+        ranges.add("a");
+        assert_eq!([28 * DAY - 1, 28 * DAY].map(|time| ranges.expire_at(time)), [0, 1]);
+    }
+}
+
+#[test]
+fn one_page_covers_many_prefixes() {
+    let rule = |n| Rule {
+        filter: Filter { prefix: format!("{n}/"), ..Filter::default() },
+        ..after_days(1)
+    };
+    let mut ranges = Ranges::with_rules(false, &Vec::from_iter((0..150).map(rule)));
+    ranges.add("0/a");
+    ranges.add("99/a");
+    ranges.set_time(DAY);
+    let rules: Lifecycle = answer(ranges.read(Query::Lifecycle(bucket()))).unwrap();
+    let (span, rows) = &ranges.all[0];
+    let mut search = ExpirySearch::new(bucket(), span.clone());
+    let page = |()| search.next_page(&rules, rows, ranges.clock, Timestamp(DAY), None, 100).len();
+    assert_eq!([(); 2].map(page), [1, 1]);
+    assert!(search.is_done());
+}
+
+#[test]
+fn the_removal_of_a_lone_marker_needs_no_space() {
+    let mut ranges = Ranges::with_rules(true, &[after_days(1)]);
+    ranges.add("a");
+    ranges.delete("lone", None, false).unwrap();
+    ranges.set_time(DAY);
+    let (span, rows) = &ranges.all[0];
+    let growth_of = |(name, it): (_, Expiry)| {
+        growth(rows, span, &Command::Object(name, ObjectChange::Expire(it.into())))
+    };
+    let all: Vec<_> = ranges.search().into_iter().map(growth_of).collect();
+    assert_eq!(all, [Growth::DeleteMarker, Growth::None]);
 }

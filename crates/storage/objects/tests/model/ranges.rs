@@ -129,7 +129,12 @@ impl Ranges {
 
     pub fn commit(&mut self) -> Commit {
         self.writes += 1;
-        Commit { nonce: self.writes, keeps_steady_time: true, ..Commit::default() }
+        Commit {
+            nonce: self.writes,
+            keeps_steady_time: true,
+            keeps_traces: true,
+            ..Commit::default()
+        }
     }
 
     pub fn put(&mut self, key: &str, lock: Lock) -> Result<Changed, Refusal> {

@@ -317,3 +317,36 @@ fn a_write_that_was_announced_with_no_id_never_gets_one() {
     let outcomes = [None, Some(true), Some(false)].map(&mut put_after);
     assert_eq!(outcomes, [Ok(None), Err(Refusal::VersioningChanged), Ok(None)]);
 }
+
+#[test]
+fn a_listing_goes_on_from_a_deleted_version_whose_id_was_chosen() {
+    let (mut ranges, chosen) = (Ranges::with_bucket(true), VersionId([7; 16]));
+    let ids = [None, Some(chosen), None].map(|chosen_id| {
+        let (body, attributes) = (ranges.body(&[1]), Attributes::default());
+        let commit = Commit { chosen_id, ..ranges.commit() };
+        ranges.change("a", ObjectChange::Put { body, attributes, commit }).unwrap().version
+    });
+    let mut rest = listing(Listed::Versions, "", "", 10);
+    rest.skip_past("a", Some(chosen.0));
+    let before = ranges.read(Query::List(rest.clone()));
+    ranges.delete("a", Some(chosen), false).unwrap();
+    assert_eq!(ranges.read(Query::List(rest)), before);
+
+    for id in ids {
+        ranges.delete("a", id, false).unwrap();
+    }
+    assert_eq!(ranges.all[0].1.scan(Table::Sequences, &[], None).count(), 0);
+}
+
+#[test]
+fn at_a_quota_only_a_delete_that_hides_an_object_adds_a_marker() {
+    let mut ranges = Ranges::with_bucket(true);
+    ranges.put("a", Lock::default()).unwrap();
+    let adds_marker = |key| {
+        let commit = Commit { is_at_quota: true, ..ranges.commit() };
+        let delete = ObjectChange::Delete { version: None, bypass_governance: false, commit };
+        ranges.change(key, delete).unwrap().delete_marker
+    };
+    assert_eq!(["a", "a", "missing"].map(adds_marker), [true, false, false]);
+    assert_eq!(ranges.list(Listed::Versions, "", "", 10).len(), 2);
+}

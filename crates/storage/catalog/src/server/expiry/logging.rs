@@ -8,6 +8,7 @@ use keyfall_types::TenantId;
 
 const DONE: u16 = 204;
 const NO_LONGER_DUE: u16 = 412;
+const FULL: u16 = 503;
 
 /// Goes into the log when it is dropped, since an expiry that is given up may still take effect.
 pub(super) struct LogEntry<'a> {
@@ -36,6 +37,10 @@ impl<'a> LogEntry<'a> {
             ..AccessRecord::default()
         };
         Self { recorder, tenant: name.tenant, target, record }
+    }
+
+    pub fn end_for_lack_of_space(mut self) {
+        self.record.status = FULL;
     }
 
     pub fn end(mut self, reply: Reply) {

@@ -1,0 +1,53 @@
+//! What a tenant stores in each range, so that its quota can be judged while one gives no count.
+
+use keyfall_proto::catalog::Span;
+use keyfall_proto::quota::Usage;
+
+/// In the order of their spans, which do not overlap.
+#[derive(Default)]
+pub struct Tally(Vec<Part>);
+
+struct Part {
+    span: Span,
+    usage: Usage,
+    /// It has missed a count. A range that gives none is taken to commit nothing either.
+    is_silent: bool,
+    /// The tenant deleted something after this was counted, and before it fell silent.
+    may_have_shrunk: bool,
+}
+
+impl Tally {
+    /// `found` is in order. A span that overlaps the one before it would count rows twice.
+    pub fn note_count(&mut self, found: impl IntoIterator<Item = (Span, Usage)>) {
+        let part = |(span, usage)| Part { span, usage, is_silent: false, may_have_shrunk: false };
+        let mut fresh: Vec<_> = found.into_iter().map(part).collect();
+        fresh.dedup_by(|next, last| next.span.intersect(&last.span).is_some());
+        self.0.retain_mut(|old| {
+            old.is_silent = true;
+            let is_before =
+                |it: &Part| it.span.end.as_ref().is_some_and(|end| *end <= old.span.start);
+            let next = fresh.get(fresh.partition_point(is_before));
+            next.is_none_or(|next| next.span.intersect(&old.span).is_none())
+        });
+        self.0.append(&mut fresh);
+        self.0.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+    }
+
+    pub fn note_delete(&mut self) {
+        self.0.iter_mut().for_each(|part| part.may_have_shrunk |= !part.is_silent);
+    }
+
+    /// Leaves out what may have been deleted, so that nobody is refused for it.
+    pub fn least(&self) -> Usage {
+        self.0.iter().filter(|part| !part.may_have_shrunk).map(|part| part.usage).sum()
+    }
+
+    /// `None` if some of `whole` was never counted.
+    pub fn most(&self, whole: &Span) -> Option<Usage> {
+        let starts = self.0.iter().map(|part| Some(&part.span.start));
+        let ends = self.0.iter().map(|part| part.span.end.as_ref());
+        let is_covered =
+            starts.chain([whole.end.as_ref()]).eq([Some(&whole.start)].into_iter().chain(ends));
+        is_covered.then(|| self.0.iter().map(|part| part.usage).sum())
+    }
+}
