@@ -14,6 +14,8 @@ from cluster import MIB
 from .faults import WallClock
 from .lab import STORAGE, Lab, in_parallel
 from .scenes import Links, acme, as_importer, insist, lines, with_new_key
+from .test_procedures import back_up
+from .test_restores import restore_and_start
 from .verdicts import expect, require, within
 
 
@@ -226,3 +228,19 @@ def test_an_eviction_waits_until_the_log_has_three_holders_again(lab: Lab) -> No
 
     lacking = {node: len(held - segments(f"storage-{node}")) for node in (2, 3, 4)}
     expect(not any(lacking.values()), f"the nodes lack so many files: {lacking}")
+
+
+@pytest.mark.time_limit(180)
+def test_a_node_that_joined_after_the_backup_has_no_gap_before_that(lab: Lab) -> None:
+    acme(lab)
+    backup = back_up(lab, "backup")
+    before = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    lab.dev("add")
+    lab.settle()
+
+    restore_and_start(lab, backup)
+    lab.settle()
+
+    log = lines(lab, "access-log", "acme", "--until", before)
+    gaps = [it["gap"] for it in log if "gap" in it and it["gap"]["node"] == "storage-4"]
+    expect(not gaps, f"the log has {gaps}")

@@ -151,3 +151,18 @@ def test_a_leader_whose_clock_is_behind_ends_a_gap_with_the_lease(lab: Lab) -> N
 
     expect(has_gap(before), "the gap ends before the crash")
     expect(not has_gap(now()), "the gap outlasts the lease")
+
+
+def test_a_clock_that_was_far_ahead_leaves_no_long_gap(lab: Lab) -> None:
+    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+    shift(clock, 400 * 86_400)
+    bucket.send("HEAD", "scan-1")
+    lines(lab, "access-log", "acme")
+    lab.kill(STORAGE[0])
+    require(within(30, lambda: not lab.member(STORAGE[0])["up"]), "it kept its lease")
+    time.sleep(4)
+
+    lab.order("reprotect", "acme", "--yes", "--no-wait")
+
+    require(within(30, lambda: not lab.attempt("exposure", "acme").returncode), "no list")
+    expect(marks(lab) == [False, False], "the gap outlasts the lease")

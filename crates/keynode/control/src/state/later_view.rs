@@ -232,9 +232,10 @@ impl State {
         let voters = self.view.key_voters().map(|id| self.view.nodes[&id].incarnation);
         let (of_voters, revision) = (voters.max().unwrap_or_default(), self.next_revision());
         let Node { name, kind, address, zone, .. } = theirs.clone();
-        // It joined after every node that the backup knows, so its access log begins no earlier.
-        let joined = self.nodes.values().filter_map(|record| record.joined).max();
-        let joined = joined.filter(|_| self.format() >= FormatVersion::V6);
+        // It joined after the nodes that the backup knows, so its access log begins no earlier.
+        let joined = self.nodes.values().filter_map(|record| record.joined).min();
+        let joined =
+            joined.filter(|it| it.0 <= self.least_start && self.format() >= FormatVersion::V6);
         self.add_node(Founder { id, name, kind, address, zone });
         let (mine, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         record.joined = joined;

@@ -42,6 +42,8 @@ struct Gap {
     from: SystemTime,
     #[serde(deserialize_with = "time")]
     to: SystemTime,
+    #[serde(default)]
+    only_refusals: bool,
 }
 
 fn time<'de, D: Deserializer<'de>>(from: D) -> Result<SystemTime, D::Error> {
@@ -132,12 +134,17 @@ fn compare(
             unanswered.entry(exchange.name.clone()).or_default().push(exchange);
             continue;
         };
+        let may_lack = |gap: &&Gap| !gap.only_refusals || reply.status >= 400;
         match records.remove(&reply.request_id) {
             Some(record) if record.status == reply.status && record.is_of(exchange) => {
                 found.logged += 1
             }
             Some(record) => found.faults.push(format!("has {record:?} for {exchange:?}")),
-            None if gaps.iter().any(|gap| is_in_gap(gap, exchange, reply.began)) => {
+            None if gaps
+                .iter()
+                .filter(may_lack)
+                .any(|gap| is_in_gap(gap, exchange, reply.began)) =>
+            {
                 found.in_gaps += 1
             }
             None => found.faults.push(format!("lacks {exchange:?}, and names no gap")),
@@ -203,12 +210,15 @@ mod tests {
         let record = |id, key, status| json!({ "request_id": id, "operation": "GetObject", "bucket": "b", "key": key, "status": status });
         let time = "2030-01-01T00:00:00.000Z";
         let gap = |node| json!({ "gap": { "node": node, "from": time, "to": time } });
+        let mut of_refusals = gap("a");
+        of_refusals["gap"]["only_refusals"] = true.into();
         let (right, lost) = (record("1", "answered", 200), record("", "lost", 499));
         for sound in [json!([right]), json!([right, lost]), json!([gap("a")])] {
             assert_eq!(faults(sound), "");
         }
         for (log, fault) in [
             (json!([gap("another")]), "names no gap"),
+            (json!([of_refusals]), "names no gap"),
             (json!([record("1", "answered", 403)]), "} for "),
             (json!([record("1", "lost", 200)]), "} for "),
             (json!([right, right]), "twice"),
