@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keyfall_net::Score;
 use keyfall_types::{Incarnation, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ChangeMembershipError, ClientWriteError};
 use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Membership};
+use rand::seq::SliceRandom;
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 
@@ -248,13 +250,15 @@ impl Replica {
         _ = self.hand_over_to(&self.members().voters()).await;
     }
 
-    /// Passes leadership to the one of `voters` that is furthest along, or else to the next.
+    /// Passes leadership to the one of `voters` that is furthest along and does not limp, or else to
+    /// the next.
     async fn hand_over_to(self: &Arc<Self>, voters: &BTreeSet<ReplicaId>) -> Result<(), RaftError> {
         let mut successors = Vec::from_iter(self.lag());
         successors.retain(|(successor, _)| voters.contains(successor));
-        let turn = self.key.0 % successors.len().max(1) as u64;
-        successors.rotate_left(turn as usize);
-        successors.sort_by_key(|(_, lag)| *lag);
+        // One that is cut off from the others cannot win, so the next try must not be the same.
+        successors.shuffle(&mut rand::rng());
+        let limps = |id: &ReplicaId| self.context.net.score(id.node) >= Score::Limping;
+        successors.sort_by_cached_key(|(id, lag)| (limps(id), *lag));
         for (successor, _) in successors {
             match self.transfer_to(successor).await {
                 Err(RaftError::Busy) => {}

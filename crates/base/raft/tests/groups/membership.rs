@@ -157,3 +157,16 @@ async fn a_founder_that_missed_the_split_gets_a_snapshot() {
     cluster.start(3).await;
     assert_eq!(cluster.converge(CHILD).await, ["first", "c"]);
 }
+
+/// Node 5 is dead, so a successor that reaches only node 1 cannot win, and node 1 is elected again.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_leaves_does_not_keep_choosing_a_successor_that_cannot_win() {
+    for (cut_off, others) in [(2, [3, 4]), (3, [2, 4]), (4, [2, 3])] {
+        let mut cluster = Cluster::of(5).await;
+        cluster.converge(GROUP).await;
+        cluster.crash(5).await;
+        cluster.cut(cut_off, &others);
+        _ = cluster.group(1).change_voters([2, 3, 4].map(founder).into()).await;
+        eventually("the change ends", || cluster.group(others[0]).status().voters.len() == 3).await;
+    }
+}
