@@ -1,11 +1,13 @@
-# Backups fail after restore
+# Backups failed after a restore
 
-**This is open.** A model-run test of restores found it, with `repro/open/restore-automatic_backups_stop_after_restore`.
+A model-run test of restores found it, with `repro/open/restore-automatic_backups_stop_after_restore`.
 
-**How it shows.** If the credential key has changed since the backup, other voters' automatic backups keep failing. Only the voter that got the newer keys keeps its backup current. `status` shows it.
+**How it showed.** The credential key was replaced after the backup. After a restore, only the voter that was given a newer backup's keys kept its own backup current. The others stayed `backup-failing`.
 
-**The cause, by reading.** A restored control makes a new credential key under the lost one's number, so no voter fetches the lost one, and `back_up_keys` refuses the folder that has it.
+**Cause.** A restored control makes a new credential key under the lost one's number, so no voter fetches the lost one. An update refuses a newer folder with a key that the node lacks.
 
-**A proposed fix.** Let an update go on past such a key. Nothing was tried yet.
+**Fix.** An update goes on past a later credential key whose number control has given to another, and keeps its file. The first credential key is never excused, since the sealing keys derive from it.
 
-**The test.** `test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key`.

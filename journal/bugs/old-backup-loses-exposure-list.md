@@ -1,11 +1,13 @@
-# Old backup loses exposure list
+# An old backup lost its exposure list
 
-**This is open.** A model-run test of the operator's procedures found it, with `repro/open/operator-old_backup_loses_exposure_list`.
+A model-run test of the operator's procedures found it, with `repro/open/operator-old_backup_loses_exposure_list`.
 
-**How it shows.** Restoring a backup of format 4 loses the last job's exposure list. Update the backup after the upgrade.
+**How it showed.** After the restore of a backup of format 4, `exposure --serial` said that the last job's certificate had no list. After an upgrade it had one.
 
-**The cause, by reading.** `stage_restore` sets the newest format directly, so `keep_lists_of_format_4` never runs.
+**Cause.** `stage_restore` set the newest format directly, and so skipped every step of a rise.
 
-**A proposed fix.** Run the steps of each rise in a restore too. Nothing was tried yet.
+**Fix.** An upgrade and a restore both call `enter_format`. The rise to format 6 also gives the list back in a cluster that 0.2.0 restored, if the tenant has had no job since.
 
-**The test.** `test_a_restore_from_format_4_keeps_the_last_exposure_list` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_restore_from_format_4_keeps_the_last_exposure_list` and `a_restore_of_a_backup_of_format_4_keeps_the_last_jobs_list`.

@@ -1,11 +1,13 @@
-# Old release cannot read folder
+# The old release could not read the cluster's folder
 
-**This is open.** A model-run test of restores found it, with `repro/open/restore-going_back_cannot_read_cluster_folder`.
+A model-run test of restores found it, with `repro/open/restore-going_back_cannot_read_cluster_folder`.
 
-**How it shows.** Once this release's commands have changed the cluster's folder, the release of format 4 cannot read it. To go back, delete the settings that it does not know from `cluster.toml`.
+**How it showed.** After `admin-token add` in mid-upgrade, the release of format 4 refused `cluster.toml` for an unknown field, so the upgrade could not be undone.
 
-**The cause, by reading.** `ClusterDir::save` writes every setting, and the earlier release refuses unknown ones.
+**Cause.** Every setting was written, the new ones at their defaults too, and the old release refuses unknown fields.
 
-**A proposed fix.** Write no new setting that has its default value. Nothing was tried yet.
+**Fix.** `cluster.toml` and `genesis.toml` leave out a setting of format 5 that has its default.
 
-**The test.** `test_a_new_token_adds_no_setting_that_format_4_does_not_know` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_new_token_adds_no_setting_that_format_4_does_not_know` and `a_setting_that_format_4_lacks_is_written_only_if_it_was_changed`.

@@ -1,11 +1,15 @@
-# Restore forgets destroyed key
+# A restore forgot a destroyed key
 
-**This is open.** A model-run test of recent changes found it, with `repro/open/review-restore_forgets_destroyed_key`.
+A model-run test of recent changes found it, with `repro/open/review-restore_forgets_destroyed_key`.
 
-**How it shows.** `key list` and `key find` lack a version that was made and destroyed since the backup.
+**How it showed.** `key list` and `key find` lacked a version that was made and destroyed since the backup.
 
-**The cause, by reading.** `recall_tenant` learns only of live keys.
+**Cause.** The view had fingerprints only of live keys, so `recall_tenant` made no record of the others.
 
-**A proposed fix.** Keep destroyed versions' fingerprints and dates in the stored view. Nothing was tried yet.
+**Fix.** From format 6 the view's history has the fingerprint and the time of each destroyed version, and a restore makes a record from that.
 
-**The test.** `test_a_version_that_was_destroyed_since_the_backup_stays_listed` is expected to fail.
+**Cost.** About 25 bytes in the view for each destroyed version in a tenant's history.
+
+**What is left.** The history has a tenant's latest 16 versions and those of its last job, since every node stores the view. An earlier version is still forgotten, and so is any if control was lost before format 6. `key find` then says that a restore may be the reason.
+
+**Tests.** `test_a_version_that_was_destroyed_since_the_backup_stays_listed` and `a_version_that_was_made_and_destroyed_since_the_backup_keeps_its_fingerprint_and_dates`.

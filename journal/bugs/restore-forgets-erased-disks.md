@@ -11,6 +11,6 @@ The reverse was wrong too: a node that the backup had as erased stayed so, thoug
 
 **Cost.** A condition in the view for each drained or erased node. A drain that only a view of format 5 knows of is still listed.
 
-**What is left.** A node that must start again to erase its disk gets a new incarnation. If that was after the backup, the restore cannot tell it from another disk, and certificates list a former disk of that node. The first test expected no entry there, and failed after the fix. It now expects that entry, and none for a drained node.
+**A second step.** A node that must start again to erase its disk gets a new incarnation. At first a restore took that for another disk, and certificates listed one. A view of format 6 now says whether the node has [left a disk](restore-forgets-former-disks.md), so only an older view is judged by incarnations.
 
 **Tests.** `a_node_that_left_after_the_backup_is_called_unerased_only_if_it_was` and `an_erasure_in_the_backup_does_not_count_for_a_node_that_has_rejoined_and_left_again`.

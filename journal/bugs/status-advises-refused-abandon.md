@@ -1,11 +1,13 @@
-# Status advises refused abandon
+# `status` advised an abandonment that was refused
 
-**This is open.** A model-run test of the operator's procedures found it, with `repro/open/operator-status_advises_refused_abandon`.
+A model-run test of the operator's procedures found it, with `repro/open/operator-status_advises_refused_abandon`.
 
-**How it shows.** With one of three voters restored, `status` advises a `node abandon` that is refused. Add two voters instead.
+**How it showed.** With one of three voters restored, `status` advised abandoning the other two. That order was refused, and advised only to start one of the lost nodes.
 
-**The cause, by reading.** `waiting_audits` offers to abandon all voters that are down, which is refused unless most remain.
+**Cause.** `waiting_audits` offered `abandon` for all voters that were down, though most must remain.
 
-**A proposed fix.** Advise adding voters first. Nothing was tried yet.
+**Fix.** If too few would remain, `status` says how many voters to add first. The refusal names that way too.
 
-**The test.** `test_status_advises_no_abandonment_that_is_refused` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_status_advises_no_abandonment_that_is_refused` and `status_offers_to_abandon_voters_only_if_most_remain`.

@@ -67,7 +67,8 @@ def test_a_voter_that_had_left_is_not_restored(lab: Lab) -> None:
     expect(not key_files(lab.data("key-3")), "it has keys again")
 
 
-def test_a_restore_does_not_add_to_that_of_another_cluster(lab: Lab) -> None:
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_a_restore_does_not_add_to_that_of_another_cluster(lab: Lab, is_cut_short: bool) -> None:
     other = Lab(lab.scratch / "other", tls=False)
     theirs, ours = lab.scratch / "theirs", lab.scratch / "ours"
     for cluster, folder in (other, theirs), (lab, ours):
@@ -82,6 +83,8 @@ def test_a_restore_does_not_add_to_that_of_another_cluster(lab: Lab) -> None:
     config = str(lab.directory / "admin-ours.toml")
     slip = backup(lab, "restore", theirs, "key-1", "--control", "--config", config)
     require(not slip.returncode, f"no slip: {slip.stderr}")
+    if is_cut_short:
+        (data / "control.restore").unlink()  # A restore writes this last.
     before = key_files(data)
 
     for options in ["--control"], []:

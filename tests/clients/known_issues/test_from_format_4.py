@@ -48,7 +48,6 @@ def test_an_upgrade_beside_a_dead_key_voter_serves(lab: Lab) -> None:
     expect(serves, "all wait for the dead voter", sign="cannot vote" in lab.log("key-1"))
 
 
-@open_bug("learner-never-starts-after-restore")
 def test_a_key_learner_starts_after_a_restore_from_format_4(lab: Lab) -> None:
     run_in_format(lab, 4)
     lab.order("node", "add", "learner=127.75.70.1", "--role=key-learner", "--dir", lab.directory)
@@ -64,7 +63,6 @@ def test_a_key_learner_starts_after_a_restore_from_format_4(lab: Lab) -> None:
     expect(is_up, "it does not start", sign="waiting for a voter" in lab.log("learner"))
 
 
-@open_bug("old-backup-loses-exposure-list")
 def test_a_restore_from_format_4_keeps_the_last_exposure_list(lab: Lab) -> None:
     unpack_and_renew(lab, 4)
     end_upgrade(lab)
@@ -78,7 +76,6 @@ def test_a_restore_from_format_4_keeps_the_last_exposure_list(lab: Lab) -> None:
     expect(listing.returncode == 0, listing.stderr, sign="has no list" in listing.stderr)
 
 
-@open_bug("upgrade-drops-open-jobs-list")
 def test_a_certificate_whose_job_is_open_at_the_upgrade_keeps_its_list(lab: Lab) -> None:
     run_in_format(lab, 4)
     lab.bucket("acme").store(3)
@@ -93,7 +90,6 @@ def test_a_certificate_whose_job_is_open_at_the_upgrade_keeps_its_list(lab: Lab)
     expect(listing.returncode == 0, listing.stderr, sign="has no list" in listing.stderr)
 
 
-@open_bug("upgraded-audit-ignores-trust-syncs")
 def test_the_audit_heeds_trust_syncs_right_after_the_upgrade(lab: Lab) -> None:
     run_in_format(lab, 4)
     end_upgrade(lab)
@@ -108,7 +104,6 @@ def test_the_audit_heeds_trust_syncs_right_after_the_upgrade(lab: Lab) -> None:
     expect(is_listed, "the audit waits for the dead voter", sign="audit-waits" in problems(lab))
 
 
-@open_bug("restore-undoes-old-drain")
 def test_a_node_that_was_drained_in_format_4_stays_out_after_a_restore(lab: Lab) -> None:
     run_in_format(lab, 4)
     lab.order("node", "add", "storage-4=127.75.70.1@d", "--dir", lab.directory)
@@ -125,7 +120,6 @@ def test_a_node_that_was_drained_in_format_4_stays_out_after_a_restore(lab: Lab)
     expect(not within(40, lambda: lab.member("storage-4")["groups"]), "it gets groups again")
 
 
-@open_bug("old-release-cannot-read-folder")
 def test_a_new_token_adds_no_setting_that_format_4_does_not_know(lab: Lab) -> None:
     def settings() -> set[str]:
         return set(tomllib.loads((lab.directory / "cluster.toml").read_text())["settings"])

@@ -39,7 +39,6 @@ def restore_from_two_jobs_ago(lab: Lab) -> None:
     add_keys(lab, newer, newer.with_suffix(".key"))
 
 
-@open_bug("restored-certificate-has-another-list")
 def test_a_certificate_that_is_issued_again_has_no_other_jobs_list(lab: Lab) -> None:
     restore_from_two_jobs_ago(lab)
     insist(lab, "certificate", "show", "acme")
@@ -51,7 +50,6 @@ def test_a_certificate_that_is_issued_again_has_no_other_jobs_list(lab: Lab) -> 
     expect("later-" not in listing.stdout, "it lists an object that was never under version 1")
 
 
-@open_bug("restore-forgets-destroyed-key")
 def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) -> None:
     restore_from_two_jobs_ago(lab)
 
@@ -60,7 +58,6 @@ def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) ->
     expect(2 in versions, f"the versions are {versions}")
 
 
-@open_bug("restore-forgets-former-disks")
 def test_a_restore_does_not_make_a_missing_volume_erased(lab: Lab) -> None:
     found_with(lab, "--key-learners=1")
     lab.bucket("acme").store(1)
@@ -80,7 +77,6 @@ def test_a_restore_does_not_make_a_missing_volume_erased(lab: Lab) -> None:
     expect(not is_erased, "an addendum calls the volume erased, though it never came back")
 
 
-@open_bug("restore-forgets-former-disks")
 def test_a_stand_in_disk_stays_outstanding_after_a_restore(lab: Lab) -> None:
     acme(lab, 20)
     backup, data, own = back_up(lab, "backup"), lab.data("storage-1"), lab.scratch / "own"
@@ -98,7 +94,6 @@ def test_a_stand_in_disk_stays_outstanding_after_a_restore(lab: Lab) -> None:
     expect("storage-1" in outstanding_after_a_job(lab), "the certificate omits the stand-in")
 
 
-@open_bug("certificate-is-issued-twice", strict=False)
 def test_a_restore_issues_no_second_certificate_under_one_serial(lab: Lab) -> None:
     """The backup must be made while the certificate waits for a dead voter's lease."""
     acme(lab)
@@ -154,7 +149,6 @@ def test_a_restore_leaves_archived_audit_out(lab: Lab) -> None:
     expect(not kept(), f"{len(kept())} archived chains take the voter's space again")
 
 
-@open_bug("backups-fail-after-restore")
 def test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key(lab: Lab) -> None:
     lab.plan()
     backups, key = lab.scratch / "backups", lab.scratch / "older.key"
@@ -184,7 +178,6 @@ def test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key(lab: 
     expect(is_kept_up, f"{current()} of 3 are current", sign="backup-failing" in problems(lab))
 
 
-@open_bug("status-advises-refused-abandon")
 def test_status_advises_no_abandonment_that_is_refused(lab: Lab) -> None:
     acme(lab)
     restore(lab, *[back_up(lab, "backup")] * 3)

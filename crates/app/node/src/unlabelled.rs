@@ -62,7 +62,8 @@ async fn wait_for_view(net: &Net, voters: impl Fn() -> Vec<NodeId>) -> ClusterVi
         }
         if retry.is_at_longest() {
             tracing::warn!(
-                "waiting for a voter with control's state, to check this node's volumes"
+                "waiting for a voter with control's state, to check this node's volumes; \
+                 during an upgrade, upgrade a voter next"
             );
         }
         sleep(retry.next_pause()).await;

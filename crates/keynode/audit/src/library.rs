@@ -50,6 +50,8 @@ pub(crate) struct Library {
     proof: Arc<Mutex<Proof>>,
     /// Locked while the proof is stored there.
     data_dir: Arc<Mutex<Arc<dyn Disk>>>,
+    /// False before format 5, which has no stored proof, and after a failed write.
+    is_proof_stored: AtomicBool,
     is_wait_skipped: AtomicBool,
     /// Kept for each revision, since a large view takes long to search.
     starts: Mutex<Option<(Revision, Starts)>>,
@@ -95,6 +97,7 @@ impl Library {
             awaited: watch::Sender::default(),
             proof: Arc::new(Mutex::new(proof)),
             data_dir: Arc::new(Mutex::new(data_dir)),
+            is_proof_stored: false.into(),
             is_wait_skipped: false.into(),
             starts: Mutex::default(),
         };
@@ -116,10 +119,12 @@ impl Library {
             let record = proof.lock().to_store();
             record.map_or(Ok(()), |record| data_dir.save(proof::FILE, &record))
         };
-        if self.member.view().format >= FormatVersion::V5
-            && let Err(error) = self.disk.run(Queue::Writes, store).await
-        {
-            tracing::warn!(%error, "cannot store how the audit's chains end");
+        if self.member.view().format >= FormatVersion::V5 {
+            let stored = self.disk.run(Queue::Writes, store).await;
+            self.is_proof_stored.store(stored.is_ok(), Ordering::Relaxed);
+            if let Err(error) = stored {
+                tracing::warn!(%error, "cannot store how the audit's chains end");
+            }
         }
     }
 
@@ -244,6 +249,9 @@ impl Library {
         let (mut views, mut retry) = (self.member.watch(), RETRY);
         loop {
             let view = views.borrow_and_update().clone();
+            if !self.is_proof_stored.load(Ordering::Relaxed) {
+                self.store_proof().await;
+            }
             self.check_lengths().await;
             self.fetch_missing().await;
             let is_level =
@@ -258,10 +266,15 @@ impl Library {
                     .map(|voter| (voter, view.is_up(voter), view.is_abandoned(voter)))
                     .collect()
             };
+            let is_news = |new: &Arc<ClusterView>| {
+                voters(new) != voters(&view)
+                    || new.archived_chains != view.archived_chains
+                    || new.format != view.format
+            };
             tokio::select! {
                 biased;
                 () = self.gap_found.notified() => {}
-                Ok(_) = views.wait_for(|new| voters(new) != voters(&view) || new.archived_chains != view.archived_chains) => retry = RETRY,
+                Ok(_) = views.wait_for(is_news) => retry = RETRY,
                 () = sleep(if is_done { FETCH_EVERY } else { retry.next_pause() }) => {}
             }
         }

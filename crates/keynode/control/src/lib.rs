@@ -20,6 +20,6 @@ pub mod state;
 mod tally;
 
 pub use driver::{
-    Control, ControlConfig, StartError, refuse_orders_until_open, salvage, stage_restore,
-    staged_cluster,
+    Control, ControlConfig, StartError, begin_restore, refuse_orders_until_open, salvage,
+    stage_restore, staged_cluster,
 };

@@ -310,6 +310,9 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         withdraw_tokens(&mut backup, tokens)?;
         name_restorer(&mut backup, tokens, session)?;
     }
+    if control {
+        keyfall_control::begin_restore(&disk, &backup)?;
+    }
     let committed = committed_keys(&backup);
     let live = Some(live_keys(&backup.0.view));
     let keys =

@@ -17,7 +17,7 @@ use keyfall_net::pki::{Identity, Trust};
 use keyfall_node::{
     KeyNode, LEFT_FILE, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml,
 };
-use keyfall_proto::settings::Genesis;
+use keyfall_proto::settings::{Genesis, SettingsChange};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -259,14 +259,35 @@ pub fn create_private_dir(dir: &Path) -> Result<()> {
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    keyfall_disk::replace(path, toml::to_string(value)?.as_bytes())
+    keyfall_disk::replace(path, without_new_defaults(value)?.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// An upgrade may yet be undone, and the release of format 4 refuses a setting that it does not know.
+fn without_new_defaults(value: &impl Serialize) -> Result<String> {
+    let defaults = toml::to_string(&SettingsChange {
+        trust_syncs: Some(Default::default()),
+        access_log_keep: Some(Default::default()),
+        access_log_bytes: Some(Default::default()),
+        ..SettingsChange::default()
+    })?;
+    let is_kept = |line: &&str| defaults.lines().all(|default| default != line.trim_end());
+    Ok(toml::to_string(value)?.split_inclusive('\n').filter(is_kept).collect())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::setup::{ClusterDir, NewNode};
+
+    #[test]
+    fn a_setting_that_format_4_lacks_is_written_only_if_it_was_changed() {
+        let mut inventory = Inventory::new(Default::default(), true);
+        inventory.settings.trust_syncs = true;
+        let text = without_new_defaults(&inventory).unwrap();
+        assert!(text.contains("lease = ") && !text.contains("access_log"), "{text}");
+        assert_eq!(toml::from_str::<Inventory>(&text).unwrap().settings, inventory.settings);
+    }
 
     #[test]
     fn a_new_node_gets_the_clusters_s3_domain() {

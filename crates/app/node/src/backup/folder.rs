@@ -12,6 +12,7 @@ use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
 use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
+use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_types::Revision;
 use tokio::time::timeout;
@@ -131,7 +132,9 @@ impl Folder {
         let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
         let may_have_forgotten = |key: &KeyName| {
             let is_unknown = |newer| !was_made_in_vain(key, newer, &backup);
-            (is_damaged || newer.as_ref().is_some_and(is_unknown)) && !destroyed(key)
+            (is_damaged || newer.as_ref().is_some_and(is_unknown))
+                && !destroyed(key)
+                && !is_lost_credential_key(key, &backup)
         };
         let lacking = back_up_keys(keys, dir, backup_key, &live, may_have_forgotten).await?;
         // No later run would find a key that all have lost.
@@ -236,6 +239,14 @@ fn was_made_in_vain(key: &KeyName, Backup(folder): &Backup, Backup(control): &Ba
     let KeyName { tenant, version, fingerprint } = *key;
     folder.sure_key(tenant, version) != Some(fingerprint)
         && control.sure_key(tenant, version).is_some_and(|real| real != fingerprint)
+}
+
+/// A restored control makes a new credential key under each number that the lost one had used, and
+/// refuses the access keys of that time. So no node fetches this key. Its file stays in the folder.
+fn is_lost_credential_key(key: &KeyName, Backup(control): &Backup) -> bool {
+    let name = (key.tenant, key.version);
+    // The storage nodes' disks are sealed under the first.
+    name != CREDENTIAL_KEY && control.view.cluster_key(name).is_some_and(|it| it != key.fingerprint)
 }
 
 fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {

@@ -21,7 +21,7 @@ use keyfall_types::{
     Revision, Start, SurveyId, TenantId, Timestamp,
 };
 pub use pairing::Pairing;
-pub use registry::{Act, KeyHistory, Resumption};
+pub use registry::{Act, KeyEnd, KeyHistory, Resumption};
 pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,10 @@ pub struct Restoration {
     /// awaited, since it could give up the very disks that know of its removal.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub restorer: Option<String>,
+    /// Up to this revision, any node may have left a disk of which control knows nothing. Views from
+    /// before format 6 do not name former disks, so a restore from them sets this.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub forgot_disks_at: Option<Revision>,
 }
 
 impl Restoration {
@@ -320,6 +324,9 @@ pub struct Condition {
     /// It is evicted, and that only ended a drain.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub was_drained: bool,
+    /// When it last left a disk or a volume that has not come back. Certificates list those.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub left_disk_at: Option<Revision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use keyfall_types::{NodeId, Start, Timestamp};
+use keyfall_types::{Fingerprint, JobId, NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterView, Condition, Group, Node, changes};
@@ -25,6 +25,19 @@ pub struct KeyHistory {
     pub created_at: Option<Timestamp>,
     /// Also `None` until the version is revoked.
     pub revoked: Option<Act>,
+    /// Also `None` until the version is destroyed.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub destroyed: Option<KeyEnd>,
+    /// The job that revoked it. For a version that is still revoked, `None` stands for the open job.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub job: Option<JobId>,
+}
+
+/// What is left of a destroyed key version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyEnd {
+    pub fingerprint: Fingerprint,
+    pub time: Timestamp,
 }
 
 /// The control of `era` carried on the steady clock of era `from`, and knew of no era in between.

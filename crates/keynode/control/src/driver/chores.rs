@@ -263,7 +263,8 @@ fn unfenced(state: &State) -> impl Iterator<Item = (TenantId, Revision)> {
 
 /// The destructions whose erasure every live key node has confirmed, or had time to.
 fn certifiable(state: &State) -> impl Iterator<Item = u64> {
-    state.uncertified.iter().copied().filter(|serial| {
+    let serials = state.uncertified.iter().copied().filter(|_| state.may_issue_certificates());
+    serials.filter(|serial| {
         let facts = &state.destructions[serial];
         state.is_erased_where_up(facts) || state.now.since(facts.destroyed_at) > ERASURE_WAIT
     })

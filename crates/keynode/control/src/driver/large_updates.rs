@@ -60,7 +60,10 @@ impl Service {
             let bytes = self.replica.compute(move || to_marked(&update)).await.into();
             kept.push(Encoded { from: have, to, bytes, used: Instant::now(), readers: 0 });
         }
-        if !self.replica.with(|state| may_see_view(state, peer.node)) {
+        // A process that has outlived its control has a view already.
+        let peeks = have == Revision::default()
+            && self.replica.with(|state| state.would_admit_key_node(peer.node));
+        if !peeks && !self.replica.with(|state| may_see_view(state, peer.node)) {
             return None;
         }
         let update = kept.iter_mut().find(|update| serves(update))?;

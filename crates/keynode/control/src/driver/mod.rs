@@ -61,7 +61,7 @@ use self::directories::Directories;
 use self::founding::Offer;
 pub use self::overrides::refuse_orders_until_open;
 use self::restore::Staged;
-pub use self::restore::{salvage, stage_restore, staged_cluster};
+pub use self::restore::{begin_restore, salvage, stage_restore, staged_cluster};
 use self::service::Service;
 use self::voters::IsVoter;
 use crate::state::{State, check_genesis};

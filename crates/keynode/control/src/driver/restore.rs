@@ -11,7 +11,8 @@ use keyfall_proto::lease::ClusterId;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
 use keyfall_raft::{Entry, HostConfig, Machine};
-use keyfall_types::{FormatVersion, Incarnation};
+use keyfall_types::Incarnation;
+use serde::{Deserialize, Serialize};
 
 use super::directories::Directories;
 use super::replica::{Logged, Replica};
@@ -19,6 +20,7 @@ use super::service::{GROUP, Service};
 use crate::state::{Backup, BackupPiece, Command, Era, Progress};
 
 const STAGED: &str = "control.restore";
+const BEGUN: &str = "control.restoring";
 const PIECE_BYTES: usize = 1 << 20;
 
 /// Makes the node's next start found control from `backup`, if no voter has a state of its own.
@@ -29,18 +31,25 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
             "{dir} has been in use; control is restored only to empty data directories"
         )));
     }
-    // The cluster's format may have risen since, and only then can nodes tell of later keys.
-    let mut state = backup.0.clone();
-    if state.may_need_confirmation() {
-        state.view.restoration.confirmer.get_or_insert_default();
-    }
-    state.view.format = FormatVersion::NEWEST;
-    disk.save(STAGED, &Backup(state))
+    disk.save(STAGED, &Backup(backup.0.clone().in_newest_format()))
 }
 
-/// The cluster whose backup waits in this data directory for the node's start.
+#[derive(Serialize, Deserialize)]
+struct RestoredCluster(ClusterId);
+
+impl Format for RestoredCluster {
+    const MAGIC: [u8; 4] = *b"KFRC";
+    const VERSION: u16 = 1;
+}
+
+/// Call it before anything of the backup is copied, since the restore may be cut short.
+pub fn begin_restore(disk: &dyn Disk, Backup(state): &Backup) -> io::Result<()> {
+    state.cluster.map_or(Ok(()), |cluster| disk.save(BEGUN, &RestoredCluster(cluster)))
+}
+
+/// The cluster of the backup that was restored to this data directory, even in part, until the node starts.
 pub fn staged_cluster(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
-    Ok(disk.load(STAGED)?.and_then(|Backup(state)| state.cluster))
+    Ok(disk.load(BEGUN)?.map(|RestoredCluster(cluster)| cluster))
 }
 
 /// Control's state as a stopped voter's own files have it. That may be behind, as any backup may.
@@ -88,7 +97,11 @@ impl Staged {
     /// Once the node has registered, control runs.
     pub async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
         let folder = disk.clone();
-        let discard = move || folder.remove(STAGED).and_then(|()| folder.sync_dir());
+        let discard = move || {
+            // A directory that is in use names its cluster itself, so this file is never read again.
+            _ = folder.remove(BEGUN);
+            folder.remove(STAGED).and_then(|()| folder.sync_dir())
+        };
         disk.run(Queue::Writes, discard).await
     }
 
@@ -143,6 +156,7 @@ pub(super) fn pieces_of(bytes: &[u8]) -> Vec<BackupPiece> {
 #[cfg(test)]
 mod tests {
     use keyfall_disk::MemoryDisk;
+    use keyfall_types::FormatVersion;
 
     use super::*;
 

@@ -24,6 +24,8 @@ const UNCOUNTED_IF_UPGRADED: &str = "The counts of what was rewritten may leave 
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
     after that backup, and is not in `keyfall node list`, may still have keys or copies.";
+const FORGOTTEN_DISKS: &str = "Control was restored from before format 6. A disk or volume that a node \
+    left between the backup and the restore may not be listed here, and may still have keys or copies.";
 const CLEAR_NAMES: &str =
     "Object names, sizes, digests and user metadata, which are not encrypted.";
 const SEALED_NAMES: &str =
@@ -112,6 +114,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain(backups)
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
+            .chain(issued.excepts_forgotten_disks.then(|| FORGOTTEN_DISKS.into()))
             .chain(NEVER_SCANNED.map(String::from))
             .chain(
                 issued.excepts_clones.then(|| cloned_key_volumes(issued.excepts_older_key_folders)),

@@ -91,6 +91,9 @@ impl Reporter {
         let (state, view) = (&self.state, &self.state.view);
         let down = view.key_voters().filter(|id| !state.is_up(*id) && !view.is_abandoned(*id));
         let down = Vec::from_iter(down.map(|id| self.name(id)));
+        let left = view.key_voters().filter(|id| state.is_up(*id) && !view.is_abandoned(*id));
+        // Voters can be abandoned only if most remain.
+        let lacking = (view.key_voters().count() + 1).saturating_sub(left.count() * 2);
         let blocker = |id| {
             let order = match state.format() >= FormatVersion::V5 {
                 true => abandon_command(down.clone()),
@@ -101,6 +104,11 @@ impl Reporter {
                     "If that lasts, check its disk and network, and run `keyfall audit verify`."
                         .into()
                 }
+                false if lacking > 0 && state.format() >= FormatVersion::V5 => format!(
+                    "Start {}. If that cannot be done, add {lacking} voter(s) with `keyfall node \
+                     add --role key`, and then see `keyfall status`.",
+                    down.join(", ")
+                ),
                 false => format!(
                     "Start {}. If that cannot be done, `{order}` gives up the entries that no \
                      running voter has.",

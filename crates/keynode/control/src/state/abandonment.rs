@@ -67,8 +67,8 @@ impl State {
             running.map(|id| node_is_up(&self.view.nodes[id].name)).collect();
         let (gone, left): (Vec<_>, Vec<_>) = self.view.key_voters().partition(is_gone);
         if gone.len() >= left.len() {
-            let advice =
-                "Most voting key nodes must remain. Start one of these, even on an empty disk.";
+            let advice = "Most voting key nodes must remain. Start one of these, even on an empty \
+                          disk, or first add voters with `keyfall node add --role key`.";
             let names = gone.iter().map(|id| &self.view.nodes[id].name);
             blockers.extend(names.map(|name| Blocker::new("too-few-nodes", advice).on(name)));
         }

@@ -122,8 +122,9 @@ impl State {
         self.addenda.unconfirmed.remove(&(id, serial));
         let (record, revision) = (&self.nodes[&id], self.destructions[&serial].revision);
         // A node that runs on an empty directory has erased nothing.
-        let may_be_another =
-            record.former_disks.any_since(revision) || record.disk_replaced >= Some(revision);
+        let may_be_another = record.former_disks.any_since(revision)
+            || record.disk_replaced >= Some(revision)
+            || self.view.restoration.forgot_disks_at >= Some(revision);
         let Some(disk) = self.listed_disk(serial, id, false).filter(|_| !may_be_another) else {
             return;
         };

@@ -299,6 +299,7 @@ impl State {
             let was_drained = self.view.is_evicted(id) && self.nodes[&id].was_drained;
             let marks = (self.has_erased_copies(id), was_drained);
             self.change_condition(id, |it| (it.has_erased_copies, it.was_drained) = marks);
+            self.publish_former_disks(id);
         }
     }
 

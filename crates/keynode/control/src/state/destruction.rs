@@ -77,6 +77,9 @@ pub struct Issued {
     /// The key nodes that have had the keys on a copy-on-write volume.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub copy_on_write: Vec<NodeId>,
+    /// Whether it says that a restore may have lost sight of some former disks.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub excepts_forgotten_disks: bool,
 }
 
 impl State {
@@ -240,14 +243,18 @@ impl State {
         }
         let Some(proof) = self.complete_proof(id) else { return };
         self.time_sweeps(id);
-        let serial = self.keep_facts(id, &versions, proof);
-        for version in versions {
-            let now = self.now;
-            let record = &mut self.record_mut(id).versions[&version];
-            record.destroyed_at = Some(now);
-            let actor = record.destroy.clone().unwrap_or_default().ordered.actor;
-            self.audit(&actor, "destroy", About::Key(id, version), format!("certificate {serial}"));
-            self.tenant_mut(id).live_keys.remove(&version);
+        for (job, versions) in self.split_by_job(id, versions) {
+            let serial = self.keep_facts(id, job, &versions, proof);
+            for version in versions {
+                let now = self.now;
+                let record = &mut self.record_mut(id).versions[&version];
+                record.destroyed_at = Some(now);
+                let actor = record.destroy.clone().unwrap_or_default().ordered.actor;
+                let detail = format!("certificate {serial}");
+                self.audit(&actor, "destroy", About::Key(id, version), detail);
+                self.tenant_mut(id).live_keys.remove(&version);
+            }
+            self.publish_destructions(id, &[serial]);
         }
         if self.view.tenants[&id].revoked_versions().next().is_none() {
             self.tenant_mut(id).job = None;
@@ -255,10 +262,22 @@ impl State {
         }
     }
 
-    fn keep_facts(&mut self, id: TenantId, versions: &[KeyVersion], proof: Proof) -> u64 {
+    fn keep_facts(
+        &mut self,
+        id: TenantId,
+        number: JobId,
+        versions: &[KeyVersion],
+        mut proof: Proof,
+    ) -> u64 {
         let since = self.tenants[&id].versions[&versions[0]].made_no_earlier();
         let backups = self.note_destruction_in_backups(since);
         let job = &self.jobs[&id];
+        let mut list = job.list.clone();
+        // After a restore, one sweep may do the work of several jobs. It counts for only one.
+        let was_recalled = self.tenants[&id].versions[&versions[0]].job.is_some();
+        if list.take_if(|list| was_recalled && list.exposure.job != number).is_some() {
+            (proof.counts.exposed_versions, proof.counts.exposed_digest) = Default::default();
+        }
         let made = Some(since);
         let evicted = self.nodes.iter().filter(|(node, record)| {
             record.unerased_since >= made && !job.reports.contains_key(*node)
@@ -268,7 +287,7 @@ impl State {
             self.nodes.iter().filter(|(_, record)| record.former_disks.any_unerased_since(since));
         let facts = Destroyed {
             tenant: id,
-            job: job.id,
+            job: number,
             versions: versions.to_vec(),
             active: self.view.tenants[&id].shown_active(),
             started_at: job.started_at,
@@ -281,7 +300,7 @@ impl State {
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
-            list: job.list.clone(),
+            list,
             held_back: job.held_back
                 || self.format() >= FormatVersion::V2
                     && job
@@ -318,6 +337,9 @@ impl State {
     }
 
     pub(super) fn certify(&mut self, serials: &[u64], heads: Vec<ChainHead>) {
+        if !self.may_issue_certificates() {
+            return;
+        }
         for head in &heads {
             if self.certified_heads.get(&head.chain).is_none_or(|old| old.entries < head.entries) {
                 self.certified_heads.insert(head.chain.clone(), head.clone());
@@ -385,6 +407,7 @@ impl State {
             erased_on,
             unconfirmed,
             copy_on_write,
+            excepts_forgotten_disks: self.view.restoration.forgot_disks_at >= Some(made),
             heads,
             shared_heads,
             with_sealing,

@@ -75,6 +75,11 @@ impl FormerDisks {
         displaced.is_some_and(|(incarnation, disk)| disk.may_resume && *incarnation < present)
     }
 
+    /// Of those that may have copies or keys.
+    pub(super) fn last_left(&self) -> Option<Revision> {
+        self.disks.values().filter(|disk| !disk.left_empty).map(|disk| disk.left).max()
+    }
+
     pub(super) fn has(&self, incarnation: Incarnation) -> bool {
         self.disks.contains_key(&incarnation)
     }

@@ -54,6 +54,23 @@ impl State {
         }
     }
 
+    /// As the format rises to 6. Every certificate that counted the tenant's newest list gets it.
+    pub(super) fn share_newest_list(&mut self, id: TenantId) {
+        let Some(list) = self.newest_list(id, None) else { return };
+        let (job, mut serials) = (list.exposure.job, self.tenants[&id].destructions.clone());
+        serials.retain(|serial| self.destructions[serial].job == job);
+        let Some(last) = serials.last() else { return };
+        // A further revocation widens the list, and has a fence of its own.
+        let open = self.jobs.get(&id).filter(|open| open.id == job);
+        let fenced_at = open.map_or(self.destructions[last].fenced_at, |open| open.fenced_at);
+        for serial in serials.into_iter().filter(|_| fenced_at.is_some()) {
+            let facts = &mut self.destructions[&serial];
+            if facts.fenced_at == fenced_at && facts.proof.counts.exposed_versions.is_some() {
+                Arc::make_mut(facts).list.get_or_insert_with(|| list.clone());
+            }
+        }
+    }
+
     /// That of a certificate, or else the newest job's.
     pub fn exposure_list(&self, id: TenantId, serial: Option<u64>) -> ControlResult<ExposureList> {
         let Some(serial) = serial else {

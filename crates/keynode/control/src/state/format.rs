@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::Membership;
-use keyfall_types::{FormatVersion, NodeId, Start};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, invalid};
@@ -53,23 +53,38 @@ impl State {
 
     pub(super) fn raise_format(&mut self, raise: &RaiseFormat) {
         if self.may_raise_format(raise) {
-            let before = std::mem::replace(&mut self.view.format, raise.to);
             self.audit(CLUSTER_ACTOR, "format-raise", About::Cluster, format!("to {}", raise.to));
             if raise.to >= FormatVersion::V4 {
                 self.close_starts_except(&raise.readers);
             }
-            if before < FormatVersion::V4 && raise.to >= FormatVersion::V4 {
-                self.time_open_destructions();
-                self.begin_marking_late_uploads();
-            }
-            if before < FormatVersion::V5 && raise.to >= FormatVersion::V5 {
-                // The view now has a place for these.
-                self.nodes.clone().keys().for_each(|id| self.note_rights(*id));
-                self.tenants.clone().keys().for_each(|id| self.publish_history(*id));
-                self.keep_lists_of_format_4();
-                self.await_key_nodes(self.destructions.clone().keys().copied());
-            }
+            self.enter_format(raise.to);
+        }
+    }
+
+    /// Fills in what each later format adds. An upgrade and a restore both raise the format by this alone.
+    pub fn enter_format(&mut self, to: FormatVersion) {
+        let before = std::mem::replace(&mut self.view.format, to);
+        let reaches = |format| before < format && format <= to;
+        if reaches(FormatVersion::V4) {
+            self.time_open_destructions();
+            self.begin_marking_late_uploads();
+        }
+        if reaches(FormatVersion::V5) {
+            // The view now has a place for these.
+            self.nodes.clone().keys().for_each(|id| self.note_rights(*id));
+            self.tenants.clone().keys().for_each(|id| self.publish_history(*id));
+            self.keep_lists_of_format_4();
+            self.await_key_nodes(self.destructions.clone().keys().copied());
+        }
+        if reaches(FormatVersion::V6) {
             self.nodes.clone().keys().for_each(|id| self.publish_exit(*id));
+            for &id in self.tenants.clone().keys() {
+                self.share_newest_list(id);
+                self.publish_destructions(id, &self.tenants[&id].destructions.clone());
+            }
+            if self.was_restored() {
+                self.note_forgotten_disks(Revision(self.least_start.0));
+            }
         }
     }
 

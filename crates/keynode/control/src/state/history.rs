@@ -4,14 +4,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use keyfall_proto::view::{ClusterView, KeyHistory, KeyState, changes};
+use keyfall_proto::view::{Act, ClusterView, KeyEnd, KeyHistory, KeyState, changes};
 use keyfall_types::{FormatVersion, TenantId};
 
-use super::{State, TenantRecord};
+use super::{State, TenantRecord, VersionRecord};
 
 /// A destroyed version is certified again if the backup has it, so the view keeps some of those too.
 const LATEST_VERSIONS: usize = 16;
 const UNKNOWN_ACTOR: &str = "unknown";
+
+impl VersionRecord {
+    fn history(&self) -> KeyHistory {
+        let Self { fingerprint, job, .. } = *self;
+        KeyHistory {
+            created_at: (!self.is_creation_undated).then_some(self.created_at),
+            revoked: self.revoked.clone().filter(|_| !self.is_revocation_undated),
+            destroyed: self.destroyed_at.map(|time| KeyEnd { fingerprint, time }),
+            job,
+        }
+    }
+}
 
 impl State {
     /// Call this whenever the tenant's versions were added to or revoked.
@@ -22,14 +34,64 @@ impl State {
         let (tenant, versions) = (&self.view.tenants[&id], &self.tenants[&id].versions);
         let latest = versions.keys().rev().take(LATEST_VERSIONS).copied();
         let history = latest.chain(tenant.revoked_versions()).map(|version| {
-            let record = &versions[&version];
-            let created_at = (!record.is_creation_undated).then_some(record.created_at);
-            let revoked = record.revoked.clone().filter(|_| !record.is_revocation_undated);
-            (version, KeyHistory { created_at, revoked })
+            let mut history = versions[&version].history();
+            history.destroyed.take_if(|_| self.format() < FormatVersion::V6);
+            (version, history)
         });
         let history = BTreeMap::from_iter(history);
         if history != tenant.history {
             self.tenant_mut(id).history = history;
+        }
+    }
+
+    /// Adds the facts of these certificates to the versions that the view has.
+    pub(super) fn publish_destructions(&mut self, id: TenantId, serials: &[u64]) {
+        if self.format() < FormatVersion::V6 {
+            return;
+        }
+        for serial in serials {
+            let facts = self.destructions[serial].clone();
+            for version in &facts.versions {
+                let record = &mut self.record_mut(id).versions[version];
+                record.job = Some(facts.job);
+                let history = record.history();
+                self.tenant_mut(id).history.entry(*version).and_modify(|it| *it = history);
+            }
+        }
+    }
+
+    /// Gives a record to each version that was both made and destroyed since `before`.
+    pub(super) fn recall_destroyed_versions(
+        &mut self,
+        before: &OrdMap<TenantId, Arc<TenantRecord>>,
+        later: &ClusterView,
+    ) {
+        for (&id, theirs) in &later.tenants {
+            let ended = theirs.history.iter().filter_map(|(&version, history)| {
+                let is_new = before.get(&id).is_none_or(|it| !it.versions.contains_key(&version));
+                let is_gone = self.view.key_state(id, version) == Some(KeyState::Destroyed);
+                Some((version, history, history.destroyed.filter(|_| is_new && is_gone)?))
+            });
+            for (version, history, end) in Vec::from_iter(ended) {
+                let first = self.tenants[&id].first();
+                let unknown = Act { actor: UNKNOWN_ACTOR.into(), time: end.time, incident: None };
+                let record = VersionRecord {
+                    fingerprint: end.fingerprint,
+                    created_at: history.created_at.unwrap_or(end.time),
+                    // It may become the first, whose revisions stand for the tenant's.
+                    created_revision: first.created_revision,
+                    made_after: first.made_after,
+                    revoked: Some(history.revoked.clone().unwrap_or(unknown)),
+                    destroyed_at: Some(end.time),
+                    heirs: Some(version.next()..=theirs.active),
+                    is_creation_undated: history.created_at.is_none(),
+                    is_revocation_undated: history.revoked.is_none(),
+                    job: history.job,
+                    ..VersionRecord::default()
+                };
+                self.record_mut(id).versions.insert(version, record);
+                self.publish_history(id);
+            }
         }
     }
 

@@ -144,7 +144,7 @@ impl State {
     fn is_exposure_of_job(&self, id: TenantId) -> bool {
         let tenant = &self.view.tenants[&id];
         let covers = |it: &Exposure| tenant.revoked_versions().all(|version| it.includes(version));
-        tenant.exposure.as_ref().is_some_and(covers)
+        tenant.exposure.as_ref().is_some_and(|it| covers(it) || self.runs_again(id, it.job))
     }
 
     /// Copies under the revoked versions may have been rewritten until now.

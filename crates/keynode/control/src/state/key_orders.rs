@@ -125,16 +125,7 @@ impl State {
             created_at: self.now,
             created_revision: self.next_revision(),
             order: order.id,
-            revoked: None,
-            destroy: None,
-            destroyed_at: None,
-            heirs: None,
-            made_after: None,
-            is_creation_undated: false,
-            is_revocation_undated: false,
-            is_left_to_responders: false,
-            is_pruned: false,
-            revoked_for_gateways: None,
+            ..VersionRecord::default()
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);

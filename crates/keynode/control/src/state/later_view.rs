@@ -7,7 +7,7 @@
 use keyfall_proto::operator::Order;
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{AccessKey, ClusterView, Condition, Membership, Node, NodeKind, Tenant};
-use keyfall_types::{DiskCounter, FormatVersion, JobId, NodeId, Start, TenantId};
+use keyfall_types::{DiskCounter, FormatVersion, NodeId, Start, TenantId};
 
 use super::{About, CLUSTER_ACTOR, Reason, State};
 
@@ -43,6 +43,7 @@ impl State {
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
         self.take_resumptions(later);
+        self.take_forgotten_disks(later);
         tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;
         *version = later.credential_version().max(*version);
@@ -128,27 +129,6 @@ impl State {
         self.set_admin(name, None);
         let detail = format!("{name}, {source}");
         self.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
-    }
-
-    /// The catalog has noted deleted versions under the job's number, so a job that runs again keeps it.
-    fn take_exposure(&mut self, id: TenantId, later: &ClusterView) {
-        let (Some(mine), theirs) = (self.view.tenants.get(&id), &later.tenants[&id]) else {
-            return;
-        };
-        let is_newest = mine.exposure.as_ref().map(|it| it.job)
-            <= theirs.exposure.as_ref().map(|it| it.job)
-            && mine.revoked_versions().all(|version| theirs.is_fenced(version));
-        if !is_newest {
-            return;
-        }
-        let mine = self.tenant_mut(id);
-        mine.exposure = theirs.exposure.clone();
-        let Some(number) = theirs.exposure.as_ref().map(|it| it.job) else { return };
-        if let Some(job) = &mut mine.job {
-            (job.id, job.deadline) = (number, theirs.job.unwrap_or(*job).deadline);
-            self.jobs[&id].id = number;
-        }
-        self.last_job = JobId(self.last_job).max(number).0;
     }
 
     fn take_nodes_and_groups(&mut self, later: &ClusterView) {
@@ -260,7 +240,7 @@ impl State {
         let votes = self.view.nodes[&id].kind == NodeKind::KeyVoter;
         if !votes && !self.has_started_since_restore(id) && self.format() >= FormatVersion::V6 {
             // Only its last disk can confirm an erasure.
-            self.take_disk(id, &later.nodes[&id]);
+            self.take_disk(id, later);
         }
         if votes && self.has_started_since_restore(id) || !self.has_a_started_voter() {
             self.nodes[&id].stays_out = true;
@@ -269,12 +249,16 @@ impl State {
         }
     }
 
-    fn take_disk(&mut self, id: NodeId, theirs: &Node) {
-        let revision = self.next_revision();
+    fn take_disk(&mut self, id: NodeId, later: &ClusterView) {
+        let (theirs, revision) = (&later.nodes[&id], self.next_revision());
         let (mine, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         if mine.incarnation != theirs.incarnation {
             record.former_disks.take_up(mine.incarnation, theirs.incarnation);
-            (record.counter, record.disk_replaced) = (DiskCounter(0), Some(revision));
+            record.counter = DiskCounter(0);
+            // A later view says whether the new incarnation is on another disk.
+            if later.format < FormatVersion::V6 {
+                record.disk_replaced = Some(revision);
+            }
         }
         (mine.incarnation, mine.zone) = (theirs.incarnation, theirs.zone.clone());
         // Only whether it has ever started still counts.
@@ -283,8 +267,12 @@ impl State {
 
     fn take_storage_node(&mut self, id: NodeId, later: &ClusterView) {
         let (before, theirs) = (self.view.nodes[&id].membership, &later.nodes[&id]);
-        self.take_disk(id, theirs);
-        let &Condition { barred, draining, .. } = later.condition(id);
+        self.take_disk(id, later);
+        let &Condition { barred, mut draining, .. } = later.condition(id);
+        // Such a view does not tell a drain from a silence, and only an operator may undo a drain.
+        if later.format < FormatVersion::V5 && self.format() >= FormatVersion::V6 {
+            draining = theirs.membership == Membership::Leaving && !barred;
+        }
         let known = self.view.condition(id);
         if (before, known.barred, known.draining) == (theirs.membership, barred, draining) {
             return;

@@ -13,6 +13,8 @@
 //! An operator may give a node's disk up, which stands in for its answer.
 
 mod clock;
+mod former_disks;
+mod jobs;
 mod lost_ends;
 mod lost_views;
 mod unconfirmed;
@@ -183,6 +185,7 @@ impl State {
         });
         (self.view.restoration.awaits_disks, self.view.restoration.recalled_by) = (true, None);
         self.suspend_destructions();
+        self.note_jobs_of_revoked_versions();
         self.count_answers();
     }
 
@@ -233,11 +236,16 @@ impl State {
             || self.recall.as_ref().is_some_and(is_last_resort)
     }
 
-    /// Only voters start under a view that may be outdated, and no node under an earlier control.
-    pub fn check_era(&self, request: &Register) -> ControlResult<()> {
+    /// Only voters start under a view that may be outdated.
+    pub(super) fn lets_start(&self, kind: NodeKind) -> bool {
         // The operator must see a learner to confirm it. No key has been made that it never had.
-        let is_to_be_listed = request.kind == NodeKind::KeyLearner && self.awaits_confirmation();
-        if request.kind != NodeKind::KeyVoter && self.is_gathering() && !is_to_be_listed {
+        let is_to_be_listed = kind == NodeKind::KeyLearner && self.awaits_confirmation();
+        kind == NodeKind::KeyVoter || !self.is_gathering() || is_to_be_listed
+    }
+
+    /// No node starts under an earlier control than its disk has seen.
+    pub fn check_era(&self, request: &Register) -> ControlResult<()> {
+        if !self.lets_start(request.kind) {
             let why = "it was restored, and waits for other storage nodes or an operator; see \
                        `keyfall status`";
             return Err(ControlError::Unavailable(why.into()));
@@ -311,9 +319,13 @@ impl State {
             self.recall_mut().newest = view.revision;
             self.take_later_view(view, &source);
         }
-        lost.iter().for_each(|view| self.merge_lost_view(view, &source));
+        if let Some(view) = &lost {
+            self.merge_lost_view(view, &source);
+            self.take_former_disks(view);
+        }
         self.recall_traces(traces, &source);
         self.recall_history(&before, view.as_ref());
+        view.iter().for_each(|view| self.recall_destroyed_versions(&before, view));
     }
 
     /// Ends each wait that has no more reason.

@@ -30,6 +30,20 @@ pub struct BackupPiece {
 }
 
 impl State {
+    /// For a backup that is to be restored. The cluster's format may have risen since, and only in
+    /// that format can nodes tell all that they remember.
+    #[must_use]
+    pub fn in_newest_format(mut self) -> Self {
+        if self.may_need_confirmation() {
+            self.view.restoration.confirmer.get_or_insert_default();
+        }
+        if self.format() < FormatVersion::V6 {
+            self.note_forgotten_disks(self.next_revision());
+        }
+        self.enter_format(FormatVersion::NEWEST);
+        self
+    }
+
     /// Then this state need not descend from `earlier`.
     pub fn was_restored_since(&self, earlier: &Self) -> bool {
         self.least_start != earlier.least_start
@@ -44,6 +58,14 @@ impl State {
                 NodeKind::Storage => self.is_gathering() || !self.has_started_since_restore(id),
                 _ => self.nodes[&id].closed,
             })
+    }
+
+    /// A key node checks its volumes against the view before it registers. It is shown no more than a
+    /// registration would now give it.
+    pub fn would_admit_key_node(&self, id: NodeId) -> bool {
+        let is_member = !self.view.is_evicted(id) && !self.view.is_abandoned(id);
+        let kind = self.view.nodes.get(&id).map(|node| node.kind);
+        is_member && kind.is_some_and(|kind| kind != NodeKind::Storage && self.lets_start(kind))
     }
 
     pub(super) fn restore(&mut self, piece: BackupPiece) -> ControlResult<()> {
@@ -86,7 +108,32 @@ impl State {
             let epoch = &mut self.view.groups[&id].epoch;
             *epoch = GroupEpoch(floor.max(epoch.0 + 1));
         }
+        self.renumber_unissued_certificates();
         self.void_surveys();
+    }
+
+    /// Until then it is not known which serials the lost control has used.
+    pub fn may_issue_certificates(&self) -> bool {
+        !self.is_gathering() || self.format() < FormatVersion::V6
+    }
+
+    /// The lost control may have issued them, in other words than this one would.
+    fn renumber_unissued_certificates(&mut self) {
+        if self.format() < FormatVersion::V6 {
+            return;
+        }
+        for old in std::mem::take(&mut self.uncertified) {
+            let facts = self.destructions.remove(&old).expect("an unissued certificate has facts");
+            self.last_serial += 1;
+            let (new, tenant) = (self.last_serial, facts.tenant);
+            self.destructions.insert(new, facts);
+            self.uncertified.insert(new);
+            let serials = &mut self.record_mut(tenant).destructions;
+            serials.retain(|serial| *serial != old);
+            serials.push(new);
+            let detail = format!("certificate {new} takes the place of certificate {old}");
+            self.audit(CLUSTER_ACTOR, "renumber-certificate", About::Tenant(tenant), detail);
+        }
     }
 
     fn jump_ahead(&mut self) {
@@ -112,6 +159,7 @@ impl State {
             // Groups may have moved to it since.
             record.former_groups = None;
             self.void_disk_reports(id);
+            self.publish_former_disks(id);
         }
         self.outdate_pins();
         // It may have been cancelled since, and the tenant used again.

@@ -29,7 +29,7 @@ impl DestroyOrder {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionRecord {
     pub fingerprint: Fingerprint,
     pub created_at: Timestamp,
@@ -61,6 +61,9 @@ pub struct VersionRecord {
     /// When it was revoked by the gateways' clocks, if the leader's was ahead of those.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub revoked_for_gateways: Option<Timestamp>,
+    /// The job that revoked it, once it is destroyed or control has recalled it. Until then that is the open job.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub job: Option<keyfall_types::JobId>,
 }
 
 impl VersionRecord {

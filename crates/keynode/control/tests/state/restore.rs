@@ -1,6 +1,8 @@
 //! What a restored control must not take for granted, nor one whose format has just risen.
 
 mod clock;
+mod evidence;
+mod formats;
 mod later_keys;
 mod later_orders;
 mod lost_ends;

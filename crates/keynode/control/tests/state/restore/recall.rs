@@ -219,7 +219,7 @@ fn a_tenant_that_was_deleted_after_the_backup_stays_deleted() {
         tenant.is_emptied() && tenant.active == fence && world.state.view.access_keys.is_empty()
     );
     world.prove();
-    assert_eq!(world.key_states(), [Destroyed]);
+    assert_eq!(world.key_states(), [Destroyed, Destroyed]);
     let again = world.apply(Command::DeleteTenant(DeletionStep::Emptied(TENANT)));
     assert!(again.is_ok() && world.state.jobs.is_empty());
 }
@@ -638,4 +638,19 @@ fn status_names_each_lost_key_of_a_tenant() {
         let key = world.state.view.tenants[&TENANT].live_keys[&version];
         assert!(said.contains(&key.fingerprint.to_string()), "version {version}: {said}");
     }
+}
+
+#[test]
+fn status_offers_to_abandon_voters_only_if_most_remain() {
+    let mut world = World::new(3);
+    world.start(1);
+    world.pass(std::time::Duration::from_mins(5));
+    let mut advice_without = |voter| {
+        world.kill(voter);
+        let problems = world.reporter().cluster_status().problems;
+        problems.into_iter().find(|it| it.kind == "audit-waits").unwrap().advice
+    };
+    assert!(advice_without(2).contains("keyfall node abandon node-2"));
+    let advice = advice_without(3);
+    assert!(advice.contains("add 2 voter(s)") && !advice.contains("abandon"), "{advice}");
 }

@@ -15,7 +15,7 @@ use keyfall_types::{NodeId, Timestamp};
 use super::recall::restore_and_start;
 use crate::world::*;
 
-fn certify(world: &mut World) -> Certificate {
+pub fn certify(world: &mut World) -> Certificate {
     world.prove();
     world.report_keys(&KEY_NODES);
     let serial = *world.state.uncertified.get_max().unwrap();
@@ -167,8 +167,7 @@ fn a_node_that_left_after_the_backup_is_called_unerased_only_if_it_was() {
             let mut world = World::new(5);
             let backup = world.state.clone();
             send_away(&mut world, change, erases);
-            // A restore cannot tell a later incarnation from another disk.
-            let expected = (!erases, !erases || change == NodeChange::Evict);
+            let expected = (!erases, !erases);
             assert_eq!(listing_after_restore(&mut world, &backup), expected, "{change:?}");
             let was_drained = world.state.view.condition(NodeId(15)).was_drained;
             assert_eq!(was_drained, change == NodeChange::Drain);
