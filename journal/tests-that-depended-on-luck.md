@@ -22,3 +22,6 @@ The probe now writes to a second bucket too. In three runs no write then took ov
 | **The same 9,000 versions and the same bound, from 30 tenants and 300 rotations** | 11 s |
 
 Fewer rotations leave fewer old views, which were [the bug](bugs/rotations-fill-memory.md). So `views_that_share_little_are_dropped_sooner` now checks their bound directly, in simulated time.
+Both fail with that bound switched off, the first at 113 MiB.
+
+The three tests of the first table were run again, unchanged, on the same busy machine. The first two passed eight times of eight, and the third ten of ten.
