@@ -13,3 +13,5 @@
 **Cost.** A departure takes at least as long as the log's copying, at about 20 files a second.
 
 **Test.** `test_an_eviction_waits_until_the_log_has_three_holders_again` and `a_running_node_leaves_only_once_the_others_have_copied_the_access_log`.
+
+**Expected failure.** `test_a_node_with_a_new_disk_settles_only_with_its_part_of_the_log` shows what is left. In two runs the node settled without 200 and 166 of its 200 files.

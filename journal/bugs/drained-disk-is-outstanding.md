@@ -13,3 +13,5 @@ A model-run test of storage found it, with `repro/open/store-certificate_lists_d
 **What stays.** Nothing shows whether a disk that was replaced before format 6 was empty, so it stays listed for keys of its time.
 
 **The tests.** `test_a_disk_that_was_drained_and_replaced_is_not_outstanding`, `a_drained_disk_that_is_replaced_is_listed_only_before_format_6` and `a_disk_that_is_replaced_before_it_is_empty_or_after_it_has_rejoined_is_listed`.
+
+**Expected failure.** `a_disk_that_was_drained_and_replaced_in_format_5_is_not_outstanding` shows what is left.

@@ -43,3 +43,5 @@ A peer's `audit/` is still taken, and that is no fault. It has copies of the sam
 
 **Tests.** In `old_formats/strangers.rs`. All five failed on the code before the fix: two with a certificate that listed nothing, and three because the node did not refuse.
 The last of them also upgrades with two voters' `audit/` exchanged, and gets a clean certificate.
+
+**Expected failure.** `test_a_certificate_of_format_4_lists_a_volume_that_a_peers_replaced` shows what is left.

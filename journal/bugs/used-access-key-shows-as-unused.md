@@ -17,3 +17,5 @@ Script: `repro/open/known-used_access_key_shows_never_used`, `repro/open/restore
 **Cost.** While control is down, a stop with unreported uses takes up to 2 s longer.
 
 **Test.** `test_a_keys_use_outlasts_a_clean_stop_of_its_gateway`, `test_a_key_that_was_used_since_the_backup_is_not_listed_as_unused` and `after_a_restore_a_keys_last_use_is_unknown_until_its_next`.
+
+**Expected failure.** `test_a_keys_use_outlasts_a_crash_of_its_gateway_while_control_is_down` shows what is left.

@@ -24,3 +24,5 @@ A leader that is up to 2 s ahead is not corrected, so gateways follow one that i
 
 **Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.
 Also `test_a_clock_that_was_far_ahead_leaves_no_long_gap`, `test_a_read_counts_though_every_storage_nodes_clock_is_behind`, and the tests named `a_leader_whose_clock_is_...` in Python and in Rust.
+
+**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` shows what is left.

@@ -25,8 +25,12 @@ def unpack_and_renew(lab: Lab, number: int) -> None:
 
 
 def run_in_format(lab: Lab, number: int) -> None:
-    """The format stays while the fourth voter has not run this release."""
     unpack_and_renew(lab, number)
+    start_in_format(lab, number)
+
+
+def start_in_format(lab: Lab, number: int) -> None:
+    """The format stays while the fourth voter has not run this release."""
     for name in (*VOTERS, *STORAGE):
         lab.dev("start", name, "--no-wait")
 

@@ -209,24 +209,29 @@ def test_a_bulk_deletes_record_has_each_keys_outcome(lab: Lab) -> None:
     expect(outcomes == {"app/old": 204, "payroll": 403}, f"the log has {record}")
 
 
-@pytest.mark.time_limit(300)
-def test_an_eviction_waits_until_the_log_has_three_holders_again(lab: Lab) -> None:
+def segments(lab: Lab, node: str) -> set[tuple[str, ...]]:
+    files = (lab.data(node) / "access-log").glob("*-*")
+    return {tuple(file.name.split(".")[0].split("-")[:3]) for file in files}
+
+
+def fill_the_first_nodes_log(lab: Lab) -> set[tuple[str, ...]]:
     narrow = with_new_key(acme(lab, zones="abcd"), "--scope", "data/app/")
     keys = "".join(f"<Object><Key>{n:01000}</Key></Object>" for n in range(1000))
     body = f"<Delete>{keys}</Delete>".encode()
 
-    def segments(node: str) -> set[tuple[str, ...]]:
-        files = (lab.data(node) / "access-log").glob("*-*")
-        return {tuple(file.name.split(".")[0].split("-")[:3]) for file in files}
-
     # So many take longer to copy than the node's groups and ranges take to move.
-    while len(segments("storage-1")) < 200:
+    while len(segments(lab, "storage-1")) < 200:
         in_parallel(lambda _: narrow.send("POST", "?delete", body), range(20), 2)
-    held = segments("storage-1")
+    return segments(lab, "storage-1")
+
+
+@pytest.mark.time_limit(300)
+def test_an_eviction_waits_until_the_log_has_three_holders_again(lab: Lab) -> None:
+    held = fill_the_first_nodes_log(lab)
 
     insist(lab, "node", "evict", "storage-1", "--yes", "--wait")
 
-    lacking = {node: len(held - segments(f"storage-{node}")) for node in (2, 3, 4)}
+    lacking = {node: len(held - segments(lab, f"storage-{node}")) for node in (2, 3, 4)}
     expect(not any(lacking.values()), f"the nodes lack so many files: {lacking}")
 
 

@@ -1,14 +1,20 @@
-"""Reads that the audit's listing or a metric leaves out."""
+"""Reads that the evidence or a figure leaves out."""
 
 from __future__ import annotations
 
 import re
+import time
+from dataclasses import replace
 
-from .faults import drop_packets
-from .lab import STORAGE, VOTERS, Lab, in_parallel
-from .scenes import acme, insist, metrics
+import pytest
+
+from .faults import WallClock, drop_packets
+from .lab import STORAGE, VOTERS, Bucket, Lab, in_parallel
+from .scenes import Links, acme, insist, metrics, with_new_key
+from .test_exposure_evidence import fill_the_first_nodes_log, segments
+from .test_log_clocks import marks, now, shift
 from .test_lost_audit import LISTING, omits_reads, read_on_a_bare_majority, replace_audit, start
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("audit-list-omits-entries")
@@ -38,3 +44,67 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
     counts = (re.findall(r"custodian_unwraps_total (\d+)", metrics(lab, it))[0] for it in VOTERS)
     counted = sum(map(int, counts))
     expect(counted >= 60, f"{counted} of 60 reads are counted")
+
+
+@open_bug("wrong-clock-hides-reads")
+def test_a_read_counts_though_every_clock_was_behind_since_the_founding(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    clock.shift(-300)
+    lab.up(clock.env)
+    bucket = lab.bucket("acme")
+    bucket.store(1)
+    leaked_at = now()
+    bucket.must("GET", "0")
+    lab.order("access-log", "acme")
+    shift(clock, 0)
+
+    lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
+
+    expect(marks(lab) != [False], "a version that was read is marked as unread")
+
+
+@open_bug("used-access-key-shows-as-unused")
+def test_a_keys_use_outlasts_a_crash_of_its_gateway_while_control_is_down(lab: Lab) -> None:
+    lab.found("lease=30s")
+    bucket = with_new_key(lab.bucket("acme"))
+    # A wrong signature is no use of the key, but makes the gateway fetch its secret.
+    Bucket(lab, replace(bucket.tenant, secret_key="wrong")).send("HEAD")
+    in_parallel(lab.kill, VOTERS)
+    bucket.must("HEAD")
+    lab.kill("storage-1")
+
+    lab.up()
+
+    is_used = within(5, lambda: lab.admin("access-key", "list", "acme")[1]["last_used_at"])
+    expect(is_used, "it is listed as never used")
+
+
+@open_bug("cut-off-refusals-are-in-no-gap")
+def test_the_refusal_of_an_evicted_node_that_is_cut_off_is_logged_or_in_a_gap(lab: Lab) -> None:
+    bucket, links = acme(lab, zones="abcd"), Links(lab)
+    for other in links.rows.keys() - {"storage-1"}:
+        links.cut("storage-1", other)
+    require(within(30, lambda: not lab.member("storage-1")["up"]), "it kept its lease")
+    insist(lab, "node", "evict", "storage-1", "--wait", "--yes")
+    time.sleep(4)
+    since = now()
+
+    request = bucket.send("GET", "0").headers["x-amz-request-id"]
+
+    log = lab.order("access-log", "acme", "--since", since, "--json")
+    expect(request in log or '"gap"' in log, "the log has neither the request nor a gap")
+
+
+@open_bug("departures-outrun-access-log", strict=False)
+@pytest.mark.time_limit(240)
+def test_a_node_with_a_new_disk_settles_only_with_its_part_of_the_log(lab: Lab) -> None:
+    """On a slow machine the files can be copied before the node settles."""
+    held = fill_the_first_nodes_log(lab)
+    lab.dev("stop", "storage-1")
+    lab.data("storage-1").rename(lab.scratch / "lost")
+
+    lab.up()
+
+    lacking = held - segments(lab, "storage-1")
+    expect(not lacking, f"it is settled, and lacks {len(lacking)} files")

@@ -11,8 +11,8 @@ from cluster import MIB, run
 
 from .faults import failing
 from .lab import Lab
-from .scenes import acme, outstanding_after_a_job
-from .stored import unpack_and_renew
+from .scenes import acme, insist, outstanding_after_a_job
+from .stored import start_in_format, unpack_and_renew
 from .test_departed_nodes import backup, key_files
 from .test_erasure_on_devices import mount_device
 from .test_former_key_nodes import evict, run_to_its_end
@@ -105,3 +105,19 @@ def test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock(lab: Lab
     backup(lab, "create", lab.scratch / "backup", "key-1", "--offline")
 
     expect(not any(lab.scratch.glob("backup/audit/n*")), "the backup has another cluster's chains")
+
+
+@open_bug("strangers-volume-at-the-upgrade")
+def test_a_certificate_of_format_4_lists_a_volume_that_a_peers_replaced(lab: Lab) -> None:
+    unpack_and_renew(lab, 4)
+    shutil.copy(lab.home("key-1") / "root.key", lab.home("key-2"))
+    (lab.data("key-2") / "keys").rename(lab.scratch / "volume")
+    run("cp", "-a", lab.data("key-1") / "keys", lab.data("key-2"))
+    start_in_format(lab, 4)
+
+    lab.order("sweep", "resume", "paused")
+    lab.order("key", "destroy", "paused", "--wait", "--yes")
+
+    insist(lab, "certificate", "show", "paused")
+    disks = lab.admin("certificate", "show", "paused")["disks_outstanding"]
+    expect(any(it["node"] == "key-2" for it in disks), "the volume with the key is not listed")

@@ -252,3 +252,22 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
 async fn a_key_voters_copy_outranks_its_original_in_format_4() {
     cut_power_beside_an_original(Meanwhile::FormatStaysAt4).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: restored-memory-passes-for-a-pause"]
+async fn a_commit_outlasts_a_voter_that_is_restored_with_its_memory() {
+    let mut cluster = Cluster::of(3).await;
+    let [disk, memory] = [&cluster.disks, &cluster.memories].map(|all| all[&2].image());
+    cluster.cut(3, &[1, 2]);
+    cluster.commit("b").await;
+    cluster.crash(1).await;
+    cluster.kill(2).await;
+    cluster.disks.insert(2, disk);
+    cluster.memories.insert(2, memory);
+    cluster.network.heal();
+    cluster.start(2).await;
+    seconds(30).await;
+    cluster.start(1).await;
+    let commands = cluster.converge(GROUP).await;
+    assert_eq!(commands, ["first", "a", "b"], "open bug: restored-memory-passes-for-a-pause");
+}

@@ -139,3 +139,15 @@ fn an_image_from_before_a_start_that_got_a_lease_is_another_disk() {
     start_and_erase(&mut world, 14);
     assert_eq!(outstanding_after_a_job(&mut world), ["node-14"]);
 }
+
+#[test]
+#[should_panic = "open bug: drained-disk-is-outstanding"]
+fn a_disk_that_was_drained_and_replaced_in_format_5_is_not_outstanding() {
+    let mut world = World::in_format(4, 4, FormatVersion::V5);
+    drain(&mut world, 14);
+    world.kill(14);
+    world.wipe(14);
+    world.change_node(14, NodeChange::Resume).unwrap();
+    let is_listed = !outstanding_after_a_job(&mut world).is_empty();
+    assert!(!is_listed, "open bug: drained-disk-is-outstanding");
+}
