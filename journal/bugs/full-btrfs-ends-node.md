@@ -6,8 +6,10 @@ A model-run test of what Keyfall assumes of other systems found it. Its script i
 
 **The cause.** What must change on a full disk is overwritten in place, but on btrfs that needs a new block.
 
-**The fix.** On btrfs, each new file of a node's volumes gets the attribute `NOCOW`. The attribute cannot be given to a file that has data, so an earlier release's files lack it, and so does a file's first overwrite after a snapshot. ZFS has no such attribute.
+**The fix.** On btrfs, a starting storage node gives its folders the attribute `NOCOW`, which new files inherit. A file that has data cannot take it, so the few that are overwritten are first replaced by copies. A file's first overwrite after a snapshot still needs a block, and ZFS has no such attribute.
 
-**The cost.** btrfs neither checksums nor compresses such files. Keyfall has checksums of its own, and ciphertext does not compress. Creating a file takes one more system call.
+**What failed.** Giving the attribute only to new files passed the test, but not the script, which copies a used disk onto btrfs. An upgrade would have failed alike. The test now does that too.
+
+**The cost.** btrfs neither checksums nor compresses such files. Keyfall has checksums of its own, and ciphertext does not compress. A start lists its folders once more.
 
 **The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full`.

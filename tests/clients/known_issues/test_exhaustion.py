@@ -74,12 +74,15 @@ def test_empty_buckets_with_many_rules_take_little_memory(lab: Lab) -> None:
 def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab) -> None:
     """The other program must win the space that the node's ballast frees."""
     need(shutil.which("mkfs.btrfs") and "btrfs" in Path("/proc/filesystems").read_text(), "btrfs")
-    lab.plan()
+    lab.found()
+    lab.dev("stop", "storage-3")
     image, data = lab.scratch / "image", lab.data("storage-3")
     run("truncate", "--size=500M", image)
     run("mkfs.btrfs", "--quiet", image)
+    before = data.rename(lab.scratch / "before")
     data.mkdir()
     run("mount", "-o", "loop", image, data)
+    run("cp", "-a", f"{before}/.", data)
     lab.up()
     bucket = lab.bucket("acme")
     bucket.store(30)

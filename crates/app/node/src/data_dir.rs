@@ -21,6 +21,9 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     let dir = &config.data_dir;
     let claimed = lock(dir).and_then(|lock| {
         keyfall_migrate::refuse_if_needed(&RealDisk::read_only(dir)?)?;
+        if config.kind == NodeKind::Storage {
+            crate::btrfs::turn_copy_on_write_off(dir);
+        }
         let volumes = Volumes::open(Arc::new(RealDisk::new(dir)?), &config.name, config.kind)?;
         if let Err(cause) = lock.set_permissions(Permissions::from_mode(0o700)) {
             tracing::warn!(%cause, "cannot make `data_dir` private; give it to the node's user");

@@ -1,6 +1,7 @@
 //! A running node: its config, and the wiring of its parts.
 
 pub mod backup;
+mod btrfs;
 mod config;
 mod data_dir;
 mod disks;

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, IFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
@@ -21,9 +21,8 @@ use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
 const ZEROES_AT_ONCE: usize = 1 << 20;
-const BTRFS: u32 = 0x9123_683e;
 /// The magic numbers of btrfs, ZFS, bcachefs, F2FS and NILFS.
-const COPY_ON_WRITE: [u32; 5] = [BTRFS, 0x2fc1_2fc1, 0xca45_1a4e, 0xf2f5_2010, 0x3434];
+const COPY_ON_WRITE: [u32; 5] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e, 0xf2f5_2010, 0x3434];
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -121,14 +120,6 @@ fn is_mount_in(dir: &Path, path: &Path) -> bool {
     inner.is_dir() && (inner.dev() != outer.dev() || is_root)
 }
 
-/// Otherwise no file could change on a full btrfs volume. It works only while the file is empty.
-fn turn_copy_on_write_off(file: &fs::File) -> io::Result<()> {
-    if rustix::fs::fstatfs(file)?.f_type as u32 == BTRFS {
-        rustix::fs::ioctl_setflags(file, rustix::fs::ioctl_getflags(file)? | IFlags::NOCOW)?;
-    }
-    Ok(())
-}
-
 struct Pools {
     disk: u8,
     reads: Threads,
@@ -222,10 +213,6 @@ impl RealDisk {
         let kind = if create { "creation" } else { "lookup" };
         let file = self.call_on(kind, name, |path| options.open(path));
         let file = file.map_err(|error| self.as_full(error))?;
-        // Only a node's volumes are pinned. A backup is better off with btrfs's own checksums.
-        if create && !self.pins.is_empty() {
-            turn_copy_on_write_off(&file).ok();
-        }
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
