@@ -27,20 +27,20 @@ fn insist(cluster: &Cluster, line: &str) {
 /// Leaves an object under a key that only the abandoned key-1 has, and every storage node down.
 /// This `folder` of key-2's data directory goes back to before that key.
 async fn abandon_the_only_holder_of_a_key(folder: &str) -> (Cluster, Client) {
-    abandon_the_only_holder_of_a_key_with(folder, ThirdNode::HasTheKey).await
+    abandon_the_only_holder_of_a_key_with(folder, ThirdNodeHas::TheKey).await
 }
 
 /// How much storage-3 stores of what control will forget.
 #[derive(Clone, Copy, PartialEq)]
-enum ThirdNode {
-    HasNothing,
-    HasAnEarlierOrder,
-    HasTheKey,
+enum ThirdNodeHas {
+    Nothing,
+    AnEarlierOrder,
+    TheKey,
 }
 
 async fn abandon_the_only_holder_of_a_key_with(
     folder: &str,
-    third: ThirdNode,
+    third: ThirdNodeHas,
 ) -> (Cluster, Client) {
     let cluster = Cluster::up(3);
     let s3 = cluster.tenant("acme").remove(0);
@@ -48,7 +48,7 @@ async fn abandon_the_only_holder_of_a_key_with(
     cluster.wait_until_settled();
     let data: PathBuf = cluster.key_nodes()[1].data_dir.join(folder).components().collect();
     let image = cluster.dir().join("image");
-    if third == ThirdNode::HasNothing {
+    if third == ThirdNodeHas::Nothing {
         // Control also changes the view with no order, so the node must stop before the image.
         cluster.dev("stop storage-3");
     }
@@ -56,7 +56,7 @@ async fn abandon_the_only_holder_of_a_key_with(
     cluster.dev("stop key-2 --kill");
     copy(&data, &image);
     cluster.dev("start key-2");
-    if third == ThirdNode::HasAnEarlierOrder {
+    if third == ThirdNodeHas::AnEarlierOrder {
         insist(&cluster, "tenant create globex");
         cluster.dev("stop storage-3");
     }
@@ -144,20 +144,20 @@ async fn no_key_takes_a_forgotten_ones_number_and_other_orders_outlast_a_late_re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_storage_node_that_missed_a_forgotten_key_does_not_speak_for_the_others() {
-    assert_no_key_is_made_on_the_word_of(ThirdNode::HasNothing, "keyfall node abandon storage-1")
+    assert_no_key_is_made_on_the_word_of(ThirdNodeHas::Nothing, "keyfall node abandon storage-1")
         .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_that_proves_the_loss_of_an_earlier_order() {
     assert_no_key_is_made_on_the_word_of(
-        ThirdNode::HasAnEarlierOrder,
+        ThirdNodeHas::AnEarlierOrder,
         "keyfall node resume storage-1",
     )
     .await;
 }
 
-async fn assert_no_key_is_made_on_the_word_of(third: ThirdNode, advice: &str) {
+async fn assert_no_key_is_made_on_the_word_of(third: ThirdNodeHas, advice: &str) {
     let (cluster, s3) = abandon_the_only_holder_of_a_key_with("", third).await;
     start(&cluster, &["storage-3"]);
     eventually("the node's lease", || {
