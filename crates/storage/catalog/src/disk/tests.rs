@@ -245,7 +245,7 @@ fn a_sync_beside_a_full_data_directory_still_exposes_rows_that_go_back() {
     let open = |rows: &MemoryDisk, data_dir: &MemoryDisk| {
         Database::open(open_store(rows, 1).unwrap(), Arc::new(data_dir.clone()), Incarnation::FIRST)
     };
-    let database = open(&rows, &data_dir);
+    let database = open(&rows, &data_dir).unwrap();
     database.sync().unwrap();
     let earlier_rows = rows.image();
     data_dir.set_capacity(0);
