@@ -1,11 +1,15 @@
-# Backup keeps archived audit
+# A backup kept archived audit until it could not be restored
 
-**This is open.** A model-run test of restores found it, with `repro/open/restore-archived_audit_blocks_restore`.
+External scripts: `repro/open/restore-archived_audit_blocks_restore`. Found by a model-run test of restores.
 
-**How it shows.** A backup keeps archived audit for good, and its restore fails once that outgrows the voter's volume. Back up into a new folder after `audit archive`.
+**How it showed.** A voter had 18 kB of audit, and its current backup 1.7 MB. A restore onto a volume like the voter's failed for lack of space.
 
-**The cause, by reading.** `Folder::update` never removes an archived chain, and a restore copies every chain.
+**Cause.** An update never removed a chain, and a restore copied all of them.
 
-**A proposed fix.** Leave the archived chains out of both. Nothing was tried yet.
+**Fix.** An update erases the archived chains after it has saved the state that knows of the archive. A restore leaves out those that an older backup still has. Both go by the key nodes' own rule, so a chain that is longer than its archive, differs or is damaged stays.
 
-**The test.** `test_a_restore_leaves_archived_audit_out` is expected to fail.
+A folder may be a backup and the archive at once, and the plain fix would have erased the only copy. So a folder with an archive's `names.json` keeps its chains.
+
+**Cost.** A backup is no longer a second copy of the archive by accident.
+
+**Test.** `test_a_restore_leaves_archived_audit_out` failed before the fix. `archived_chains_leave_a_backup_unless_it_is_the_archive_and_are_not_restored` covers the shared folder.

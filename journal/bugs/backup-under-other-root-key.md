@@ -1,11 +1,15 @@
-# Backup under other root key
+# A backup could be made under another voter's root key
 
-**This is open.** A model-run test of recent fixes found it, with `break3-backup_under_other_voters_root_key`.
+Found by a model-run test of recent fixes, as what was left of `repro/open/restore-backup_under_root_key_opens_with_nothing`.
 
-**How it shows.** `backup create` accepts another voter's root key as the backup key. After `root-key rotate`, nothing opens that backup, though it is listed as current.
+**How it showed.** `backup create` took another voter's root key as the backup key. After `root-key rotate`, nothing opened that backup, though it was listed as current.
 
-**The cause, by reading.** `BackupKey::open` compares the key only with this node's root key.
+**Cause.** The command compared the key only with its own node's root key.
 
-**A proposed fix.** Refuse any root key's file for a new folder, as `backup public-key` does. Nothing was tried yet.
+**Fix.** A new folder takes only a file that is marked as a backup key, as `backup public-key` does.
 
-**The test.** `test_another_voters_root_key_is_no_backup_key` is expected to fail.
+**Not chosen.** Going by the marker beside a root key, which a copy on another host lacks. Demanding the mark for existing folders too, which would stop the updates of every earlier release's backup.
+
+**Cost.** An earlier release's backup key needs its first word changed before it starts a new folder.
+
+**Test.** `test_another_voters_root_key_is_no_backup_key` failed before the fix.

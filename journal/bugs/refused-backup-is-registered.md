@@ -1,11 +1,15 @@
-# Refused backup is registered
+# A refused backup was registered
 
-**This is open.** A model-run test of the known limits found it, with `repro/open/limits-refused_backup_is_registered`.
+External scripts: `repro/open/limits-refused_backup_is_registered`. Found by a model-run test of the known limits.
 
-**How it shows.** `POST /v1/backup` can answer "nothing was done", and yet register the place. This happens if its `Idempotency-Key` was used for another place.
+**How it showed.** `POST /v1/backup` under a used `Idempotency-Key` answered "nothing was done", and yet its place was listed.
 
-**The cause, by reading.** `numbered` leaves out `BackupStep::Begin`, so the key is checked only after the place is registered.
+**Cause.** A backup's beginning must count each time, so it passed the table of orders by, and with that the check of its key.
 
-**A proposed fix.** Check a beginning's key too. Nothing was tried yet.
+**Fix.** From format 6 a beginning checks its key and takes it, but is not noted as done. So a true repeat still counts, and of two requests that race, one is refused before it registers anything.
 
-**The test.** `test_a_refused_backup_is_not_registered` is expected to fail.
+**Not chosen.** Auditing first, which takes the key. A place that was then refused would have used the key up.
+
+**Cost.** None.
+
+**Test.** `test_a_refused_backup_is_not_registered` failed before the fix.

@@ -1,11 +1,15 @@
-# Two media pass for one
+# Two backup media at one path passed for one
 
-**This is open.** A model-run test of the operator's procedures found it, with `operator-two_media_at_one_path`.
+Found by a model-run test of the operator's procedures.
 
-**How it shows.** Two backup media that take turns at one path count as one. The backup is listed as current while the absent medium has a destroyed key. Give each its own path.
+**How it showed.** Two media took turns at one path. The backup was listed as current while the absent one had a destroyed key.
 
-**The cause, by reading.** A backup's place is its node and path, and `check_is_there` asks only whether `keys/` exists.
+**Cause.** A backup's place is its node and path, and an update asked only whether the folder had keys.
 
-**A proposed fix.** Refuse a folder that is older than control's record of that place. Nothing was tried yet.
+**Fix.** An update refuses a folder whose state is older than the one that control knows was last saved there. The absent medium then stays listed as out of date.
 
-**The test.** `test_a_second_medium_at_one_path_is_not_taken_for_updated` is expected to fail.
+**Not chosen.** An id in the folder. The second medium begins as a copy of the first, and would have its id.
+
+**Cost.** A folder that was rolled back needs `backup forget`. A copy that has not yet fallen behind still passes for the original; the manual leaves copies to the operator.
+
+**Test.** `test_a_second_medium_at_one_path_is_not_taken_for_updated` failed before the fix.

@@ -11,7 +11,6 @@ from .test_restores import restore_and_start
 from .verdicts import expect, open_bug, within
 
 
-@open_bug("two-media-pass-for-one")
 def test_a_second_medium_at_one_path_is_not_taken_for_updated(lab: Lab) -> None:
     acme(lab)
     mounted, other = back_up(lab, "backup"), lab.scratch / "other"
@@ -44,13 +43,13 @@ def test_a_restore_keeps_a_revocation_that_no_storage_node_stored(lab: Lab) -> N
     expect(read.status == 403, f"the revoked access key gets {read.status}")
 
 
-@open_bug("restore-drops-kms")
 def test_status_warns_if_restored_voters_no_longer_use_the_kms(lab: Lab) -> None:
     lab.plan()
+    table = '\n[kms]\nwrap = ["base64"]\nunwrap = ["base64", "-d"]\n'
     as_delivered = {name: lab.config(name).read_text() for name in VOTERS}
     for name in VOTERS:
         with lab.config(name).open("a") as config:
-            config.write('\n[kms]\nwrap = ["base64"]\nunwrap = ["base64", "-d"]\n')
+            config.write(table)
     lab.up()
     backup = back_up(lab, "backup")
     lab.dev("down")
@@ -62,9 +61,14 @@ def test_status_warns_if_restored_voters_no_longer_use_the_kms(lab: Lab) -> None
 
     warns = within(5, lambda: "kms" in lab.order("status").lower())
     expect(warns, "every root key lies unwrapped on its disk, and `status` does not say so")
+    lab.dev("down")
+    for name, leave in zip(VOTERS, ("true", "false", "false"), strict=True):
+        with lab.config(name).open("a") as config:
+            config.write(f"{table}leave = {leave}\n")
+    lab.up()
+    expect(within(60, lambda: "kms" not in lab.order("status").lower()), "the advice did not help")
 
 
-@open_bug("backup-under-other-root-key")
 def test_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
     acme(lab)
     node = ("--node", lab.config("key-1"), "--backup-key", lab.home("key-2") / "root.key")

@@ -8,7 +8,7 @@ import subprocess
 
 from .lab import Lab
 from .scenes import acme, found_with, insist, problems, with_new_key
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 ONCE = {"Idempotency-Key": "once"}
 
@@ -35,7 +35,6 @@ def test_a_deletion_is_reported_though_the_name_is_used_again(lab: Lab) -> None:
     expect(deletion.returncode == 0, f"the tenant is deleted, and the command says: {said}")
 
 
-@open_bug("refused-backup-is-registered")
 def test_a_refused_backup_is_not_registered(lab: Lab) -> None:
     lab.found()
     require(lab.api("/backup", {"place": "host:/one"}, ONCE).status == 200, "the first failed")

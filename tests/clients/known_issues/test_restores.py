@@ -12,7 +12,7 @@ import pytest
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, found_with, insist, outstanding_after_a_job, problems, with_new_key
 from .test_procedures import back_up, restore
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(180)
 
@@ -131,7 +131,6 @@ def test_a_key_that_was_used_since_the_backup_is_not_listed_as_unused(lab: Lab) 
     expect(warns or within(5, is_used), "it is listed as never used")
 
 
-@open_bug("backup-keeps-archived-audit")
 def test_a_restore_leaves_archived_audit_out(lab: Lab) -> None:
     acme(lab)
     backup, archive = back_up(lab, "backup"), lab.scratch / "archive"

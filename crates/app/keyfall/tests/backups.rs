@@ -412,3 +412,46 @@ async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_t
     cluster.dev("start storage-1 --no-wait");
     eventually("the store", || cluster.problems("order-unstored").is_empty().then_some(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_chains_leave_a_backup_unless_it_is_the_archive_and_are_not_restored() {
+    let (cluster, _, nodes) = with_an_object().await;
+    let chains = |dir: PathBuf| {
+        let names = files_under(&dir.join("audit")).into_iter();
+        let names = names.filter(|it| it.extension().is_some_and(|it| it == "chain"));
+        Vec::from_iter(names.map(|it| it.file_name().unwrap().to_owned()))
+    };
+    create(&cluster, "plain", &nodes[0]);
+    cluster.run(&format!("audit archive both --node {} --yes", nodes[0].config_path().display()));
+    let archived = chains(cluster.dir().join("both"));
+    let count_in = |dir| chains(dir).iter().filter(|it| archived.contains(it)).count();
+    assert_ne!(count_in(cluster.dir().join("plain")), 0);
+
+    for (dir, kept) in [("plain", 0), ("both", archived.len())] {
+        create(&cluster, dir, &nodes[0]);
+        assert_eq!(count_in(cluster.dir().join(dir)), kept);
+    }
+
+    cluster.dev("down");
+    fs::remove_dir_all(&nodes[0].data_dir).unwrap();
+    cluster.run(&format!("{} --control", backup("restore", "both", &nodes[0])));
+    assert_eq!(count_in(nodes[0].data_dir.clone()), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_medium_is_refused_until_the_backup_at_its_path_is_forgotten() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "older", &nodes[0]);
+    cluster.run("key rotate acme");
+    create(&cluster, "mounted", &nodes[0]);
+    for (from, to) in [("mounted", "safe"), ("older", "mounted")] {
+        fs::rename(cluster.dir().join(from), cluster.dir().join(to)).unwrap();
+    }
+
+    let (code, said) = cluster.try_run(&backup("create", "mounted", &nodes[0]));
+
+    assert!(code == 1 && said.contains("another medium"), "{code}: {said}");
+    let place = cluster.json("backup list")[0]["place"].as_str().unwrap().to_owned();
+    cluster.run(&format!("backup forget {place}"));
+    create(&cluster, "mounted", &nodes[0]);
+}

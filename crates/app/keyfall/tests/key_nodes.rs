@@ -193,8 +193,9 @@ async fn a_backup_waits_for_the_audit_entries_that_a_certificate_names() {
     cluster.dev(&format!("start {}", nodes[2].name));
     assert!(creating.wait().unwrap().success());
 
-    let held =
-        copy_chains(&cluster.dir().join("backup"), &cluster.dir().join("counted")).unwrap().entries;
+    let held = copy_chains(&cluster.dir().join("backup"), &cluster.dir().join("counted"), &[])
+        .unwrap()
+        .entries;
     let heads = cluster.json("certificate show acme")["audit_heads"].clone();
     let heads: Vec<ChainHead> = serde_json::from_value(heads).unwrap();
     assert!(!heads.is_empty());

@@ -252,6 +252,16 @@ pub struct KeyReport {
     /// False if an erased key stays on the device, as with copy-on-write. `None` if not known.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub overwrites_in_place: Option<bool>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub kms_use: Option<KmsUse>,
+}
+
+/// What a key node's config says of a KMS.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KmsUse {
+    None,
+    Wraps,
+    Leaves,
 }
 
 /// The root key that a key node had when it was upgraded from format 4.

@@ -13,6 +13,8 @@ use tokio::time::sleep;
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::frame::{PIECE_BYTES, Tip};
 
+/// Only an archive has it beside its chains.
+pub const ARCHIVE_NAMES_FILE: &str = "names.json";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 fn audit_dir(data_dir: &Path) -> PathBuf {
@@ -52,9 +54,9 @@ impl Copied {
 
 /// Adds the entries that `to` lacks, checking each. Damage ends only its own chain, and a damaged
 /// copy in `to` stays as it is. Blocks. `from` is only read, so its node may be running.
-pub fn copy_chains(from: &Path, to: &Path) -> io::Result<Copied> {
+pub fn copy_chains(from: &Path, to: &Path, left_out: &[String]) -> io::Result<Copied> {
     let [source, target] = open_both(from, to)?;
-    copy(&source, &target, &[])
+    copy(&source, &target, left_out)
 }
 
 /// The same, for a folder that no node tends. It is read in full, and its damage is mended.
@@ -71,6 +73,38 @@ pub fn update_chains(from: &Path, to: &Path, left_out: &[String]) -> io::Result<
         copied.note(&*target, &chain, flaw);
     }
     Ok(copied)
+}
+
+/// The folder's chains that have nothing beyond their `archived` heads. Only reads, and blocks.
+pub fn chains_within<'a>(
+    dir: &Path,
+    archived: impl Iterator<Item = &'a ChainHead>,
+) -> io::Result<Vec<String>> {
+    let disk = Arc::new(RealDisk::read_only(&audit_dir(dir))?);
+    let is_within = |head: &&ChainHead| {
+        ChainCopy::peek(disk.clone(), head.chain.clone()).is_ok_and(|copy| copy.is_within(head))
+    };
+    Ok(archived.filter(is_within).map(|head| head.chain.clone()).collect())
+}
+
+/// Erases those chains. Blocks.
+pub fn erase_chains_within<'a>(
+    dir: &Path,
+    archived: impl Iterator<Item = &'a ChainHead>,
+) -> io::Result<()> {
+    // One folder may have been given for a backup and for the archive itself.
+    if audit_dir(dir).canonicalize()?.with_file_name(ARCHIVE_NAMES_FILE).try_exists()?
+        || dir.join(ARCHIVE_NAMES_FILE).try_exists()?
+    {
+        return Ok(());
+    }
+    let disk = Arc::new(RealDisk::new(&audit_dir(dir))?);
+    for head in archived {
+        if let Ok(copy) = ChainCopy::peek(disk.clone(), head.chain.clone()) {
+            copy.erase_if_within(head)?;
+        }
+    }
+    Ok(())
 }
 
 fn open_both(from: &Path, to: &Path) -> io::Result<[Arc<dyn Disk>; 2]> {

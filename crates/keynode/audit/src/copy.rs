@@ -342,11 +342,15 @@ impl ChainCopy {
         self.disk.sync_dir()
     }
 
-    /// Erases the copy if `archived` has all of it. A copy that differs or is damaged is evidence.
+    /// Whether `archived` has all of it. A copy that differs or is damaged is evidence.
+    pub fn is_within(&self, archived: &ChainHead) -> bool {
+        let head = self.tip().head_of(&self.name);
+        !self.is_stuck() && (head.entries < archived.entries || head == *archived)
+    }
+
     pub fn erase_if_within(&self, archived: &ChainHead) -> io::Result<bool> {
         let mut writer = self.writer.lock();
-        let head = self.tip().head_of(&self.name);
-        if self.is_stuck() || head.entries >= archived.entries && head != *archived {
+        if !self.is_within(archived) {
             return Ok(false);
         }
         self.disk.remove(&self.index_file())?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use keyfall_crypto::{TenantKey, fingerprint};
 use keyfall_member::Volumes;
 use keyfall_net::Net;
-use keyfall_proto::control::{KeyReport, RootAtUpgrade};
+use keyfall_proto::control::{KeyReport, KmsUse, RootAtUpgrade};
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Start};
@@ -61,6 +61,7 @@ pub(crate) struct Inner {
     pub report: watch::Sender<KeyReport>,
     pub trouble: watch::Sender<Option<String>>,
     pub root_at_upgrade: Option<RootAtUpgrade>,
+    pub kms_use: KmsUse,
     may_vote: AtomicBool,
     stopped: CancellationToken,
 }
@@ -128,6 +129,7 @@ impl KeyRing {
         let root_key = root_key.used_by(net.me());
         // Opening the key syncs its folder, and so the marker.
         root_key.leave_marker().await;
+        let kms_use = root_key.kms_use();
         let roots = root_key.open().await?;
         let (roster, root_at_upgrade) = adopt_volume(&volumes, &files, &roots).await?;
         let (roots, roster) = (Arc::new(roots.match_kms().await?), Arc::new(roster));
@@ -151,6 +153,7 @@ impl KeyRing {
             roots: roots.into(),
             upkeep: Default::default(),
             root_at_upgrade,
+            kms_use,
             may_vote: AtomicBool::new(false),
             state: RwLock::new(state),
             changed: Notify::new(),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use keyfall_crypto::{PublicKey, RootKey, fingerprint, random_material};
 use keyfall_disk::{Access, Disk, File, Queue, RealDisk};
+use keyfall_proto::control::KmsUse;
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::{Fingerprint, NodeId};
 use zeroize::Zeroizing;
@@ -71,15 +72,7 @@ pub fn create_root_key(path: &Path) -> io::Result<()> {
 pub fn public_backup_key(path: &Path) -> io::Result<PublicKey> {
     let file = RootKeyFile::at(path)?;
     file.create_for_backup()?;
-    match &file.load()?.entries[0].line {
-        Line::Backup(key) => Ok(PublicKey::of(key)),
-        _ => Err(io::Error::other(format!(
-            "{} is marked as a node's root key, which a rotation erases; name a new file. If it is a \
-             backup key that an earlier release made, change its first word to `{}`",
-            path.display(),
-            BACKUP_PREFIX.trim()
-        ))),
-    }
+    Ok(PublicKey::of(file.load()?.as_backup_key()?))
 }
 
 /// Where root keys are kept.
@@ -231,6 +224,14 @@ impl RootKeyFile {
         Ok(Entry { material: material.clone(), line })
     }
 
+    pub(crate) fn kms_use(&self) -> KmsUse {
+        match &self.kms {
+            None => KmsUse::None,
+            Some(kms) if kms.leave => KmsUse::Leaves,
+            Some(_) => KmsUse::Wraps,
+        }
+    }
+
     fn kms_for_new_keys(&self) -> Option<&Kms> {
         self.kms.as_ref().filter(|kms| !kms.leave)
     }
@@ -375,6 +376,18 @@ impl RootKeys {
 
     pub(crate) fn has(&self, key: Fingerprint) -> bool {
         self.keys.iter().any(|it| it.fingerprint() == key)
+    }
+
+    pub(crate) fn as_backup_key(&self) -> io::Result<&KeyMaterial> {
+        match &self.entries[0].line {
+            Line::Backup(key) => Ok(key),
+            _ => Err(io::Error::other(format!(
+                "{} is marked as a node's root key, which a rotation erases; name a new file. If it is a \
+                 backup key that an earlier release made, change its first word to `{}`",
+                self.file.path().display(),
+                BACKUP_PREFIX.trim()
+            ))),
+        }
     }
 
     pub(crate) fn materials(&self) -> impl Iterator<Item = &KeyMaterial> {

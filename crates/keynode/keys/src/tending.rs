@@ -119,6 +119,7 @@ impl KeyRing {
             // Without its root key the node has not looked in vain, and no key may pass for lost.
             gaps: (has_gaps && state.root_trouble.is_none()).then_some(gaps),
             root_at_upgrade: self.0.root_at_upgrade,
+            kms_use: Some(self.0.kms_use),
             ..KeyReport::default()
         };
         self.0.report.send_if_modified(|old| std::mem::replace(old, report.clone()) != report);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
-use keyfall_audit::{Archive, update_chains};
+use keyfall_audit::{ARCHIVE_NAMES_FILE, Archive, update_chains};
 use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
 use keyfall_proto::operator::Names;
@@ -17,7 +17,6 @@ use super::backup::{check_apart_from_nodes, voter_config};
 use crate::client::Api;
 use crate::output;
 
-const NAMES_FILE: &str = "names.json";
 /// Keeps a request well under the API's limit.
 const HEADS_PER_CALL: usize = 2000;
 
@@ -47,7 +46,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     problems.extend(copied.problems);
     let earlier = load_names(&dir)?;
     names.tenants = earlier.tenants.into_iter().chain(names.tenants).collect();
-    keyfall_disk::replace(&dir.join(NAMES_FILE), &serde_json::to_vec(&names)?)?;
+    keyfall_disk::replace(&dir.join(ARCHIVE_NAMES_FILE), &serde_json::to_vec(&names)?)?;
 
     let archive = Archive::open(&dir)?;
     if let Some(problem) = archive.check(&api.get::<Vec<_>>("/audit/archived").await?).first() {
@@ -79,7 +78,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
 }
 
 fn load_names(dir: &Path) -> Result<Names> {
-    let path = dir.join(NAMES_FILE);
+    let path = dir.join(ARCHIVE_NAMES_FILE);
     if !path.try_exists()? {
         return Ok(Names::default());
     }
@@ -135,7 +134,7 @@ fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
     ensure!(
         wrong.is_empty(),
         "{} lacks or misnames {}; use another copy of it, or run `keyfall audit archive` on it again",
-        dir.join(NAMES_FILE).display(),
+        dir.join(ARCHIVE_NAMES_FILE).display(),
         output::list(wrong)
     );
     Ok(())

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::Admins;
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
-use keyfall_audit::copy_chains;
+use keyfall_audit::{chains_within, copy_chains};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{
@@ -325,7 +325,9 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             places.node.display()
         );
     }
-    let audit = copy_chains(&places.dir, &data_dir)?;
+    let archived = chains_within(&places.dir, backup.0.view.archived_chains.values())?;
+    let audit = copy_chains(&places.dir, &data_dir, &archived)
+        .with_context(|| format!("cannot copy the audit to {}", data_dir.display()))?;
     if control {
         backup.0.reopen_backups();
         keyfall_control::stage_restore(&disk, &backup)?;

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
+use keyfall_audit::{Copied, copy_chains, erase_chains_within, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
 use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::keys::CREDENTIAL_KEY;
-use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
+use keyfall_proto::operator::{BackupStep, quoted};
 use keyfall_types::Revision;
 use tokio::time::timeout;
 
@@ -124,7 +124,7 @@ impl Folder {
             check_may_replace(earlier, &backup, dir)?;
         }
         let has_state = earlier.is_some();
-        check_is_there(dir, place, &backup)?;
+        check_is_there(dir, place, earlier.as_ref(), &backup)?;
         // Control may have come from an older backup.
         let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
         backup.0.note_own_backup(place, BackupStep::Begin)?;
@@ -168,6 +168,8 @@ impl Folder {
             backup.0.note_own_backup(place, BackupStep::Finish(revision))?;
             backup.save(&file)?;
         }
+        erase_chains_within(dir, backup.0.view.archived_chains.values())
+            .with_context(|| format!("cannot erase the archived audit from {shown}"))?;
         let mut gaps = Vec::from_iter((!lacking.is_empty()).then(|| {
             let lacking = Vec::from_iter(lacking.iter().map(|key| key.fingerprint.to_string()));
             format!(
@@ -191,7 +193,7 @@ impl Folder {
         // A chain that cannot be read is named by the copying.
         _ = timeout(AUDIT_PATIENCE, wait_for_heads(&self.data_dir, certified_heads(backup))).await;
         match pass {
-            AuditPass::NewEntries => copy_chains(&self.data_dir, &self.dir),
+            AuditPass::NewEntries => copy_chains(&self.data_dir, &self.dir, &[]),
             AuditPass::Whole => update_chains(&self.data_dir, &self.dir, &[]),
         }
     }
@@ -217,10 +219,23 @@ fn check_may_replace(Backup(earlier): &Backup, Backup(later): &Backup, dir: &Pat
 }
 
 /// A new backup would take the place of the one in control's list, which may only be out of sight.
-fn check_is_there(dir: &Path, place: &str, Backup(state): &Backup) -> Result<()> {
-    let was_made_here = |known: &BackupInfo| known.place == place && known.finished_at.is_some();
+fn check_is_there(
+    dir: &Path,
+    place: &str,
+    found: Option<&Backup>,
+    Backup(state): &Backup,
+) -> Result<()> {
+    let Some(made) = state.backup_revision(place) else { return Ok(()) };
     ensure!(
-        dir.join("keys").try_exists()? || !state.backup_infos().iter().any(was_made_here),
+        found.is_none_or(|Backup(found)| found.view.revision >= made),
+        "{} has an older backup than the last one that was made there, which may be on another \
+         medium. Give each medium a path of its own. If that backup is destroyed, run `keyfall \
+         backup forget {}` first",
+        dir.display(),
+        quoted(place)
+    );
+    ensure!(
+        dir.join("keys").try_exists()?,
         "{} lacks the backup that was made there. Mount it, or give another folder. If it is \
          destroyed, run `keyfall backup forget {}` first",
         dir.display(),

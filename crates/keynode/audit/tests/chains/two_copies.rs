@@ -286,7 +286,7 @@ fn chains_are_not_copied_onto_themselves() {
     let (data, large) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     std::fs::create_dir(large.path().join("audit")).unwrap();
     std::os::unix::fs::symlink(large.path().join("audit"), data.path().join("audit")).unwrap();
-    assert!(keyfall_audit::copy_chains(data.path(), large.path()).is_err());
+    assert!(keyfall_audit::copy_chains(data.path(), large.path(), &[]).is_err());
 }
 
 #[tokio::test(start_paused = true)]

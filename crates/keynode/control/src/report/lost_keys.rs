@@ -1,6 +1,7 @@
 //! Keys that no key node has or that control has forgotten, and keys that turn up elsewhere.
 
 mod backups;
+mod kms;
 
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
@@ -58,6 +59,7 @@ impl Reporter {
             ))
         }));
         problems.extend(self.backup_problems());
+        problems.extend(self.unwrapped_root_keys());
         for (id, _) in view.key_nodes().filter(|(_, node)| node.up) {
             let is_low = |load: &&std::sync::Arc<NodeLoad>| {
                 load.stored_bytes > 0 && load.free_bytes < LOW_BYTES.min(load.stored_bytes / 9)

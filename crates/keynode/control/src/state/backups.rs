@@ -67,6 +67,11 @@ impl State {
         self.backups.iter().map(info).collect()
     }
 
+    /// That of the state which the last finished run at `place` copied.
+    pub fn backup_revision(&self, place: &str) -> Option<Revision> {
+        self.backups.get(place).filter(|it| it.finished_at.is_some()).map(|it| it.revision)
+    }
+
     /// Whether a restored control would wait for this node's disk.
     pub fn would_be_asked(&self, id: NodeId) -> bool {
         let is_storage = self.view.nodes.get(&id).is_some_and(|it| it.kind == NodeKind::Storage);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
-use keyfall_proto::control::{ControlError, ControlResult, KeyReport};
+use keyfall_proto::control::{ControlError, ControlResult, KeyReport, KmsUse};
 use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal, StopCleanly};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::standing::Standing;
@@ -97,6 +97,9 @@ pub struct NodeRecord {
     pub(super) crashes: Crashes,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub(super) service: super::log_bounds::Service,
+    /// It has had its root key wrapped, and has not been told to leave the KMS since.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub needs_kms: bool,
 }
 
 impl State {
@@ -328,6 +331,11 @@ impl State {
                 record.keys.erased = record.keys.erased.max(erased);
             }
             None => {}
+        }
+        match record.keys.kms_use.filter(|_| self.view.format >= FormatVersion::V6) {
+            Some(KmsUse::Wraps) => record.needs_kms = true,
+            Some(KmsUse::Leaves) => record.needs_kms = false,
+            Some(KmsUse::None) | None => {}
         }
         self.note_root_at_upgrade(id);
         self.note_erased_keys(id);

@@ -95,6 +95,11 @@ impl Orders {
         self.numbers.get(&order.id).map(|number| (*number, &self.by_number[number]))
     }
 
+    fn check_key(&self, order: &Order) -> ControlResult<()> {
+        let holder = order.key.and_then(|key| self.keys.get(&key));
+        if holder.is_some_and(|id| *id != order.id) { invalid(KEY_REUSED) } else { Ok(()) }
+    }
+
     /// Whether an order about `subject` has been logged under this number or a later one.
     pub fn any_from(&self, number: u64, subject: Subject) -> bool {
         self.by_number.range(number..).any(|(_, record)| record.subject.overlaps(subject))
@@ -167,10 +172,8 @@ impl State {
         if self.format() < FormatVersion::V5 || self.is_from_format_4(&command) {
             return self.dispatch_as_format_4(command);
         }
-        let Some(order) = numbered(&command).cloned() else { return self.dispatch(command) };
-        if order.key.and_then(|key| self.orders.keys.get(&key)).is_some_and(|id| *id != order.id) {
-            return invalid(KEY_REUSED);
-        }
+        let Some(order) = numbered(&command).cloned() else { return self.dispatch_again(command) };
+        self.orders.check_key(&order)?;
         if self.is_done(&order) {
             // Its success says that the key is refused now, even if that was made again meanwhile.
             return match command {
@@ -201,6 +204,33 @@ impl State {
         let next_part = if outcome.is_ok() { order.part + 1 } else { 0 };
         self.orders.log(OrderRecord { id: order.id, key, revision, subject, next_part, refusal });
         outcome
+    }
+
+    /// For a command whose repeats count too. A backup's beginning still takes its idempotency key.
+    fn dispatch_again(&mut self, command: Command) -> ControlResult<Outcome> {
+        let order = match &command {
+            Command::Keys(KeyCommand::Backup(RecordBackup { order, .. }))
+                if order.key.is_some() && self.format() >= FormatVersion::V6 =>
+            {
+                order
+            }
+            _ => return self.dispatch(command),
+        };
+        let Order { id, key, .. } = *order;
+        self.orders.check_key(order)?;
+        let (is_new, subject) = (self.orders.get(order).is_none(), Subject::of(&command));
+        let (revision, outcome) = (self.view.revision, self.dispatch(command)?);
+        if is_new {
+            self.orders.log(OrderRecord {
+                id,
+                key,
+                revision,
+                subject,
+                next_part: 0,
+                refusal: None,
+            });
+        }
+        Ok(outcome)
     }
 
     /// Whether an order about the same thing was logged after the one of this number.

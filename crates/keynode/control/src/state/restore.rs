@@ -10,7 +10,7 @@ use keyfall_proto::view::{Deletion, NodeKind, UNSTORED_REVISIONS};
 use keyfall_types::{FormatVersion, GroupEpoch, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, NodeRecord, State, invalid};
+use super::{About, CLUSTER_ACTOR, State, invalid};
 
 /// Control's whole state. It has fingerprints, but no keys and no secrets.
 #[derive(Serialize, Deserialize)]
@@ -151,7 +151,8 @@ impl State {
                 // The founders of the new Raft group.
                 let incarnation = if has_eras { node.incarnation } else { Incarnation::FIRST };
                 (node.incarnation, node.start) = (incarnation, Start(0));
-                *record = NodeRecord::default();
+                let former = std::mem::take(record);
+                record.needs_kms = former.needs_kms;
                 record.disk_replaced = Some(self.view.revision);
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
