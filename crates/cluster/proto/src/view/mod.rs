@@ -327,6 +327,9 @@ pub struct Condition {
     /// When it last left a disk or a volume that has not come back. Certificates list those.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub left_disk_at: Option<Revision>,
+    /// It is leaving, and its latest start has shown that its disk has no copies.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub has_emptied_disk: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -115,7 +115,10 @@ impl State {
     pub fn has_emptied_disk(&self, id: NodeId) -> bool {
         let record = &self.nodes[&id];
         let empty_at = record.standing.as_ref().and_then(|standing| standing.empty_at);
-        record.departure.as_ref().is_some_and(|leaving| empty_at >= Some(leaving.since))
+        let told_lost_control = self.view.condition(id).has_emptied_disk
+            && !self.has_started_since_restore(id)
+            && !self.recalls_lost_end();
+        record.departure.as_ref().is_some_and(|it| told_lost_control || empty_at >= Some(it.since))
     }
 
     /// The nodes that may still be copying the access log because this one is leaving. If it is down,

@@ -77,6 +77,8 @@ impl State {
         }
         let handed_over_at = standing.log_handed_over_at;
         let earlier = record.standing.replace(standing).and_then(|it| it.log_handed_over_at);
+        let is_empty = format >= FormatVersion::V6 && self.has_emptied_disk(id);
+        self.change_condition(id, |condition| condition.has_emptied_disk = is_empty);
         // Departures wait for no node that is sick.
         if handed_over_at.is_some()
             && (handed_over_at != earlier || was_fit && !self.view.is_fit(id))
@@ -113,12 +115,15 @@ impl State {
     /// Call this whenever the node's departure may have begun or ended.
     pub(super) fn note_rights(&mut self, id: NodeId) {
         let leaving = self.nodes[&id].departure.as_ref();
+        // An operator resumes a node that is gone, so that a restore goes on without it.
+        let stays_empty = leaving.is_some() || !self.has_started_since_restore(id);
         let barred = leaving.is_some_and(|leaving| leaving.reason == Reason::Evict);
         let draining = leaving.is_some_and(|leaving| leaving.reason == Reason::Drain)
             && self.format() >= FormatVersion::V5;
         self.change_condition(id, |it| {
             (it.barred, it.draining, it.has_erased_all) = (barred, draining, false);
             it.gets_names &= barred;
+            it.has_emptied_disk &= stays_empty;
         });
     }
 

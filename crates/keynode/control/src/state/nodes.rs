@@ -168,6 +168,7 @@ impl State {
         self.note_folder_wait(id, suspects_folder);
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);
+        self.change_condition(id, |condition| condition.has_emptied_disk = false);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         record.tokens.note(token, self.now);
         if token.join_by.is_none() && token.host.is_none() && self.view.format >= FormatVersion::V4

@@ -186,3 +186,29 @@ fn an_erasure_in_the_backup_does_not_count_for_a_node_that_has_rejoined_and_left
     send_away(&mut world, NodeChange::Evict, false);
     assert_eq!(listing_after_restore(&mut world, &backup), (true, true));
 }
+
+#[test]
+fn a_drained_node_that_ran_until_control_was_lost_is_listed_unless_its_last_start_was_empty() {
+    for starts_again in [false, true] {
+        let mut world = World::new(5);
+        let backup = world.state.clone();
+        world.change_node(15, NodeChange::Drain).unwrap();
+        world.finish_departures();
+        let empty_at = Some(world.state.view.revision);
+        world.stand(15, Standing { empty_at, ..Standing::default() });
+        if starts_again {
+            world.apply(Command::Register(NodeId(15), world.registration(15))).unwrap();
+        }
+        let last = Memory::of(world.state.view.clone());
+        world.lose_control(&backup);
+        (11..15).for_each(|id| world.answer(id, last.clone()));
+        world.change_node(15, NodeChange::Resume).unwrap();
+        (11..15).for_each(|id| _ = world.start(id));
+        world.change_node(15, NodeChange::Evict).unwrap();
+        world.finish_departures();
+        assert!(world.state.view.is_evicted(NodeId(15)));
+        world.reprotect();
+        let disks = certify(&mut world).disks_outstanding;
+        assert_eq!(disks.iter().any(|disk| disk.node == "node-15"), starts_again);
+    }
+}
