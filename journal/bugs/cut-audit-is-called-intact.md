@@ -1,11 +1,13 @@
 # Cut audit is called intact
 
-**This is open.** A model-run test of the known limits found it, with `repro/open/limits-audit_cut_while_stopped_is_called_intact`.
+A model-run test of the known limits found it, with `repro/open/limits-audit_cut_while_stopped_is_called_intact`.
 
-**How it shows.** An audit that was cut short on stopped voters is called intact, if no other voter has the entries.
+**How it showed.** An audit that was cut short on stopped voters is called intact, if no other voter has the entries.
 
-**The cause, by reading.** `chain-ends` shows the cut, but `note_fetched` overwrites it once the voter is level with its peers.
+**The cause.** `chain-ends` shows the cut, but `note_fetched` overwrites it once the voter is level with its peers.
 
-**A proposed fix.** Compare it with what was fetched, and have `audit verify` name the loss. Nothing was tried yet.
+**The fix.** A voter that still lacks entries which its proof names goes on only if complete voters vouch that those were never committed, or on an operator's `skip-recovery` or `abandon`. After such an order it writes `audit-loss`. A stored proof counts for this whichever start wrote it, so a power cut during the wait hides nothing. A new data directory owes nothing, or a restore on the same machine would wait. A record of losses in control, with an order of its own, was rejected: the wait already stops listings, verification and certificates.
 
-**The test.** `test_an_audit_that_was_cut_on_stopped_voters_is_not_intact` is expected to fail.
+**The cost.** If most voters lose `audit/` entries that no other has, certificates wait for an order. A loss still passes if it took the proofs of all but a minority too.
+
+**The test.** `test_an_audit_that_was_cut_on_stopped_voters_is_not_intact`, `entries_that_all_their_holders_have_lost_are_given_up_only_by_an_order` and `a_lost_entry_that_was_never_committed_needs_no_order`.

@@ -1,11 +1,11 @@
 # Evidence omits dropped certificates
 
-**This is open.** A model-run test of large and odd input found it, with `repro/open/stress-evidence_is_silent_on_dropped_certificates`.
+A model-run test of large and odd input found it, with `repro/open/stress-evidence_is_silent_on_dropped_certificates`.
 
-**How it shows.** `evidence export` has only a tenant's last 100 certificates, and no caveat says so.
+**How it showed.** `evidence export` has only a tenant's last 100 certificates, and no caveat says so.
 
-**The cause, by reading.** Control keeps 100 certificates, and `export_tenant` never compares them with the destroyed versions.
+**The cause.** Control keeps 100 certificates, and `export_tenant` never compares them with the destroyed versions.
 
-**A proposed fix.** Add a caveat for each version that no saved certificate covers. Nothing was tried yet.
+**The fix.** A caveat names each destroyed version that no saved certificate covers. That also holds for certificates that a restore lost.
 
-**The test.** `test_an_export_says_that_it_lacks_the_oldest_certificates` is expected to fail.
+**The test.** `test_an_export_says_that_it_lacks_the_oldest_certificates`.

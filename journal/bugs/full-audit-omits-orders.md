@@ -1,11 +1,13 @@
 # Full audit omits orders
 
-**This is open.** A model-run test of keys and evidence found it, with `repro/open/keys-full_audit_lists_without_orders`.
+A model-run test of keys and evidence found it, with `repro/open/keys-full_audit_lists_without_orders`.
 
-**How it shows.** While the key voters' disks are full, `audit list` and `evidence export` succeed without the latest orders and lifted holds. Check `keyfall status` first.
+**How it showed.** While the key voters' disks are full, `audit list` and `evidence export` succeed without the latest orders and lifted holds. Check `keyfall status` first.
 
-**The cause, by reading.** Orders wait in control's `unrecorded`, but `fetch_all_committed` compares only the voters' chains, which are level.
+**The cause.** Orders wait in control's `unrecorded`, but `fetch_all_committed` compares only the voters' chains, which are level.
 
-**A proposed fix.** Have listings and receipts wait for `audit_caught_up`, or fail. Nothing was tried yet.
+**The fix.** A listing's first page asks control's leader to wait until the audit has the actions that are committed by then, and fails after 10 s. A tenant's listing waits only for that tenant's actions. `audit verify` does not wait, since `audit archive` needs it on full disks. Nor does a receipt, whose entry is safe in control.
 
-**The test.** `test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot` is expected to fail.
+**The cost.** One call to control for each listing. A leader of 0.2 does not know that call, so it is made only from format 6.
+
+**The test.** `test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot`.

@@ -605,7 +605,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that chains are in an archive. The key nodes then erase them
-      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } }, exports: { description: The hashes of the exports of evidence in the archive. The audit records them again, type: array, items: { type: string } } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

@@ -9,7 +9,7 @@ from itertools import pairwise
 
 from .faults import mount_disk, take_space
 from .lab import VOTERS, Lab, in_parallel
-from .scenes import acme, insist
+from .scenes import acme, insist, lines
 from .verdicts import expect, open_bug, require, within
 
 
@@ -23,7 +23,6 @@ def audited(lab: Lab, action: str, field: str, count: int = 1) -> list[str]:
     return values()
 
 
-@open_bug("full-audit-omits-orders")
 def test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot(lab: Lab) -> None:
     lab.plan()
     for name in VOTERS:
@@ -58,7 +57,6 @@ def test_an_order_is_audited_under_the_token_in_its_config(lab: Lab) -> None:
     expect(set(actors) == {"dana"}, f"the audit names {actors}")
 
 
-@open_bug("cut-audit-is-called-intact")
 def test_an_audit_that_was_cut_on_stopped_voters_is_not_intact(lab: Lab) -> None:
     acme(lab)
     lab.dev("stop", "key-3")
@@ -71,13 +69,17 @@ def test_an_audit_that_was_cut_on_stopped_voters_is_not_intact(lab: Lab) -> None
     for chain, size in sizes.items():
         os.truncate(chain, size)
 
-    lab.up()
+    lab.dev("up")
 
     is_intact = within(15, lambda: lab.attempt("audit", "verify").returncode == 0)
     expect(not is_intact or "rotate" in lab.order("audit", "list"), "the rotation is gone")
+    advice = "keyfall node skip-recovery key-1"
+    expect(within(45, lambda: advice in lab.attempt("audit", "list").stderr), "no way out is named")
+    insist(lab, "node", "skip-recovery", "key-1", "--yes")
+    expect("of chain" in audited(lab, "audit-loss", "detail")[0], "the loss is not recorded")
+    expect(within(40, lambda: lab.attempt("audit", "verify").returncode == 0), "the wait goes on")
 
 
-@open_bug("audit-cuts-long-terms")
 def test_the_audit_has_all_the_scopes_of_an_access_key(lab: Lab) -> None:
     scopes = [f"data/{n}/".ljust(300, "x") for n in range(15)] + ["payroll"]
 
@@ -87,7 +89,6 @@ def test_the_audit_has_all_the_scopes_of_an_access_key(lab: Lab) -> None:
     expect("payroll" in lab.order("audit", "list"), "the entry lacks the last scope")
 
 
-@open_bug("audit-entry-fits-two-buckets", strict=False)
 def test_the_audit_tells_apart_buckets_that_were_made_together(lab: Lab) -> None:
     s3 = acme(lab).tenant.client()
     in_parallel(lambda n: s3.create_bucket(Bucket=f"bucket-{n}"), range(200))
@@ -103,3 +104,10 @@ def test_the_audit_tells_apart_buckets_that_were_made_together(lab: Lab) -> None
 
     details = audited(lab, "set-lifecycle", "detail", 2)
     expect(len(set(details)) == 2, f"it says of both: {details[0]}")
+
+    def logged() -> set[str]:
+        records = lines(lab, "access-log", "acme")
+        ids = {detail.split(";")[0].split()[-1] for detail in details}
+        return {record["bucket"] for record in records if record.get("request_id") in ids}
+
+    expect(within(30, lambda: len(logged()) == 2), "the access log does not have their requests")

@@ -99,7 +99,6 @@ def test_a_power_cut_as_an_evicted_node_returns_invents_no_disk(lab: Lab) -> Non
     expect(is_added, "it has erased its only disk, and the certificate gets no addendum")
 
 
-@open_bug("evidence-omits-dropped-certificates")
 @pytest.mark.time_limit(600)
 def test_an_export_says_that_it_lacks_the_oldest_certificates(lab: Lab) -> None:
     acme(lab)

@@ -115,7 +115,6 @@ def test_a_full_data_directory_beside_mounts_does_not_restart_its_node(lab: Lab)
     expect("storage-3" in problems(lab), "`status` does not name the node")
 
 
-@open_bug("audit-volume-has-no-reserve")
 def test_status_warns_before_the_audits_own_volume_is_full(lab: Lab) -> None:
     acme(lab)
     volume = lab.data("key-3") / "audit"

@@ -40,6 +40,13 @@ pub fn check_admin_name(name: &str) -> Result<(), String> {
     Ok(())
 }
 
+/// Whether `status` warns of a key node's volume.
+pub fn is_nearly_full(stored_bytes: u64, free_bytes: u64) -> bool {
+    /// Ten million audited reads.
+    const LOW_BYTES: u64 = 1 << 30;
+    free_bytes < LOW_BYTES.min(stored_bytes / 9)
+}
+
 /// The newest entry of each audit chain that most voters hold, for a certificate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditHeads;

@@ -15,6 +15,7 @@ use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::library::FOLDER;
 use crate::list;
 use crate::listed::Listings;
+use crate::receipt::exports_in;
 use crate::verify::check_against;
 
 pub struct Archive {
@@ -59,6 +60,16 @@ impl Archive {
             })
         };
         self.copies.iter().filter_map(check).collect()
+    }
+
+    /// The hashes of the exports of evidence that these chains record.
+    pub fn exports(&self, heads: &[ChainHead]) -> io::Result<BTreeSet<String>> {
+        let chains = BTreeSet::from_iter(heads.iter().map(|head| &head.chain));
+        let mut hashes = BTreeSet::new();
+        for copy in self.copies.iter().filter(|copy| chains.contains(&copy.name)) {
+            list::each_action(copy, |entry| hashes.extend(exports_in(&entry).map(String::from)))?;
+        }
+        Ok(hashes)
     }
 
     /// Oldest first.

@@ -14,6 +14,10 @@ use crate::receipt::Export;
 
 const CONTEXT: &str = "keyfall attestation\n";
 const NO_SERIAL: u64 = 0;
+/// Before the [`Export::sha256`] of a true folder of evidence.
+const EXPORT: &str = "export:";
+/// Before the id of a former key node whose receipts count only for the exports that are listed.
+const LEFT: &str = "left:";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,14 +25,9 @@ pub struct Attestation {
     pub attested_at: Timestamp,
     pub former_voters: BTreeSet<NodeId>,
     /// Digests by serial. A certificate has several if releases have worded it differently.
-    /// Addenda are under `NO_SERIAL`.
+    /// Addenda, exports and former key nodes are under `NO_SERIAL`: release 0.2 refuses a new field,
+    /// but keeps whatever it finds here.
     certificates: BTreeMap<u64, BTreeSet<String>>,
-    /// They sign no certificates, but they do sign receipts.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub former_learners: BTreeSet<NodeId>,
-    /// The [`Export::sha256`] of each true folder of evidence.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub exports: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +55,16 @@ pub enum Verdict {
     SignedByFormerVoters(BTreeSet<NodeId>),
 }
 
+/// What an attestation says of a receipt whose signature is sound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptVerdict {
+    /// Its export is listed, or its signer had not left.
+    Stands,
+    /// Its signer has left, says a release that lists no exports.
+    Unknown,
+    Void,
+}
+
 impl Attestation {
     pub fn has_serial(&self, serial: u64) -> bool {
         self.certificates.contains_key(&serial)
@@ -65,13 +74,46 @@ impl Attestation {
         self.certificates.keys().filter(|serial| **serial != NO_SERIAL).count()
     }
 
+    fn unnumbered(&self, prefix: &'static str) -> impl Iterator<Item = &str> {
+        let all = self.certificates.get(&NO_SERIAL).into_iter().flatten();
+        all.filter_map(move |it| it.strip_prefix(prefix))
+    }
+
+    fn have_left(&self) -> BTreeSet<NodeId> {
+        self.unnumbered(LEFT).filter_map(|id| id.parse().ok().map(NodeId)).collect()
+    }
+
     pub fn former_key_nodes(&self) -> BTreeSet<NodeId> {
-        &self.former_voters | &self.former_learners
+        &self.former_voters | &self.have_left()
+    }
+
+    /// Learners sign no certificates, but they do sign receipts.
+    pub fn void_receipts_of(&mut self, node: NodeId) {
+        self.certificates.entry(NO_SERIAL).or_default().insert(format!("{LEFT}{}", node.0));
+    }
+
+    pub fn add_export(&mut self, sha256: &str) {
+        self.certificates.entry(NO_SERIAL).or_default().insert(format!("{EXPORT}{sha256}"));
     }
 
     /// A receipt's date proves nothing, since its signer chooses that.
-    pub fn voids_receipt(&self, signer: NodeId, export: &Export) -> bool {
-        self.former_key_nodes().contains(&signer) && !self.exports.contains(&export.sha256)
+    pub fn judge_receipt(&self, signer: NodeId, export: &Export) -> ReceiptVerdict {
+        let is_listed = self.unnumbered(EXPORT).any(|sha256| sha256 == export.sha256);
+        if is_listed || !self.former_key_nodes().contains(&signer) {
+            ReceiptVerdict::Stands
+        } else if self.have_left().contains(&signer) {
+            ReceiptVerdict::Void
+        } else {
+            ReceiptVerdict::Unknown
+        }
+    }
+
+    /// Adds all that an `earlier` one says.
+    pub fn merge(&mut self, earlier: Self) {
+        self.former_voters.extend(earlier.former_voters);
+        for (serial, digests) in earlier.certificates {
+            self.certificates.entry(serial).or_default().extend(digests);
+        }
     }
 
     pub fn add(&mut self, certificate: &Verified) {
@@ -143,6 +185,27 @@ mod tests {
         assert_eq!(judge([1, 4], "another"), Verdict::Unlisted);
         assert_eq!(judge([2, 3], "another"), Verdict::SignedByFormerVoters(former_voters));
         assert_eq!(judge([1, 3], "another"), Verdict::SignedByFormerVoters([NodeId(3)].into()));
+    }
+
+    #[test]
+    fn a_receipt_is_void_only_by_an_attestation_that_lists_exports() {
+        let judge = |attestation: &Attestation, signer, sha256: &str| {
+            let (at, by, tenants) = Default::default();
+            attestation
+                .judge_receipt(NodeId(signer), &Export { at, by, sha256: sha256.into(), tenants })
+        };
+        let mut it = Attestation { former_voters: [NodeId(2)].into(), ..Attestation::default() };
+        assert_eq!(judge(&it, 2, "aa"), ReceiptVerdict::Unknown);
+        it.void_receipts_of(NodeId(2));
+        it.void_receipts_of(NodeId(3));
+        it.add_export("aa");
+        for signer in [2, 3] {
+            assert_eq!(judge(&it, signer, "aa"), ReceiptVerdict::Stands);
+            assert_eq!(judge(&it, signer, "bb"), ReceiptVerdict::Void);
+        }
+        assert_eq!(judge(&it, 1, "bb"), ReceiptVerdict::Stands);
+        let fields = BTreeSet::from_iter(json!(it).as_object().unwrap().keys().cloned());
+        assert!(fields.iter().eq(["attested_at", "certificates", "former_voters"]), "as in 0.2");
     }
 
     #[test]

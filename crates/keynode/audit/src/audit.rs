@@ -14,7 +14,7 @@ use keyfall_proto::audit::{
     SkipAuditWait, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
-use keyfall_proto::operator::Names;
+use keyfall_proto::operator::{Names, quoted};
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 use parking_lot::Mutex;
@@ -70,6 +70,7 @@ impl Audit {
         audit.serve();
         audit.spawn(|audit| audit.0.author.clone().run());
         audit.spawn(async |audit| audit.0.library.keep_fetching().await);
+        audit.spawn(Self::record_loss);
         audit.spawn(Self::keep_recording_refusals);
         audit.spawn(Self::keep_recording_counts);
         audit
@@ -159,6 +160,15 @@ impl Audit {
         }
     }
 
+    async fn record_loss(self) {
+        let mut given_up = self.0.library.given_up.subscribe();
+        _ = given_up.wait_for(|lost| !lost.is_empty()).await.map(drop);
+        let entry = self.own_action("audit-loss", given_up.borrow().clone());
+        while self.0.author.write(vec![entry.clone()]).is_err() {
+            sleep(REFUSAL_GAP).await;
+        }
+    }
+
     async fn keep_recording_refusals(self) {
         loop {
             self.0.refused.notified().await;
@@ -208,6 +218,14 @@ impl Audit {
         let view = library.member.view();
         if have_all_committed(&view, &level) {
             return Ok(library);
+        }
+        let waits_for_order = library.awaited.borrow().contains(&library.net.me());
+        if let Some(lost) = library.lost_entries().filter(|_| waits_for_order) {
+            return Err(format!(
+                "it has lost {lost}, which no other voter has; put its files back, or give those \
+                 entries up with `keyfall node skip-recovery {}`",
+                quoted(&node_name(&view, library.net.me()))
+            ));
         }
         let awaited =
             Vec::from_iter(library.awaited.borrow().iter().map(|id| node_name(&view, *id)));

@@ -11,7 +11,8 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-const MAX_TEXT_BYTES: usize = 4096;
+/// Holds the longest terms of an access key, even if each of their bytes is escaped.
+const MAX_TEXT_BYTES: usize = 56 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -106,8 +107,8 @@ impl Counted {
 pub(crate) fn file_action(action: OperatorAction) -> Filed {
     let OperatorAction { time, actor, action, tenant, version, detail } = action;
     let [actor, action, detail] = [actor, action, detail].map(|mut text| {
-        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
-        text
+        let cut = text.split_off(text.floor_char_boundary(MAX_TEXT_BYTES)).len();
+        if cut > 0 { format!("{text}... ({cut} more bytes were cut)") } else { text }
     });
     (tenant, Entry { time, version, count: 1, event: Event::Action { actor, action, detail } })
 }

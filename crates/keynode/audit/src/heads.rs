@@ -37,7 +37,9 @@ pub(crate) async fn gather(net: &Net, view: &ClusterView) -> Result<Vec<ChainHea
         let conditions = answers.iter().map(|(node, held)| (*node, held.condition)).collect();
         if !have_all_committed(view, &conditions) {
             if Instant::now() >= given_up_at {
-                return Err(KeyError::unavailable("too few voters are sure to have all entries"));
+                return Err(KeyError::unavailable(
+                    "too few voters are sure to have all entries; see `keyfall audit list`",
+                ));
             }
             sleep(LOOK_EVERY).await;
             continue;

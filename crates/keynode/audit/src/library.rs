@@ -45,8 +45,11 @@ pub(crate) struct Library {
     gap_found: Notify,
     /// The voters whose copies this start had in full when each last answered.
     pub level_with: watch::Sender<BTreeSet<NodeId>>,
-    /// The nodes that this voter must fetch from before its copies count.
+    /// The nodes that this voter must fetch from before its copies count. It names itself if it has
+    /// lost entries that no other has, and so waits for an operator.
     pub awaited: watch::Sender<BTreeSet<NodeId>>,
+    /// The entries that an operator's order has given up, in words.
+    pub given_up: watch::Sender<String>,
     proof: Arc<Mutex<Proof>>,
     /// Locked while the proof is stored there.
     data_dir: Arc<Mutex<Arc<dyn Disk>>>,
@@ -95,6 +98,7 @@ impl Library {
             gap_found: Notify::new(),
             level_with: watch::Sender::default(),
             awaited: watch::Sender::default(),
+            given_up: watch::Sender::default(),
             proof: Arc::new(Mutex::new(proof)),
             data_dir: Arc::new(Mutex::new(data_dir)),
             is_proof_stored: false.into(),
@@ -132,6 +136,16 @@ impl Library {
         let proof = self.proof.lock();
         let tips = self.tips();
         Holdings { condition: proof.condition(&tips, &self.member.view()), tips }
+    }
+
+    /// Those that this node acknowledged and no longer has. A damaged copy is reported as such instead.
+    pub fn lost_entries(&self) -> Option<String> {
+        let mut lost = self.proof.lock().lost(&self.tips(), &self.member.view());
+        lost.retain(|chain, _| !self.copies.lock().get(chain).is_some_and(|copy| copy.is_stuck()));
+        let each = lost.iter().map(|(chain, entries)| {
+            format!("entries {} to {} of chain {chain}", entries.start(), entries.end())
+        });
+        (!lost.is_empty()).then(|| Vec::from_iter(each).join(", "))
     }
 
     fn is_recovering(&self) -> bool {
@@ -371,8 +385,19 @@ impl Library {
         level.insert(self.net.me(), own);
         let mut awaited = Vec::new();
         if own != Condition::Complete && self.is_voter(&view) {
-            awaited = recovery::awaited(&view, level, self.is_wait_skipped.load(Ordering::Relaxed));
+            let is_skipped = self.is_wait_skipped.load(Ordering::Relaxed);
+            awaited = recovery::awaited(&view, level, is_skipped);
+            // What complete copies lack was never committed.
+            let lost = self.lost_entries().filter(|_| !recovery::is_vouched_for(&view, level));
+            let needs_order =
+                lost.is_some() && !recovery::is_loss_accepted(&view, level, is_skipped);
+            if awaited.is_empty() && needs_order {
+                awaited.push(self.net.me());
+            }
             if awaited.is_empty() && was_recovering {
+                if let Some(lost) = lost {
+                    self.given_up.send_replace(lost);
+                }
                 self.proof.lock().begin_again(self.tips());
                 self.store_proof().await;
                 own = Condition::Complete;

@@ -23,6 +23,8 @@ const MAX_LINES: usize = 10_000;
 const MAX_NEWEST: usize = 500;
 /// With this many chunk ids a page is full, however few lines it has.
 const MAX_CHUNKS: usize = 50_000;
+/// The same for the bytes of its lines' details.
+const MAX_DETAIL_BYTES: usize = 4 << 20;
 /// A page of chunks that were read ends after so many entries or reads: about 0.1 s of a core.
 const MAX_ENTRIES_SEARCHED: usize = 50_000;
 const MAX_READS_SEARCHED: usize = 1 << 19;
@@ -187,7 +189,9 @@ pub(crate) fn page(
     let mut listed = listings.take(&(tenant, cursor.clone()));
     let mut merge = Merge::new(copies, tenant, &cursor)?;
     let (mut lines, mut chunks, limit) = (Vec::new(), 0, (limit as usize).min(MAX_LINES));
+    let mut detail_bytes = 0;
     while chunks < MAX_CHUNKS
+        && detail_bytes < MAX_DETAIL_BYTES
         && let Some(found) = merge.next_if(|entry| {
             lines.is_empty() || lines.len() + entry.shares().len().max(1) <= limit
         })?
@@ -197,6 +201,7 @@ pub(crate) fn page(
         }
         let new = found.lines(names, |share| listed.as_mut().is_none_or(|it| it.insert(share)));
         chunks += new.iter().map(|line| line.chunks.len()).sum::<usize>();
+        detail_bytes += new.iter().map(|line| line.detail.len()).sum::<usize>();
         lines.extend(new);
     }
     let next = merge.rest(cursor);
@@ -204,6 +209,17 @@ pub(crate) fn page(
         listings.keep((tenant, cursor), listed);
     }
     Ok(AuditPage { lines, next })
+}
+
+/// Visits the entries that are no use of a key, in no order.
+pub(crate) fn each_action(copy: &ChainCopy, mut visit: impl FnMut(AuditLine)) -> io::Result<()> {
+    let (mut source, names) = (Source { copy, offset: 0, walk: None }, Names::default());
+    while let Some(Found { entry, .. }) = source.next(None)? {
+        if matches!(entry.event, Event::Action { .. }) {
+            entry.describe(&names).into_iter().for_each(&mut visit);
+        }
+    }
+    Ok(())
 }
 
 /// It makes no lines, and so is many times quicker than a listing.

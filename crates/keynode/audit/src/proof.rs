@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format, frame, unframe};
@@ -71,6 +72,8 @@ pub(crate) struct Proof {
     start: Start,
     /// `None` while nothing is known of earlier starts.
     record: Option<Record>,
+    /// What earlier starts on this data directory acknowledged at least, until the copies are complete.
+    acknowledged: BTreeMap<String, u64>,
     memory: Option<Arc<dyn Disk>>,
     slots: Option<Slots>,
     /// The record can no longer be raised, so nothing more may be acknowledged.
@@ -98,10 +101,15 @@ pub fn note_start(memory: Option<Arc<dyn Disk>>, start: Start) {
 impl Proof {
     /// `stored` is the record in the data directory.
     pub fn open(memory: Option<Arc<dyn Disk>>, stored: Option<Record>, start: Start) -> Self {
+        let in_stored = stored.as_ref().map(|it| it.entries.clone());
         let mut found = memory.as_deref().and_then(recall).into_iter().chain(stored);
         let record = found.find(|it| it.is_followed_by(start, memory.as_deref()));
         let record = record.map(|it| Record { start, ..it });
-        let mut proof = Self { start, record, memory, slots: None, is_closed: false };
+        // A new data directory, as after a restore, owes nothing.
+        let acknowledged = in_stored.map_or_else(BTreeMap::new, |entries| {
+            record.as_ref().map_or(entries, |latest| latest.entries.clone())
+        });
+        let mut proof = Self { start, record, acknowledged, memory, slots: None, is_closed: false };
         proof.rewrite_memory();
         // From now on this start may acknowledge entries.
         proof.is_closed |= proof.memory.as_ref().is_some_and(|it| it.remove(IDLE_FILE).is_err());
@@ -119,6 +127,20 @@ impl Proof {
             Some(_) => Condition::Undamaged,
             None => Condition::Suspect,
         }
+    }
+
+    /// For each chain, the entries that this node is known to have acknowledged, and that `tips` lack.
+    pub fn lost(
+        &self,
+        tips: &BTreeMap<String, Tip>,
+        view: &ClusterView,
+    ) -> BTreeMap<String, RangeInclusive<u64>> {
+        let lost = |(chain, &last): (&String, &u64)| {
+            let held = tips.get(chain).map_or(0, |tip| tip.entries);
+            (held < last && !view.has_archived(chain, last))
+                .then(|| (chain.clone(), held + 1..=last))
+        };
+        self.acknowledged.iter().filter_map(lost).collect()
     }
 
     /// Call it before anything is fetched. Copies that went back are not mended by reaching a record
@@ -148,6 +170,7 @@ impl Proof {
         if !self.is_closed {
             let entries = tips.into_iter().map(|(chain, tip)| (chain, tip.entries)).collect();
             self.record = Some(Record { start: self.start, is_exact: true, entries });
+            self.acknowledged.clear();
             self.rewrite_memory();
         }
     }

@@ -2,12 +2,29 @@
 
 use keyfall_net::Role;
 use keyfall_net::pki::{Identity, Signature, Trust};
+use keyfall_proto::audit::AuditLine;
 use keyfall_types::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::CertificateError;
 
 const CONTEXT: &str = "keyfall receipt of evidence\n";
+pub const EXPORT_ACTION: &str = "export-evidence";
+/// Keeps the hashes of archived exports in the cluster. A search for [`EXPORT_ACTION`] finds it too.
+pub const ARCHIVED_EXPORTS_ACTION: &str = "export-evidence-archived";
+const BEFORE_HASHES: &str = "SHA-256 ";
+
+/// How the detail of either action ends.
+pub fn name_exports(hashes: &[String]) -> String {
+    BEFORE_HASHES.to_owned() + &hashes.join(" ")
+}
+
+/// The [`Export::sha256`] of each export that the entry records.
+pub fn exports_in(entry: &AuditLine) -> impl Iterator<Item = &str> {
+    let records_exports = [EXPORT_ACTION, ARCHIVED_EXPORTS_ACTION].contains(&&*entry.action);
+    let parts = entry.detail.split_once(BEFORE_HASHES).filter(|_| records_exports);
+    parts.into_iter().flat_map(|(_, hashes)| hashes.split(' '))
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

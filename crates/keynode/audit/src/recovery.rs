@@ -29,6 +29,23 @@ pub(crate) fn have_all_committed(view: &ClusterView, nodes: &BTreeMap<NodeId, Co
     complete.count() * 2 >= view.key_voters().count()
 }
 
+/// Whether some node in `fetched` with complete copies has each committed entry.
+pub(crate) fn is_vouched_for(view: &ClusterView, fetched: &BTreeMap<NodeId, Condition>) -> bool {
+    let Holders { nodes, needed } = Holders::of(view);
+    let complete = nodes.iter().filter(|id| fetched.get(id) == Some(&Condition::Complete));
+    complete.count() + needed > nodes.len()
+}
+
+/// Whether an operator has given up the entries that no node in `fetched` has.
+pub(crate) fn is_loss_accepted(
+    view: &ClusterView,
+    fetched: &BTreeMap<NodeId, Condition>,
+    is_skipped: bool,
+) -> bool {
+    let is_given_up = |id: &NodeId| view.is_abandoned(*id) && !fetched.contains_key(id);
+    is_skipped || Holders::of(view).nodes.iter().any(is_given_up)
+}
+
 /// The nodes that a voter must still fetch from before its copies are complete.
 ///
 /// It has all entries of those in `fetched`, which includes itself. `is_skipped` is an operator's order.
@@ -39,7 +56,7 @@ pub(crate) fn awaited(
 ) -> Vec<NodeId> {
     let Holders { nodes, needed } = Holders::of(view);
     let at_least = |least| nodes.iter().filter(|id| fetched.get(id) >= Some(&least)).count();
-    if at_least(Condition::Complete) + needed > nodes.len() {
+    if is_vouched_for(view, fetched) {
         return Vec::new();
     }
     let has_majority = at_least(Condition::Suspect) * 2 > view.key_voters().count();

@@ -8,8 +8,9 @@ use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
 use keyfall_audit::{ARCHIVE_NAMES_FILE, Archive, update_chains};
 use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
-use keyfall_proto::operator::Names;
+use keyfall_proto::operator::{ClusterStatus, Names};
 use keyfall_proto::view::disk_name;
+use keyfall_types::FormatVersion;
 use serde_json::json;
 
 use super::Session;
@@ -18,7 +19,7 @@ use crate::client::Api;
 use crate::output;
 
 /// Keeps a request well under the API's limit.
-const HEADS_PER_CALL: usize = 2000;
+const HASHES_PER_CALL: usize = 2000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +50,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     keyfall_disk::replace(&dir.join(ARCHIVE_NAMES_FILE), &serde_json::to_vec(&names)?)?;
 
     let archive = Archive::open(&dir)?;
-    if let Some(problem) = archive.check(&api.get::<Vec<_>>("/audit/archived").await?).first() {
+    let recorded: Vec<ChainHead> = api.get("/audit/archived").await?;
+    if let Some(problem) = archive.check(&recorded).first() {
         bail!("{problem}; nothing was erased, so give another folder");
     }
     let mut heads = archive.heads();
@@ -58,9 +60,19 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         let is_sound = problems.iter().all(|problem| problem.chain != *chain);
         is_sound && copied.entries.contains_key(chain)
     });
-    for heads in heads.chunks(HEADS_PER_CALL) {
-        let order = ArchiveAudit { place: place(&config, &dir), heads: heads.into() };
-        api.post::<Done>("/audit/archived", &order).await?;
+    let order = async |heads: &[ChainHead], exports: &[String]| {
+        let (place, heads, exports) = (place(&config, &dir), heads.into(), exports.into());
+        api.post::<Done>("/audit/archived", &ArchiveAudit { place, heads, exports }).await
+    };
+    // They stay in the cluster for `pki attest`.
+    if api.get::<ClusterStatus>("/status").await?.format >= FormatVersion::V6 {
+        let exports = Vec::from_iter(archive.exports(&[&recorded[..], &heads].concat())?);
+        for exports in exports.chunks(HASHES_PER_CALL) {
+            order(&[], exports).await?;
+        }
+    }
+    for heads in heads.chunks(HASHES_PER_CALL) {
+        order(heads, &[]).await?;
     }
     let (chains, entries) = (heads.len(), heads.iter().map(|head| head.entries).sum::<u64>());
     if let Some(problem) = problems.first() {

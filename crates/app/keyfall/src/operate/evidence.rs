@@ -13,13 +13,14 @@ use aws_lc_rs::digest::{self, SHA256};
 use futures::future::try_join_all;
 use keyfall_admin::bodies::{AuditEntries, ErrorCode, NewReceipt};
 use keyfall_admin::printable;
-use keyfall_audit::attestation::Attestation;
+use keyfall_audit::attestation::{Attestation, ReceiptVerdict};
 use keyfall_audit::certificate::Verified;
 use keyfall_audit::receipt::Receipt;
 use keyfall_net::pki::Trust;
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::certificate::{Certificate, OutstandingDisk};
-use keyfall_proto::operator::{Addendum, CertificateSummary};
+use keyfall_proto::operator::{Addendum, CertificateSummary, KeyInfo};
+use keyfall_proto::view::KeyState;
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -158,10 +159,12 @@ async fn export_tenant(
     let (mut lacks, status) = (Vec::new(), status::of(api, tenant).await?);
     let has_open_job = !status.revoked_versions.is_empty();
     lacks.extend(has_open_job.then(|| "A job is still open.".into()));
-    let versions = json!({ "tenant": tenant, "keys": keys(api, tenant).await? });
+    let keys = keys(api, tenant).await?;
+    let versions = json!({ "tenant": tenant, "keys": keys });
     fs::write(folder.join("keys.json"), serde_json::to_vec_pretty(&versions)?)?;
     let issued: Vec<CertificateSummary> =
         api.get(&format!("/certificates?tenant={}", escaped(tenant))).await?;
+    lacks.extend(missing_certificates(&keys, &issued));
     let mut certificates = Vec::new();
     for summary @ CertificateSummary { serial, .. } in &issued {
         let signed = certificate::fetch(api, tenant, Some(*serial)).await?;
@@ -205,6 +208,26 @@ async fn export_tenant(
         (gaps > 0).then(|| format!("The access log has {gaps} gap(s), each on a line of its own.")),
     );
     lines.finish().map(|()| lacks)
+}
+
+/// Names the destroyed versions that none of the `issued` certificates covers.
+fn missing_certificates(keys: &[KeyInfo], issued: &[CertificateSummary]) -> Option<String> {
+    let covered = BTreeSet::from_iter(issued.iter().flat_map(|summary| &summary.versions));
+    let is_missing =
+        |key: &&KeyInfo| key.state == KeyState::Destroyed && !covered.contains(&key.version);
+    let missing = Vec::from_iter(keys.iter().filter(is_missing).map(|key| key.version.0));
+    let runs = missing.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
+        [first, .., last] => format!("{first} to {last}"),
+        _ => run[0].to_string(),
+    });
+    (!missing.is_empty()).then(|| {
+        format!(
+            "The folder has no certificate for the destroyed key version(s) {}. Control drops its \
+             oldest certificates and their lists, a restore loses the newest, and a new one takes a \
+             moment.",
+            Vec::from_iter(runs).join(", ")
+        )
+    })
 }
 
 /// False if the cluster answered that there is no such thing.
@@ -273,7 +296,8 @@ async fn verify(
     ensure!(serde_json::to_string_pretty(&receipt)? == text, "{RECEIPT} was changed");
     let signer =
         receipt.verify(trust).map_err(|cause| anyhow!("{RECEIPT}: {cause}; check --ca"))?;
-    if let Some(attestation) = attestation.filter(|it| it.voids_receipt(signer, &receipt.export)) {
+    let verdict = attestation.map(|it| it.judge_receipt(signer, &receipt.export));
+    if let Some(attestation) = attestation.filter(|_| verdict == Some(ReceiptVerdict::Void)) {
         bail!(
             "{RECEIPT} is signed by a key node that has left (id {signer}), and the CA's attestation \
              of {} does not list this export. If it is true, export it again, or have the receipt \
@@ -329,6 +353,12 @@ async fn verify(
     for (name, addendum) in &addenda {
         ensure!(digests.contains(&addendum.certificate_digest), "{name} is of no certificate here");
     }
+    unresolved.extend((verdict == Some(ReceiptVerdict::Unknown)).then(|| {
+        format!(
+            "{RECEIPT} is NOT ATTESTED: its signer has left, and the attestation is from a release \
+             that lists no exports. Get a new one from `keyfall pki attest`."
+        )
+    }));
     let (export, caveats) = (&receipt.export, read(CAVEATS)?);
     let caveats = Vec::from_iter(caveats.lines().chain(unresolved.iter().map(String::as_str)));
     let attested_at = attestation.map(|it| it.attested_at);

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use keyfall_admin::bodies::AuditEntries;
 use keyfall_audit::attestation::{Attestation, Verdict};
 use keyfall_audit::certificate::{Verified, verify};
-use keyfall_audit::receipt::Receipt;
+use keyfall_audit::receipt::{self, EXPORT_ACTION, Receipt};
 use keyfall_net::pki::{Authority, Trust};
 use keyfall_proto::operator::{CertificateSummary, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
@@ -23,7 +23,7 @@ use crate::client::{Api, escaped};
 use crate::operate::{Session, certificate};
 use crate::output;
 
-const EXPORT_ACTION: &str = "export-evidence";
+const RETIRED_PREFIX: &str = "ca-until-";
 const FETCHES_AT_ONCE: usize = 8;
 /// A key node may not have heard yet that a voter has left, and have that one sign.
 const FETCH_TRIES: u32 = 5;
@@ -113,21 +113,61 @@ pub async fn attest_departure(session: &Session) {
     );
 }
 
-/// Call this before `ca.pem` loses its old CAs, which go to `retired`. Both files keep an attestation.
-pub(super) fn carry_over(cluster: &ClusterDir, newest: &Authority, retired: &Path) -> Result<()> {
+/// Where the CAs in `ca.pem` go before all but the newest are dropped.
+pub(super) fn new_retired_path(cluster: &ClusterDir) -> Result<PathBuf> {
+    let (taken, now) = (retired_paths(cluster)?, Timestamp::now().0 / 1000);
+    let path = |second| cluster.path().join(format!("{RETIRED_PREFIX}{second}.pem"));
+    Ok((now..=u64::MAX).map(path).find(|path| !taken.contains(path)).expect("few are taken"))
+}
+
+fn retired_paths(cluster: &ClusterDir) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for file in std::fs::read_dir(cluster.path())? {
+        let file = file?;
+        let is_retired = file.file_name().to_string_lossy().starts_with(RETIRED_PREFIX)
+            && file.path().extension().is_some_and(|it| it == "pem");
+        paths.extend(is_retired.then(|| file.path()));
+    }
+    Ok(paths)
+}
+
+/// Beside `ca.pem`, and beside each retired file of CAs, which must trust the signer for that.
+fn publish(attestation: &Attestation, authority: &Authority, cluster: &ClusterDir) -> Result<()> {
+    save(attestation, authority, &path_beside(&cluster.trust_path()))?;
+    for retired in retired_paths(cluster)? {
+        let (mut trust, signer) = (Trust::load(&retired)?, authority.trust().to_pem());
+        if !trust.to_pem().contains(&signer) {
+            trust = Trust::from_pem(&(trust.to_pem() + &signer))?;
+            trust.save(&retired)?;
+        }
+        let (path, mut merged) = (path_beside(&retired), attestation.clone());
+        merged.merge(load(&path, &trust)?.unwrap_or_default());
+        save(&merged, authority, &path)?;
+    }
+    Ok(())
+}
+
+/// Call this once the old CAs are retired, and before `ca.pem` loses them.
+pub(super) fn carry_over(cluster: &ClusterDir, newest: &Authority) -> Result<()> {
     let (path, trust) = (path_beside(&cluster.trust_path()), Trust::load(&cluster.trust_path())?);
-    let Some(attestation) = load(&path, &trust)? else { return Ok(()) };
-    save(&attestation, newest, &path_beside(retired))?;
-    save(&attestation, newest, &path)
+    load(&path, &trust)?.map_or(Ok(()), |attestation| publish(&attestation, newest, cluster))
+}
+
+/// Every CA that the cluster has had.
+fn trust_of_all_times(cluster: &ClusterDir) -> Result<Trust> {
+    let mut bundle = Trust::load(&cluster.trust_path())?.to_pem();
+    for retired in retired_paths(cluster)? {
+        bundle += &Trust::load(&retired)?.to_pem();
+    }
+    Ok(Trust::from_pem(&bundle)?)
 }
 
 /// Only adds to the earlier attestation, since control drops old certificates, and a restore forgets.
 async fn attest(cluster: &ClusterDir, also: &[PathBuf], session: &Session) -> Result<Attestation> {
     let (authority, trust) = (cluster.newest_authority()?, Trust::load(&cluster.trust_path())?);
-    let path = path_beside(&cluster.trust_path());
-    let mut attestation = load(&path, &trust)?.unwrap_or_default();
+    let mut attestation = load(&path_beside(&cluster.trust_path()), &trust)?.unwrap_or_default();
     for file in also {
-        add_saved(&mut attestation, file, &trust)?;
+        add_saved(&mut attestation, file, &trust_of_all_times(cluster)?)?;
     }
     attestation.attested_at = Timestamp::now();
     let (api, _) = cluster.api(session).await?;
@@ -139,22 +179,22 @@ async fn attest(cluster: &ClusterDir, also: &[PathBuf], session: &Session) -> Re
     // What they signed may be worded differently from what is listed under the same serial.
     let has_news = !former(NodeKind::KeyVoter).is_subset(&attestation.former_voters);
     attestation.former_voters.extend(former(NodeKind::KeyVoter));
-    attestation.former_learners.extend(former(NodeKind::KeyLearner));
+    for node in &attestation.former_voters | &former(NodeKind::KeyLearner) {
+        attestation.void_receipts_of(node);
+    }
     // They are named in any case. That can refuse a true certificate, but never passes a false one.
-    save(&attestation, &authority, &path)?;
+    publish(&attestation, &authority, cluster)?;
     cluster.drop_former_endpoints()?;
     let (api, _) = cluster.api(session).await?;
 
     let added = add_certificates(&mut attestation, has_news, &api, &trust).await;
-    if !attestation.former_key_nodes().is_empty()
-        && let Err(why) = add_exports(&mut attestation, &api).await
-    {
+    if let Err(why) = add_exports(&mut attestation, &api).await {
         eprintln!(
             "Cannot find the exports in the audit ({why:#}). If `keyfall evidence verify` refuses a \
              true folder, give its receipt.json to `keyfall pki attest --also`."
         );
     }
-    save(&attestation, &authority, &path)?;
+    publish(&attestation, &authority, cluster)?;
     added.context("the attestation names the former voters, but lacks some certificates")?;
     Ok(attestation)
 }
@@ -166,7 +206,7 @@ fn add_saved(attestation: &mut Attestation, file: &Path, trust: &Trust) -> Resul
         receipt
             .verify(trust)
             .with_context(|| format!("{} is NOT a valid receipt", file.display()))?;
-        attestation.exports.insert(receipt.export.sha256);
+        attestation.add_export(&receipt.export.sha256);
     } else {
         attestation.add(&certificate::check_signatures(file, trust)?);
     }
@@ -179,9 +219,7 @@ async fn add_exports(attestation: &mut Attestation, api: &Api) -> Result<()> {
     while let Some(cursor) = next {
         let query = format!("orders=true&text={EXPORT_ACTION}&cursor={}", escaped(&cursor));
         let page: AuditEntries = api.get(&format!("/audit/newest?{query}")).await?;
-        let exports = page.entries.iter().filter(|entry| entry.action == EXPORT_ACTION);
-        let hashes = exports.filter_map(|entry| entry.detail.split_once("SHA-256 "));
-        attestation.exports.extend(hashes.map(|(_, hash)| hash.to_owned()));
+        page.entries.iter().flat_map(receipt::exports_in).for_each(|it| attestation.add_export(it));
         next = page.next;
     }
     Ok(())

@@ -171,9 +171,8 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
         return Err(exit::not_safe_yet(why));
     }
     // Certificates of destruction that were saved earlier verify only against the old CA.
-    let retired = cluster.path().join(format!("ca-until-{}.pem", Timestamp::now().0 / 1000));
-    Trust::load(&cluster.trust_path())?.save(&retired)?;
-    attestation::carry_over(&cluster, &authority, &retired)?;
+    Trust::load(&cluster.trust_path())?.save(&attestation::new_retired_path(&cluster)?)?;
+    attestation::carry_over(&cluster, &authority)?;
     authority.trust().save(&cluster.trust_path())?;
     refresh_all(cluster, None)
 }

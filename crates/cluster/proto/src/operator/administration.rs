@@ -82,6 +82,9 @@ pub struct RecordLifecycleChange {
     /// It tells the bucket, whose name stays out of the audit.
     pub bucket_created: keyfall_types::Timestamp,
     pub enabled_rules: usize,
+    /// It leads to the access log's record, since several buckets may have that date.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub request_id: Option<String>,
 }
 
 /// A voter asks only itself this, and needs no leader for it.

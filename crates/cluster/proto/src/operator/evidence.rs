@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_net::pki::Signature;
 use keyfall_net::requests;
-use keyfall_types::{KeyVersion, NodeId, Timestamp};
+use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Tenants;
@@ -96,7 +96,15 @@ pub struct CertificateSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CertifiedHeads;
 
+/// Succeeds once the audit has every action that control has committed so far. From format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRecorded {
+    /// Only this tenant's actions count.
+    pub tenant: Option<TenantId>,
+}
+
 requests! {
+    AwaitRecorded => ControlResult<()>, "operator.await-recorded", Background, [Key];
     SignCertificate => Option<Signature>, "operator.sign-certificate", Background, [Key];
     SignVoters => Option<Signature>, "operator.sign-voters", Background, [Key];
     GetVoterList => ControlResult<Option<VoterList>>, "operator.voter-list", Background, [Key];

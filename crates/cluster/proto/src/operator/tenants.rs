@@ -63,6 +63,9 @@ pub struct RecordLockChange {
     /// It tells the bucket, whose name stays out of the audit.
     pub bucket_created: Timestamp,
     pub default_retention: String,
+    /// It leads to the access log's record, since several buckets may have that date.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -225,6 +225,9 @@ pub struct ClosedAudit {
 pub struct ArchiveAudit {
     pub place: String,
     pub heads: Vec<keyfall_proto::audit::ChainHead>,
+    /// The hashes of the exports of evidence that the archive records.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exports: Vec<String>,
 }
 
 /// Has either `rotated` or `error`.

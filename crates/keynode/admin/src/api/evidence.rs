@@ -8,15 +8,15 @@ use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_audit::certificate::{CertificateError, sign, verify, verify_voters};
-use keyfall_audit::receipt::{Export, Receipt};
+use keyfall_audit::receipt::{self, Export, Receipt};
 use keyfall_net::Request;
 use keyfall_net::pki::Signature;
 use keyfall_proto::audit::{
     AuditFilter, AuditReport, BadCursor, ListAudit, ListReadChunks, NewestAudit, VerifyAudit,
 };
 use keyfall_proto::operator::{
-    Administration, CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList,
-    ListCertificates, ListKeys, Names, SignCertificate, Tenants,
+    Administer, Administration, AwaitRecorded, CertificateSummary, CertifiedHeads, GetCertificate,
+    GetVoterList, ListCertificates, ListKeys, Names, Order, SignCertificate, Tenants,
 };
 use keyfall_types::{FormatVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ use crate::printable;
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
+const EXPORTS_PER_ENTRY: usize = 500;
 const MAX_NEWEST_ENTRIES: u32 = 500;
 const MAX_PAGE_ENTRIES: u32 = 5000;
 
@@ -199,11 +200,28 @@ impl Page {
             let why = format!("`limit` must be from 1 to {MAX_PAGE_ENTRIES}");
             return Err(ApiError::new(ErrorCode::Invalid, why));
         }
-        match caller.narrow(self.tenant)? {
-            Some(name) => Ok((Some(tenant_id(caller, name).await?), limit)),
-            None => Ok((None, limit)),
+        let tenant = match caller.narrow(self.tenant)? {
+            Some(name) => Some(tenant_id(caller, name).await?),
+            None => None,
+        };
+        if self.cursor.is_empty() {
+            await_recorded(caller, tenant).await?;
         }
+        Ok((tenant, limit))
     }
+}
+
+/// Control commits an action before the audit has it, and goes on while the audit takes nothing.
+async fn await_recorded(caller: &Caller, tenant: Option<TenantId>) -> Result<(), ApiError> {
+    if caller.member()?.view().format < FormatVersion::V6 {
+        return Ok(());
+    }
+    caller.control(AwaitRecorded { tenant }).await.map(drop).map_err(|error| {
+        match error.blockers.first() {
+            Some(blocker) => ApiError::new(ErrorCode::Unavailable, &blocker.advice),
+            None => error,
+        }
+    })
 }
 
 pub(super) async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
@@ -218,18 +236,38 @@ pub(super) async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId,
 pub async fn receipt(caller: Caller, Json(body): Json<bodies::NewReceipt>) -> Answer<Receipt> {
     let bodies::NewReceipt { tenants, sha256 } = body;
     caller.check_tenants(&bodies::Which::Named(tenants.clone()))?;
-    if tenants.is_empty() || hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
+    if tenants.is_empty() || !is_sha256(&sha256) {
         return Err(ApiError::new(
             ErrorCode::Invalid,
             "give `tenants`, and `sha256` in hexadecimal",
         ));
     }
-    let detail = format!("{} tenant(s), SHA-256 {sha256}", tenants.len());
+    let hash = receipt::name_exports(std::slice::from_ref(&sha256));
+    let detail = format!("{} tenant(s), {hash}", tenants.len());
     let _done = caller
-        .administer(Administration::Note { action: "export-evidence".into(), detail })
+        .administer(Administration::Note { action: receipt::EXPORT_ACTION.into(), detail })
         .await?;
     let export = Export { at: Timestamp::now(), by: caller.order.actor.clone(), sha256, tenants };
     Ok(Json(export.sign(&caller.node.identity())))
+}
+
+fn is_sha256(text: &str) -> bool {
+    hex::decode_to_slice(text, &mut [0; 32]).is_ok()
+}
+
+/// Records exports again before their entries are archived, so that a later attestation lists them.
+pub(super) async fn keep_exports(caller: &Caller, hashes: &[String]) -> Result<(), ApiError> {
+    if !hashes.iter().all(|hash| is_sha256(hash)) {
+        return Err(ApiError::new(ErrorCode::Invalid, "give `exports` as SHA-256 in hexadecimal"));
+    }
+    for hashes in hashes.chunks(EXPORTS_PER_ENTRY) {
+        let action = receipt::ARCHIVED_EXPORTS_ACTION.into();
+        let change = Administration::Note { action, detail: receipt::name_exports(hashes) };
+        // The caller's own id is for the archiving, which must not pass for a repeat.
+        let order = Order::by(&caller.order.actor);
+        let Json(()) = caller.control(Administer { order, change }).await?;
+    }
+    Ok(())
 }
 
 pub async fn verify_audit(

@@ -152,8 +152,11 @@ pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
 }
 
 pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit>) -> Answer<Done> {
-    let bodies::ArchiveAudit { place, heads } = body;
-    check_heads(&caller, &heads).await?;
+    let bodies::ArchiveAudit { place, heads, exports } = body;
+    if !heads.is_empty() {
+        check_heads(&caller, &heads).await?;
+    }
+    super::evidence::keep_exports(&caller, &exports).await?;
     let Json(()) = caller.control(ArchiveAudit { order: caller.order(), place, heads }).await?;
     Ok(Json(Done {}))
 }

@@ -239,6 +239,45 @@ async fn trusting_syncs_ends_the_wait_after_a_power_cut_unless_the_folder_is_emp
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn entries_that_all_their_holders_have_lost_are_given_up_only_by_an_order() {
+    let mut voters = Voters::three().await;
+    (0..2).for_each(|voter| voters.empty_folder(voter));
+    for _power_cut in 0..3 {
+        voters.start(0..2).await;
+        assert_eq!(voters.listed(2).await, None);
+        assert!(voters.ask(2, AuditHeads).await.is_err());
+        let verified = voters.ask(2, VerifyAudit { heads: Vec::new(), repair: false }).await;
+        assert_eq!(verified.unwrap().unreachable, ["k1", "k2"]);
+        for voter in 0..2 {
+            voters.kill(voter);
+            voters.all[voter].memory = empty_disk();
+        }
+    }
+    voters.start(0..2).await;
+    assert!(voters.ask(0, SkipAuditWait).await);
+    sleep(A_WHILE * 30).await;
+    voters.assert_serves(0).await;
+    let all = ListAudit { tenant: None, cursor: Default::default(), limit: 100 };
+    let mut lines = voters.ask(2, all).await.unwrap().lines;
+    lines.retain(|line| line.action == "audit-loss");
+    assert!(matches!(&lines[..], [it] if it.detail.starts_with("entries 2 to 4 of chain n1-")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_entry_that_was_never_committed_needs_no_order() {
+    let mut voters = Voters::three().await;
+    voters.kill(2);
+    voters.start([1]).await;
+    voters.kill(1);
+    voters.empty_folder(1);
+    for voter in [0, 2] {
+        voters.all[voter].memory = empty_disk();
+    }
+    voters.start(0..3).await;
+    voters.assert_serves(3).await;
+}
+
 /// The author hears nothing of the restart, and its entry reaches the third voter only afterwards.
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_acknowledgement_completes_no_majority() {

@@ -216,6 +216,24 @@ async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_space_for_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_folder_on_its_own_volume_has_a_reserve_and_is_reported_as_it_fills() {
+    for name in ["audit", "control", "keys"] {
+        let disk = empty_disk();
+        let folder = disk.folder(name).unwrap();
+        disk.at(name).set_capacity(8 << 20);
+        let (report, free_bytes) = tokio::sync::watch::channel(0);
+        let _kept = reserve_on(&disk).await.keep(move |it| _ = report.send_replace(it.free_bytes));
+        sleep(A_WHILE).await;
+        assert!(*free_bytes.borrow() > 0);
+        let filler = folder.create("filler", keyfall_disk::Access::Cached).unwrap();
+        filler.allocate(folder.space().unwrap().free_bytes).unwrap();
+        sleep(A_WHILE).await;
+        assert_eq!(*free_bytes.borrow(), 0);
+        assert!(folder.balance().unwrap().allows(keyfall_disk::Class::Audit, 100_000));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_start_makes_a_hollow_ballast_afresh() {
     let disk = empty_disk();
     disk.set_capacity(8 << 20);

@@ -80,6 +80,11 @@ pub(super) fn audit_entry(
     Command::Audit(OperatorAction { time, actor, action, tenant, version: None, detail })
 }
 
+fn name_bucket(created: Timestamp, request_id: Option<String>) -> String {
+    let request = request_id.map(|id| format!(", request {id}")).unwrap_or_default();
+    format!("bucket created at {created}{request}")
+}
+
 impl Service {
     pub fn serve_orders(self: &Arc<Self>) {
         self.handle(Self::create_tenants);
@@ -153,8 +158,10 @@ impl Service {
         _: Peer,
         change: RecordLifecycleChange,
     ) -> ControlResult<()> {
-        let RecordLifecycleChange { tenant, access_key, bucket_created, enabled_rules } = change;
-        let detail = format!("bucket created at {bucket_created}; enabled rules: {enabled_rules}");
+        let RecordLifecycleChange { tenant, access_key, bucket_created, enabled_rules, request_id } =
+            change;
+        let bucket = name_bucket(bucket_created, request_id);
+        let detail = format!("{bucket}; enabled rules: {enabled_rules}");
         self.commit(audit_entry(access_key, "set-lifecycle", Some(tenant), detail)).await
     }
 
@@ -163,10 +170,10 @@ impl Service {
         _: Peer,
         change: RecordLockChange,
     ) -> ControlResult<()> {
-        let RecordLockChange { tenant, access_key, bucket_created, default_retention } = change;
-        let detail = format!(
-            "default retention {default_retention}, in the bucket created at {bucket_created}"
-        );
+        let RecordLockChange { tenant, access_key, bucket_created, default_retention, request_id } =
+            change;
+        let bucket = name_bucket(bucket_created, request_id);
+        let detail = format!("default retention {default_retention}, in the {bucket}");
         self.commit(audit_entry(access_key, "change-object-lock", Some(tenant), detail)).await
     }
 

@@ -21,6 +21,7 @@ use crate::report::{self, Reporter};
 use crate::state::{Command, Outcome, SurveyRecord};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
+const RECORD_WAIT: Duration = Duration::from_secs(10);
 const STORE_WAIT: Duration = Duration::from_millis(500);
 /// Under the time after which the leader ends a count. A full range takes about 20 s.
 pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
@@ -35,6 +36,7 @@ impl Service {
         self.handle(Self::delete_tenant);
         self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
+        self.handle(Self::await_recorded);
         self.serve_addenda();
         self.handle(|service, _, ListKeys { tenant }| async move {
             let state = service.read().await?;
@@ -97,6 +99,23 @@ impl Service {
             service.read().await?;
             Ok(service.unstored_orders().await)
         });
+    }
+
+    async fn await_recorded(
+        self: Arc<Self>,
+        _: Peer,
+        AwaitRecorded { tenant }: AwaitRecorded,
+    ) -> ControlResult<()> {
+        let state = self.read().await?;
+        let last = state.unrecorded.iter().rposition(|it| tenant.is_none() || it.tenant == tenant);
+        let Some(last) = last.map(|place| state.recorded + place as u64) else { return Ok(()) };
+        let recorded = self.replica.wait_until(|state| state.recorded > last);
+        tokio::time::timeout(RECORD_WAIT, recorded).await.map(drop).map_err(|_| {
+            let advice = "The audit lacks the latest orders, which control keeps until most key \
+                          voters can write them. See `keyfall status`. If their disks are full, \
+                          free some space, or run `keyfall audit archive`.";
+            ControlError::Blocked(vec![Blocker::new("audit-waits", advice)])
+        })
     }
 
     /// The last order may be on its way to the nodes, which get a moment to store it.

@@ -14,8 +14,6 @@ use super::{Reporter, keys};
 use crate::state::State;
 
 const MAX_LOST: usize = 20;
-/// Ten million audited reads.
-const LOW_BYTES: u64 = 1 << 30;
 
 pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundKey> {
     let found = state.tenants.iter().find_map(|(id, record)| {
@@ -62,7 +60,7 @@ impl Reporter {
         problems.extend(self.unwrapped_root_keys());
         for (id, _) in view.key_nodes().filter(|(_, node)| node.up) {
             let is_low = |load: &&std::sync::Arc<NodeLoad>| {
-                load.stored_bytes > 0 && load.free_bytes < LOW_BYTES.min(load.stored_bytes / 9)
+                keyfall_proto::audit::is_nearly_full(load.stored_bytes, load.free_bytes)
             };
             if self.loads.get(&id).filter(is_low).is_some() {
                 let advice = "This key node's disk is nearly full. Once its reserve is used up, it \

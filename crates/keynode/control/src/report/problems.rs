@@ -100,10 +100,12 @@ impl Reporter {
                 false => format!("keyfall node skip-recovery {}", quoted(self.name(id))),
             };
             let step = match down.is_empty() {
-                true => {
-                    "If that lasts, check its disk and network, and run `keyfall audit verify`."
-                        .into()
-                }
+                true => format!(
+                    "If that lasts, check its disk and network, and run `keyfall audit verify`. If \
+                     `keyfall audit list` names entries that no voter has, `keyfall node \
+                     skip-recovery {}` gives them up.",
+                    quoted(self.name(id))
+                ),
                 false if lacking > 0 && state.format() >= FormatVersion::V5 => format!(
                     "Start {}. If that cannot be done, add {lacking} voter(s) with `keyfall node \
                      add --role key`, and then see `keyfall status`.",

@@ -92,6 +92,7 @@ impl Caller {
             access_key: self.access_key.0.clone(),
             bucket_created: self.backend.home(&bucket).await?.created,
             enabled_rules: lifecycle.rules.iter().filter(|rule| rule.is_enabled).count(),
+            request_id: Some(self.exchange.request_id()),
         };
         let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
         recorded.map_err(|error| unavailable("audit", error))?;

@@ -88,7 +88,9 @@ impl Caller {
             Period::Years(years) => format!("{} for {years} year(s)", mode_name(it.mode)),
         });
         let (tenant, access_key) = (self.tenant, self.access_key.0.clone());
-        let record = RecordLockChange { tenant, access_key, bucket_created, default_retention };
+        let request_id = Some(self.exchange.request_id());
+        let record =
+            RecordLockChange { tenant, access_key, bucket_created, default_retention, request_id };
         let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
         recorded.map_err(|error| unavailable("audit", error))
     }

@@ -54,12 +54,27 @@ pub(super) struct ExchangeState {
     /// The request was refused for its tenant's rates, which is no failure of this node.
     pub is_over_rate: bool,
     pub cors_headers: Option<HeaderMap>,
+    pub request_id: u64,
+}
+
+impl ExchangeState {
+    pub fn request_id(&self) -> String {
+        format!("{:016X}", self.request_id)
+    }
 }
 
 impl Exchange {
     pub fn new(body: &s3s::Body) -> Self {
         let body_unread = !body.is_end_stream();
-        Self(Arc::new(Mutex::new(ExchangeState { body_unread, ..ExchangeState::default() })))
+        Self(Arc::new(Mutex::new(ExchangeState {
+            body_unread,
+            request_id: rand::random(),
+            ..ExchangeState::default()
+        })))
+    }
+
+    pub fn request_id(&self) -> String {
+        self.lock().request_id()
     }
 
     /// Admission does not count the request as load meanwhile.

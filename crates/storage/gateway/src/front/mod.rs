@@ -141,7 +141,8 @@ impl Front {
         }
         let sent_bytes =
             api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| method != Method::HEAD);
-        let message = identify(&mut response, &method, state.access_key.as_deref());
+        let message =
+            identify(&mut response, &state.request_id(), &method, state.access_key.as_deref());
         let has_failed = status.is_server_error()
             && status != StatusCode::NOT_IMPLEMENTED
             && !state.is_over_rate;
@@ -302,22 +303,22 @@ pub(crate) async fn await_lease(member: &Member, patience: Duration) -> S3Result
     tokio::time::timeout(patience, member.wait_for_lease()).await.map_err(cut_off)
 }
 
-/// Gives the answer an id, under which the log has it. The log names no bucket or object.
+/// Gives the answer its id, under which the log has it. The log names no bucket or object.
 /// Returns an error's message.
 fn identify(
     response: &mut HttpResponse,
+    request_id: &str,
     method: &Method,
     access_key: Option<&str>,
 ) -> Option<String> {
-    let (request_id, status) =
-        (format!("{:016X}", rand::random::<u64>()), response.status().as_u16());
-    let id = HeaderValue::try_from(&request_id).expect("digits are valid in a header");
+    let status = response.status().as_u16();
+    let id = HeaderValue::try_from(request_id).expect("digits are valid in a header");
     response.headers_mut().insert(REQUEST_ID, id);
     if status < 400 {
         tracing::debug!(request_id, %method, status, access_key, "answered an S3 request");
         return None;
     }
-    let [code, message] = api::amend_error(response, &request_id);
+    let [code, message] = api::amend_error(response, request_id);
     if code.as_deref() == Some("SlowDown") {
         // A line for each would add to the overload, and push the others out of the log's queue.
         tracing::debug!(request_id, %method, status, code, access_key, "refused an S3 request");
