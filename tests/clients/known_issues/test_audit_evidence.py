@@ -10,7 +10,7 @@ from itertools import pairwise
 from .faults import mount_disk, take_space
 from .lab import VOTERS, Lab, in_parallel
 from .scenes import acme, insist, lines
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def audited(lab: Lab, action: str, field: str, count: int = 1) -> list[str]:
