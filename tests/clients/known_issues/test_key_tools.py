@@ -64,6 +64,7 @@ def test_no_admin_config_in_the_folder_keeps_a_key_nodes_earlier_address(lab: La
         for name in ("admin.toml", "admin-erin.toml")
     )
     assert hers == own
+    assert "127.0.9.9" in str(own)
 
 
 def test_a_repeated_order_for_all_replaces_the_credential_key_once(lab: Lab) -> None:
@@ -95,6 +96,7 @@ def test_an_order_for_all_passes_over_tenants_that_are_deleted_meanwhile(lab: La
 
     assert not [answer for answer in answers if b"is being deleted" in answer.body]
     assert any(answer.status == 200 for answer in answers)
+    assert any(deletion.result().returncode == 0 for deletion in deletions)
 
 
 def test_migrate_does_not_take_a_bare_mount_point_for_current_data(lab: Lab) -> None:

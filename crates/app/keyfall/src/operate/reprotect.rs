@@ -183,7 +183,7 @@ pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<(
     let ended = |status: &TenantStatus| status.phase == Phase::Done || is_put_off(status);
     let done = progress::follow(api, tenant, &mut ProgressDisplay::new(), ended).await?;
     refuse_if_put_off(&done)?;
-    ensure!(done.certificate.is_some(), "{tenant} is deleted. {}", status::CERTIFICATE_LOST);
+    ensure!(done.certificate.is_some(), "{} is deleted. {}", done.tenant, status::CERTIFICATE_LOST);
     let signed =
         patiently(async || certificate::fetch(api, tenant, done.certificate).await).await?;
     certificate::report(&signed, out)?;

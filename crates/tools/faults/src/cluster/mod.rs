@@ -128,9 +128,11 @@ impl Cluster {
             let dir =
                 if disk.pulled_dir().try_exists()? { disk.pulled_dir() } else { disk.data_dir };
             // A disk that was wiped is refused until its node has claimed it.
-            let is_claimed = dir.join("segments/superblock").try_exists()?;
+            let has_folder = dir.join("segments").try_exists()?;
+            let is_unused =
+                |error: &anyhow::Error| format!("{error:#}").contains("no node has used");
             match self.cli.inspect(&dir).await {
-                Err(_) if !is_claimed => {}
+                Err(error) if dir.is_dir() && (!has_folder || is_unused(&error)) => {}
                 found => holdings.extend(found?),
             }
         }
