@@ -1,11 +1,15 @@
 # Late mount voids clean stop
 
-**This is open.** A model-run test of power cuts and volumes found it, with `repro/open/power-late_mount_voids_clean_stop`.
+A model-run test of power cuts and volumes found it, with `repro/open/power-late_mount_voids_clean_stop`.
 
-**How it shows.** Beside a dead storage node, a clean reboot of another stops reads if its `catalog/` is mounted late. The ranges wait as after a power cut.
+**How it showed.** Beside a dead storage node, a clean reboot of another stopped reads if its `catalog/` was mounted late. The ranges waited as after a power cut.
 
-**The cause, by reading.** The start that waits for the folder uses up the clean stop, and ends before it opens the log.
+**The cause.** Control tells only one start of a clean stop. The start that waited for the folder used that up, and ended before it opened the log.
 
-**A proposed fix.** Note in the proof's folder that the log was not opened. Nothing was tried yet.
+**The fix.** That start leaves `log-unopened` in the restart proof's folder, with its number and incarnation. Only the very next start can renew or use the note, and opening the log removes it. So it covers any early end of a start, not only a wait for a mount.
 
-**The test.** `test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node` is expected to fail.
+**What was rejected.** Control could keep the clean stop until the node's first renewal. But replicas acknowledge entries before that, so an old image could then vote at once.
+
+**What remains.** A second reboot before the log was opened still counts as a power cut. A note on the disk would also be in an old image.
+
+**The tests.** `rule_11_a_clean_stop_outlasts_starts_that_never_open_the_log`, `rule_11_a_clean_stop_is_not_passed_on_once_the_log_was_open_here_or_elsewhere` and `test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node`.

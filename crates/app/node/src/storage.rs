@@ -13,6 +13,7 @@ use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::{Applicant, JoinError, Member, MemberConfig, VolumeKind};
 use keyfall_net::Net;
 use keyfall_proto::control::CatalogsErased;
+use keyfall_proto::lease::Registered;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
 use keyfall_store::{Store, find_traces};
@@ -68,8 +69,12 @@ async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
     applicant.look_at_stamp(VolumeKind::CatalogLog).await;
     let folder = segments.clone();
     applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
-    let note_start =
-        |start| host.memory.iter().for_each(|it| keyfall_raft::note_start(&**it, start));
+    let note_start = |Registered { disk, start, stopped_cleanly, .. }| {
+        if let Some(memory) = host.memory.as_deref() {
+            keyfall_raft::note_start(memory, start);
+            keyfall_raft::pass_on_clean_stop(memory, disk.incarnation, start, stopped_cleanly);
+        }
+    };
     let member = match applicant.join_and_tell(note_start).await {
         // Only the bare error has the node start again.
         Err(JoinError::Disk(error)) if error.kind() == ErrorKind::Interrupted => {

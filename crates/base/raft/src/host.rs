@@ -101,10 +101,14 @@ impl Host {
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
         let (wal, mut stop) = Wal::open(&config, failure.clone()).await?;
-        if !config.clean_stop {
+        let starts = starts(&wal);
+        let is_passed_on = config.memory.as_deref().map_or(Ok(false), |memory| {
+            crate::proof::take_clean_stop(memory, config.incarnation, starts.of(net.me()))
+        })?;
+        if !config.clean_stop && !is_passed_on {
             stop.complete.clear();
         }
-        let queues = PeerQueues::new(net.clone(), starts(&wal), config.absence.clone());
+        let queues = PeerQueues::new(net.clone(), starts, config.absence.clone());
         let stopped = CancellationToken::new();
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format};
-use keyfall_types::Start;
+use keyfall_types::{Incarnation, Start};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ use crate::wal::Written;
 const END: &str = "log-end";
 const LINEAGE: &str = "lineage";
 const DRAFT: &str = "lineage.draft";
+const UNOPENED: &str = "log-unopened";
 /// In the log's folder.
 const STOP_RECORD: &str = "clean-stop";
 
@@ -52,6 +53,41 @@ pub fn note_start(memory: &dyn Disk, start: Start) {
         // The next start then finds a gap, which is safe.
         _ = store(memory, &lineage);
     }
+}
+
+/// In memory. Every start since a clean stop that control recorded, up to this one, ran on this machine
+/// and disk, and none has opened the log.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Unopened(Incarnation, Start);
+
+impl Format for Unopened {
+    const MAGIC: [u8; 4] = *b"KFLU";
+    const VERSION: u16 = 5;
+}
+
+/// Control tells only one start of a clean stop. This passes its word on to the next, in case this one
+/// ends before it opens the log, as when it waits for a mount.
+pub fn pass_on_clean_stop(memory: &dyn Disk, disk: Incarnation, start: Start, is_told: bool) {
+    let noted = memory.load(UNOPENED).ok().flatten();
+    let follows = noted.is_some_and(|Unopened(same, last)| (same, last.next()) == (disk, start));
+    if (is_told || follows)
+        && let Err(error) = memory.save(UNOPENED, &Unopened(disk, start))
+    {
+        tracing::warn!(%error, "cannot note the clean stop in the restart proof");
+    }
+}
+
+/// Whether a clean stop was passed on to this start. Call it before the log acknowledges anything.
+pub fn take_clean_stop(memory: &dyn Disk, disk: Incarnation, start: Start) -> io::Result<bool> {
+    let noted = memory.load::<Unopened>(UNOPENED);
+    if !matches!(noted, Ok(None)) {
+        let removed = memory.remove(UNOPENED);
+        // Memory that can be neither read nor changed gives no start a proof, and must stop none.
+        if noted.is_ok() {
+            removed?;
+        }
+    }
+    Ok(noted.is_ok_and(|noted| noted == Some(Unopened(disk, start))))
 }
 
 pub struct Proof {

@@ -171,14 +171,17 @@ impl Applicant {
     }
 
     /// As [`Self::join`], and tells `on_start` of this start as soon as control has numbered it.
-    pub async fn join_and_tell(&self, on_start: impl FnOnce(Start)) -> Result<Member, JoinError> {
+    pub async fn join_and_tell(
+        &self,
+        on_start: impl FnOnce(Registered),
+    ) -> Result<Member, JoinError> {
         let found = self.mark();
         let registered = tokio::select! {
             biased;
             registered = self.register_disk() => registered?,
             never = self.addresses.keep_asking_for_voters() => never,
         };
-        on_start(registered.start);
+        on_start(registered);
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
         if incarnation != found.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyfall_disk::MemoryDisk;
 use keyfall_raft::Absence;
-use keyfall_types::NodeId;
+use keyfall_types::{Incarnation, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, GROUP, eventually, seconds};
@@ -69,6 +69,54 @@ async fn rule_11_killed_voters_serve_at_once_beside_dead_ones() {
             }
             assert_eq!(cluster.converge(GROUP).await, ["first", "a", "b", "c"]);
         }
+    }
+}
+
+impl Cluster {
+    /// Node 2 stops cleanly and reboots. The start that is told so ends before it opens the log.
+    async fn reboot_and_start_in_vain(&mut self) {
+        self.stop(2).await;
+        self.memories.insert(2, MemoryDisk::new(1 << 20));
+        self.register_next_start(true);
+        self.skip_a_start();
+    }
+
+    fn register_next_start(&self, is_told: bool) {
+        let start = self.starts[&NodeId(2)].next();
+        keyfall_raft::pass_on_clean_stop(&self.memories[&2], Incarnation::FIRST, start, is_told);
+    }
+
+    fn skip_a_start(&mut self) {
+        self.starts.entry(NodeId(2)).or_default().0 += 1;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_clean_stop_outlasts_starts_that_never_open_the_log() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.crash(3).await;
+    cluster.reboot_and_start_in_vain().await;
+    cluster.register_next_start(false);
+    cluster.skip_a_start();
+    cluster.register_next_start(false);
+    cluster.start(2).await;
+    cluster.commits_at_once("b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_clean_stop_is_not_passed_on_once_the_log_was_open_here_or_elsewhere() {
+    for is_elsewhere in [false, true] {
+        let mut cluster = Cluster::of(3).await;
+        cluster.reboot_and_start_in_vain().await;
+        let Machine(disk, memory) = cluster.image_of(2);
+        cluster.register_next_start(false);
+        cluster.start(2).await;
+        cluster.commit_without_the_third().await;
+        cluster.kill(2).await;
+        let memory = if is_elsewhere { memory } else { cluster.image_of(2).1 };
+        cluster.put_back(2, Machine(disk, memory));
+        cluster.register_next_start(false);
+        cluster.second_waits_for_the_first().await;
     }
 }
 

@@ -176,7 +176,7 @@ impl Control {
                 let configured = &shared.config.member.key_nodes;
                 service.found_if_new(genesis, configured, shared.staged.as_deref()).await?;
             }
-            Ok::<_, StartError>(shared.applicant.join_and_tell(on_start).await?)
+            Ok::<_, StartError>(shared.applicant.join_and_tell(|it| on_start(it.start)).await?)
         };
         let member = tokio::select! {
             member = join => member?,
