@@ -66,9 +66,7 @@ impl Placements {
         let stays = |id: &NodeId| {
             state.view.nodes.get(id).is_some_and(|it| it.membership == Membership::Member)
         };
-        if to.iter().filter(|id| stays(id)).count()
-            < planner::voters_wanted(state.staying_nodes().count())
-        {
+        if to.iter().filter(|id| stays(id)).count() < planner::voters_wanted(state) {
             to = planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
         }
         if !to.is_empty() && !same_nodes(&to, &range.voters) {

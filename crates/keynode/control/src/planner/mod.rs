@@ -29,7 +29,9 @@ pub use limping::{LimpJudge, silences};
 pub use new_groups::{forgotten_groups, more_groups};
 pub use outages::Outages;
 pub use ranges::place_range;
-pub use zones::{crowds_zones_without, most_in_a_zone, voters_wanted};
+pub use zones::{
+    crowds_zones_without, most_in_a_zone, outlast_a_zone, voters_wanted, zones_too_small_for_five,
+};
 
 use crate::state::{State, Step, Without};
 

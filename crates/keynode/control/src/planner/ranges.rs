@@ -1,13 +1,11 @@
 //! Choosing the nodes for a range's voters.
 
 use keyfall_proto::view::Membership;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 
 use super::can_wait;
-use super::zones::{Zones, shuffle, voters_wanted, without};
+use super::zones::{FEWEST_VOTERS, Zones, outlast_a_zone, shuffle, voters_wanted, without};
 use crate::state::State;
-
-const FEWEST_VOTERS: usize = 3;
 
 /// Where a range that has voters on `current` should have them. `load` counts a node's ranges, and
 /// only nodes that `is_ready` accepts get new ones. To even out, it moves one voter at a time.
@@ -17,8 +15,24 @@ pub fn place_range(
     load: impl Fn(NodeId) -> u32,
     is_ready: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
+    let place = |wanted| place_voters(state, current, wanted, &load, &is_ready);
+    let voters = place(voters_wanted(state));
+    // While the small zones have too few nodes ready, more voters would make the range weaker.
+    let grows_into_a_zone = state.format() >= FormatVersion::V6
+        && voters.len() > current.len().max(FEWEST_VOTERS)
+        && !outlast_a_zone(state, &voters);
+    let fewer = grows_into_a_zone.then(|| place(FEWEST_VOTERS));
+    fewer.filter(|fewer| outlast_a_zone(state, fewer)).unwrap_or(voters)
+}
+
+fn place_voters(
+    state: &State,
+    current: &[NodeId],
+    wanted: usize,
+    load: impl Fn(NodeId) -> u32,
+    is_ready: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
     let staying: Vec<_> = state.staying_nodes().map(|(id, _)| id).collect();
-    let wanted = voters_wanted(staying.len());
     let zones = Zones::for_range(state, wanted);
     let lightest = |others: &[NodeId], keeps_apart: bool| {
         let free = staying.iter().copied().filter(|node| is_ready(*node) && !others.contains(node));
@@ -30,7 +44,12 @@ pub fn place_range(
     };
     let mut voters: Vec<_> = current.iter().copied().filter(stays).collect();
     voters.sort_by_key(|node| (!is_ready(*node), load(*node)));
-    voters.truncate(wanted);
+    while voters.len() > wanted {
+        let is_crowded = |node| !zones.fits(&without(voters.iter().copied(), node), node);
+        let worst =
+            (0..voters.len()).max_by_key(|nth| (!is_ready(voters[*nth]), is_crowded(voters[*nth])));
+        voters.remove(worst.expect("there are too many"));
+    }
     let is_complete = voters.len() == wanted && current.len() == wanted;
     let leaving = current.iter().copied().filter(|node| !stays(node));
     let (working, failed): (Vec<_>, Vec<_>) = leaving.partition(|node| can_wait(state, *node));

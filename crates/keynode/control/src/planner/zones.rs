@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::view::{COPIES, Node};
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 
 use crate::state::State;
+
+pub(super) const FEWEST_VOTERS: usize = 3;
 
 pub(super) struct Zones<'a> {
     zone_of: BTreeMap<NodeId, &'a str>,
@@ -32,7 +34,7 @@ pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) 
     let leaving = &[gone, leaving].concat()[..];
     let outlasts_a_zone = |leaving: &[NodeId]| {
         let staying = state.staying_nodes().filter(|(id, _)| !leaving.contains(id));
-        let voters = voters_wanted(staying.count());
+        let voters = most_voters(staying.count());
         most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
     };
     let most_copies = |leaving| most_in_one_zone(state.staying_disks(), COPIES, leaving);
@@ -45,9 +47,34 @@ pub fn most_in_a_zone(state: &State, nodes: impl Iterator<Item = NodeId>) -> usi
     zones.iter().map(|zone| zones.iter().filter(|it| *it == zone).count()).max().unwrap_or(0)
 }
 
+/// Whether most of `voters` are left after the loss of any one zone.
+pub fn outlast_a_zone(state: &State, voters: &[NodeId]) -> bool {
+    most_in_a_zone(state, voters.iter().copied()) * 2 < voters.len()
+}
+
 /// For each range, in a cluster with this many staying storage nodes.
-pub fn voters_wanted(staying: usize) -> usize {
-    if staying >= 5 { 5 } else { 3 }
+fn most_voters(staying: usize) -> usize {
+    if staying >= 5 { 5 } else { FEWEST_VOTERS }
+}
+
+/// The two zones of one node each, if they are all that there is beside a larger one. Most of five
+/// voters would be in that one, while three outlast any zone.
+pub fn zones_too_small_for_five(state: &State) -> Option<[&str; 2]> {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    state.staying_nodes().for_each(|(_, node)| *sizes.entry(&*node.zone).or_default() += 1);
+    let applies = state.format() >= FormatVersion::V6
+        && sizes.len() == FEWEST_VOTERS
+        && most_voters(sizes.values().sum()) > FEWEST_VOTERS;
+    sizes.retain(|_, size| applies && *size == 1);
+    Vec::from_iter(sizes.into_keys()).try_into().ok()
+}
+
+/// For each range.
+pub fn voters_wanted(state: &State) -> usize {
+    match zones_too_small_for_five(state) {
+        Some(_) => FEWEST_VOTERS,
+        None => most_voters(state.staying_nodes().count()),
+    }
 }
 
 impl<'a> Zones<'a> {

@@ -201,9 +201,10 @@ impl Reporter {
         let (state, view) = (&self.state, &self.state.view);
         let groups = view.groups.values();
         let groups = groups.filter(|group| planner::most_in_a_zone(state, group.nodes()) > 1);
-        let ranges = state.directory.onward_from(&Position::default()).filter(|range| {
-            planner::most_in_a_zone(state, range.voters.iter().copied()) * 2 >= range.voters.len()
-        });
+        let ranges = state
+            .directory
+            .onward_from(&Position::default())
+            .filter(|range| !planner::outlast_a_zone(state, &range.voters));
         let (groups, ranges) = (groups.count(), ranges.count());
         (groups + ranges > 0).then_some(())?;
         let takers = state.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));

@@ -1,4 +1,4 @@
-//! Operators place the key voters, so control can only warn of a bad layout.
+//! Operators place the nodes, so control can only warn of a bad layout.
 
 use keyfall_proto::operator::{Blocker, quoted};
 
@@ -19,6 +19,16 @@ pub fn voters_sharing_a_zone(zones: &[&str]) -> Option<Blocker> {
 }
 
 impl Reporter {
+    pub(super) fn small_zones(&self) -> Option<Blocker> {
+        let [one, other] = crate::planner::zones_too_small_for_five(&self.state)?.map(quoted);
+        let advice = format!(
+            "The zones {one} and {other} have one storage node each, so catalog ranges keep three \
+             voters instead of five. They outlast the loss of any zone, but two failed nodes in \
+             different zones can stop them. Add a storage node to either zone: `keyfall node add`."
+        );
+        Some(Blocker::new("zones-too-small", advice))
+    }
+
     pub(super) fn crowded_voters(&self) -> Option<Blocker> {
         let view = &self.state.view;
         voters_sharing_a_zone(&Vec::from_iter(view.key_voters().map(|id| &*view.nodes[&id].zone)))

@@ -103,7 +103,7 @@ impl Reporter {
         let ranges = self.state.directory.onward_from(&Default::default());
         let ranges: Vec<_> = ranges.filter(|range| range.voters.contains(&node)).collect();
         let staying = || self.state.staying_nodes().map(|(id, _)| id);
-        let wanted = planner::voters_wanted(staying().count());
+        let wanted = planner::voters_wanted(&self.state);
         let leaves =
             self.state.view.nodes.get(&node).is_some_and(|it| it.membership != Membership::Member);
         let needs_a_node = |range: &&&RangeDescriptor| leaves || range.voters.len() < wanted;

@@ -167,7 +167,7 @@ impl State {
 
     fn range_gaps(&self) -> impl Iterator<Item = Gap> {
         let ranges = self.directory.onward_from(&Position::default());
-        let wanted = planner::voters_wanted(self.staying_nodes().count());
+        let wanted = planner::voters_wanted(self);
         let absent = ranges.flat_map(move |range| {
             // A range that is short of voters needs all of those that it has.
             let is_short = range.voters.len() < wanted;
