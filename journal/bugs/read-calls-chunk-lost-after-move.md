@@ -23,6 +23,4 @@ A wrong guess was that 15 had answered while it was the move's target. Reads nev
 `Err(Missing)` without the fix. The seed passes at a5c13018 with the fix applied only to chunks whose id begins as this one's does, which
 keeps the run the same up to the failure. The read then gets its bytes at 11.212.
 
-**What remains.** A read asks no former member. If a group has moved on from its last good copy and repair takes more than 2 s, the read
-still ends as `Missing`. The oracle excuses that, but looks only at the read's start and end. So a repair that finishes between a member's last
-answer and the read's end could give this message again.
+**What remained.** A read asked no former member, so it still ended as `Missing` if repair took more than 2 s. That was [fixed later](read-asks-no-former-member.md).

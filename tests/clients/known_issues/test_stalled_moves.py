@@ -8,7 +8,7 @@ from .faults import failing
 from .lab import Lab, in_parallel
 from .scenes import acme, found_with, insist
 from .test_keys_and_dates import begin
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
@@ -36,7 +36,6 @@ def test_evictions_end_though_a_tenant_is_deleted_meanwhile(lab: Lab) -> None:
     expect(within(60, lambda: not groups_left(), 1), f"{groups_left()} groups are left after 60 s")
 
 
-@open_bug("read-asks-no-former-member", strict=False)
 def test_a_chunk_that_a_move_left_behind_is_not_called_lost(lab: Lab) -> None:
     """Some chunk must fall into a group of the first three nodes."""
     bucket = acme(lab, zones="abcab").through("storage-4")

@@ -13,7 +13,7 @@ from cluster import run
 
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .scenes import acme, insist, problems
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(360)
 
@@ -43,7 +43,6 @@ def expect_a_rebuild_to_mend(bucket: Bucket, keys: list[str]) -> None:
     expect(not keys, f"{len(keys)} objects stay unreadable")
 
 
-@open_bug("range-shrinks-onto-dead-voters", strict=False)
 def test_a_range_does_not_shrink_onto_dead_voters(lab: Lab) -> None:
     """The drain must come before the dead nodes' leases end."""
     bucket, keys = spread_over_ranges(lab, "abcde")
@@ -56,7 +55,6 @@ def test_a_range_does_not_shrink_onto_dead_voters(lab: Lab) -> None:
     expect_a_rebuild_to_mend(bucket, keys[::4])
 
 
-@open_bug("range-lost-in-a-move", strict=False)
 def test_a_range_that_loses_its_majority_in_a_move_is_rebuilt(lab: Lab) -> None:
     """The third node must die in the middle of some range's change of voters."""
     bucket, keys = spread_over_ranges(lab, "abcdefg", objects=400)
@@ -77,7 +75,6 @@ def test_a_range_that_loses_its_majority_in_a_move_is_rebuilt(lab: Lab) -> None:
     expect_a_rebuild_to_mend(bucket, keys[::4])
 
 
-@open_bug("range-lost-after-missed-move", strict=False)
 def test_a_range_is_rebuilt_from_a_voter_that_missed_a_move(lab: Lab) -> None:
     """The drain must come before the crashed node's lease ends."""
     bucket, keys = spread_over_ranges(lab, "abcd")
@@ -95,7 +92,6 @@ def test_a_range_is_rebuilt_from_a_voter_that_missed_a_move(lab: Lab) -> None:
     expect_a_rebuild_to_mend(bucket, keys[::4])
 
 
-@open_bug("fifth-node-crowds-a-zone")
 def test_zones_of_three_one_and_one_nodes_outlast_the_first(lab: Lab) -> None:
     bucket = acme(lab, zones="abccc")
     bucket.must("PUT", "key")
@@ -109,7 +105,6 @@ def test_zones_of_three_one_and_one_nodes_outlast_the_first(lab: Lab) -> None:
     expect(is_served, "with one zone of three down, reads fail", sign="no-quorum" in problems(lab))
 
 
-@open_bug("late-mount-voids-clean-stop")
 def test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node(lab: Lab) -> None:
     bucket = acme(lab, 1)
     catalog, volume = lab.data("storage-2") / "catalog", lab.scratch / "volume"

@@ -64,6 +64,10 @@ pub struct ReportRanges {
     pub ranges: Vec<RangeDescriptor>,
 }
 
+/// The nodes whose disks may have copies of this group: its present and its former members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindHolders(pub GroupId);
+
 /// The known ranges from the one that holds `from` onward. Any key node answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindRanges {
@@ -359,6 +363,9 @@ pub struct NodeLoad {
     pub was_crowded: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub backup: Option<crate::operator::KeptBackup>,
+    /// Some of its replicas of ranges in which most voters of a set are down or gone.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub stopped_replicas: Vec<crate::operator::ReplicaReport>,
 }
 
 /// How all of a node's sweeps stood at one moment.
@@ -378,6 +385,7 @@ requests! {
     CatalogsErased => ControlResult<()>, "control.catalogs-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
+    FindHolders => ControlResult<Vec<NodeId>>, "control.find-holders", Foreground, [Storage];
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];
     PlaceRange => ControlResult<Vec<NodeId>>, "control.place-range", Foreground, [Storage];
     IsAllRewritten => ControlResult<bool>, "control.is-all-rewritten", Foreground, [Storage];

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, GroupEpoch, GroupId, Revision, TenantId};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkRef, Record};
@@ -75,6 +75,10 @@ impl crate::view::ClusterView {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSealed(pub ChunkRef);
 
+/// From a gateway to its own node: fetch this holder's copy with [`ReadSealed`], and open it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSealed(pub NodeId, pub ReadChunk);
+
 /// Reads a chunk through this node's cache, from whichever node holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayChunk(pub ReadChunk);
@@ -122,6 +126,7 @@ requests! {
             reply.as_mut()
         }
     };
+    OpenSealed => Result<Bytes, StoreError>, "store.open-sealed", Foreground, [Storage];
     ReadSealed => Result<Record, StoreError>, "store.read-sealed", Foreground, [Storage];
     ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];
     DropCopies => Result<(), StoreError>, "store.drop", Background, [Storage];

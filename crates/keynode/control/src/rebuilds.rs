@@ -1,11 +1,14 @@
 //! Which ranges have lost most of their voters' disks, and from which replica each can be rebuilt.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::operator::{RebuildReplica, ReplicaReport};
 use keyfall_types::{Incarnation, NodeId};
 
+use crate::planner::Loads;
 use crate::state::State;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,24 +23,108 @@ fn is_gone(state: &State, node: NodeId) -> bool {
     state.view.is_evicted(node) || state.view.is_abandoned(node)
 }
 
-/// The nodes on which a voter's disk is gone, if the rest are no majority.
-fn lost_majority(state: &State, voters: &[(NodeId, Incarnation)]) -> Option<BTreeSet<NodeId>> {
-    let is_lost = |(id, disk): &&(NodeId, Incarnation)| {
-        let is_replaced = state.view.nodes.get(id).is_some_and(|node| node.incarnation != *disk);
-        is_gone(state, *id) || is_replaced && *disk != NO_REPLICA
-    };
-    let lost: Vec<_> = voters.iter().filter(is_lost).map(|(id, _)| *id).collect();
-    (lost.len() * 2 >= voters.len().max(1)).then(|| lost.into_iter().collect())
+fn is_lost(state: &State, (id, disk): (NodeId, Incarnation)) -> bool {
+    let is_replaced = state.view.nodes.get(&id).is_some_and(|node| node.incarnation != disk);
+    is_gone(state, id) || is_replaced && disk != NO_REPLICA
 }
 
-/// As the ranges last reported themselves.
+fn disks(range: &RangeDescriptor) -> impl Iterator<Item = (NodeId, Incarnation)> {
+    range.voters.iter().copied().zip(range.incarnations.iter().copied())
+}
+
+/// The nodes on which a voter's disk is gone.
+fn lost_among(
+    state: &State,
+    voters: impl Iterator<Item = (NodeId, Incarnation)>,
+) -> BTreeSet<NodeId> {
+    voters.filter(|voter| is_lost(state, *voter)).map(|(id, _)| id).collect()
+}
+
+/// The same, if the rest are no majority.
+fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BTreeSet<NodeId>> {
+    Some(lost_among(state, disks(range))).filter(|lost| lost.len() * 2 >= range.voters.len().max(1))
+}
+
+/// Each range, once for each set of voters of which it needs a majority.
+///
+/// The directory has what the ranges last reported. A range that has stopped in a change of voters
+/// could not report that, so its replicas do.
+pub fn voter_sets<'a>(
+    state: &'a State,
+    loads: &'a Loads,
+) -> impl Iterator<Item = Cow<'a, RangeDescriptor>> {
+    let live = loads.iter().filter(|(node, _)| state.is_up(**node));
+    let current = live.flat_map(|(_, load)| &load.stopped_replicas).filter_map(|report| {
+        let listed = state.directory.onward_from(&report.range.span.start).next()?;
+        // In a change, the directory lists the old and the new voters together.
+        let is_current = listed.generation <= report.range.generation
+            || report.voters.iter().all(|(node, _)| listed.voters.contains(node));
+        (listed.id == report.range.id && is_current).then_some((listed, report))
+    });
+    let reported = current.flat_map(|(listed, report)| {
+        report.sets().iter().map(|set| {
+            let (voters, incarnations) = set.iter().copied().unzip();
+            Cow::Owned(RangeDescriptor { voters, incarnations, ..listed.clone() })
+        })
+    });
+    state.directory.onward_from(&Position::default()).map(Cow::Borrowed).chain(reported)
+}
+
+/// The lost voters of each, by where it starts. This asks no node.
 pub fn ranges_without_majority(
     state: &State,
-) -> impl Iterator<Item = (&RangeDescriptor, BTreeSet<NodeId>)> {
-    state.directory.onward_from(&Position::default()).filter_map(|range| {
-        let voters: Vec<_> =
-            range.voters.iter().copied().zip(range.incarnations.iter().copied()).collect();
-        Some((range, lost_majority(state, &voters)?))
+    loads: &Loads,
+) -> BTreeMap<Position, BTreeSet<NodeId>> {
+    let mut ranges = BTreeMap::<_, BTreeSet<_>>::new();
+    for range in voter_sets(state, loads) {
+        if let Some(lost) = lost_majority(state, &range) {
+            ranges.entry(range.span.start.clone()).or_default().extend(lost);
+        }
+    }
+    ranges
+}
+
+/// One range's replicas on the nodes that answered.
+#[derive(Default)]
+struct Found<'a>(BTreeMap<NodeId, &'a ReplicaReport>);
+
+impl<'a> Found<'a> {
+    fn best(&self) -> (NodeId, &'a ReplicaReport) {
+        let all = self.0.iter().map(|(node, report)| (*node, *report));
+        all.min_by_key(|(_, report)| Reverse(report.log_end)).expect("it was found on some node")
+    }
+
+    /// Whether a replica could still be elected. That need not be the best, whose last change of
+    /// voters may have reached too few others to last.
+    fn can_elect(&self, state: &State, has_answered: impl Fn(NodeId) -> bool) -> bool {
+        let best = self.best().1;
+        let mut voters =
+            self.0.iter().filter(|(id, it)| it.voters.iter().any(|(node, _)| node == *id));
+        voters.any(|(_, candidate)| {
+            let may_vote = |(node, disk): &&(NodeId, Incarnation)| match self.0.get(node) {
+                _ if is_lost(state, (*node, *disk)) => false,
+                Some(voter) => voter.log_end <= candidate.log_end,
+                None => {
+                    candidate.sets() == best.sets()
+                        && !has_left(state, &best.range, *node, has_answered(*node))
+                }
+            };
+            candidate.sets().iter().all(|set| set.iter().filter(may_vote).count() * 2 > set.len())
+        })
+    }
+}
+
+/// Whether a voter that has shown no replica has left the range since `known`. Otherwise it may only
+/// be silent, or be a founder that has yet to get its replica.
+fn has_left(state: &State, known: &RangeDescriptor, node: NodeId, has_answered: bool) -> bool {
+    state.directory.onward_from(&known.span.start).next().is_some_and(|listed| {
+        let is_newer = listed.generation > known.generation;
+        if listed.voters.contains(&node) {
+            let had_replica = disks(listed).any(|(id, disk)| id == node && disk != NO_REPLICA);
+            is_newer && has_answered && had_replica
+        } else {
+            is_newer || has_answered && listed.id == known.id
+        }
     })
 }
 
@@ -77,13 +164,10 @@ pub fn plan(
     state: &State,
     replicas: &BTreeMap<NodeId, Vec<ReplicaReport>>,
 ) -> Result<Vec<Rebuild>, NodeId> {
-    let mut best = BTreeMap::new();
-    for (node, report) in
-        replicas.iter().flat_map(|(node, all)| all.iter().map(move |one| (*node, one)))
-    {
-        let known = best.entry(report.range.id).or_insert((node, report));
-        if report.log_end > known.1.log_end {
-            *known = (node, report);
+    let mut found = BTreeMap::<_, Found>::new();
+    for (node, reports) in replicas {
+        for report in reports {
+            found.entry(report.range.id).or_default().0.insert(*node, report);
         }
     }
     let ensure_heard = |voters: &[NodeId], lost: &BTreeSet<NodeId>| {
@@ -91,15 +175,37 @@ pub fn plan(
             voters.iter().find(|node| !lost.contains(node) && !replicas.contains_key(node));
         silent.map_or(Ok(()), |node| Err(*node))
     };
-    let hosted = || best.values().map(|(_, report)| &report.range);
-    let living = best.values().filter(|(_, report)| lost_majority(state, &report.voters).is_none());
-    let living: Vec<_> = living.map(|(_, report)| &report.range).collect();
-    let lost_ranges: Vec<_> =
-        ranges_without_majority(state).chain(remnants(state, replicas, &living)).collect();
+    let (mut living, mut stopped) = (Vec::new(), BTreeMap::new());
+    for (id, found) in &found {
+        if found.can_elect(state, |node| replicas.contains_key(&node)) {
+            living.push(&found.best().1.range);
+        } else {
+            stopped.insert(*id, found.best());
+        }
+    }
+    let hosted = || living.iter().copied().chain(stopped.values().map(|(_, best)| &best.range));
+    // An entry from the middle of a change has the old and the new voters together, and most of those
+    // may be left. Once they have all answered, their replicas know better.
+    let lost_in_change = |listed: &RangeDescriptor| {
+        let (_, best) = stopped.get(&listed.id)?;
+        let lost = lost_among(state, disks(listed).chain(best.voters.iter().copied()));
+        let is_meant = best.range.span.start == listed.span.start && !lost.is_empty();
+        (is_meant && ensure_heard(&listed.voters, &lost).is_ok()).then_some(lost)
+    };
+    let lost_ranges = state.directory.onward_from(&Position::default()).filter_map(|listed| {
+        Some((listed, lost_majority(state, listed).or_else(|| lost_in_change(listed))?))
+    });
+    let lost_ranges: Vec<_> = lost_ranges.chain(remnants(state, replicas, &living)).collect();
     let is_alive = |at: &&RangeDescriptor| lost_ranges.iter().all(|(lost, _)| lost != at);
     let mut rebuilds = Vec::new();
-    for (node, ReplicaReport { range, voters, .. }) in best.values() {
-        let Some(lost) = lost_majority(state, voters) else { continue };
+    for (node, ReplicaReport { range, voters, .. }) in stopped.values() {
+        // The disks of voters that it has never heard of must not come back as a majority either.
+        let entries = lost_ranges.iter().filter(|(at, _)| at.span.intersect(&range.span).is_some());
+        let later_voters = entries.flat_map(|(at, _)| disks(at));
+        let lost = lost_among(state, voters.iter().copied().chain(later_voters));
+        if lost.is_empty() {
+            continue;
+        }
         let overlaps = |other: &&RangeDescriptor| other.span.intersect(&range.span).is_some();
         let listed: Vec<_> =
             state.directory.onward_from(&range.span.start).take_while(overlaps).collect();

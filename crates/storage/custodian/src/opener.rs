@@ -15,7 +15,7 @@ use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
-use keyfall_proto::store::{ReadChunk, ReadSealed, StoreError};
+use keyfall_proto::store::{OpenSealed, ReadChunk, ReadSealed, StoreError};
 use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
@@ -96,7 +96,10 @@ impl Opener {
                     Err(lack @ (StoreError::NotHere | StoreError::Damaged))
                         if caller.node == net.me() =>
                     {
-                        Box::pin(opener.read_from_barred(&net, tenant, &chunk)).await?.ok_or(lack)
+                        let view = opener.member.view();
+                        let members = view.group_of(&chunk).into_iter().flat_map(|it| it.nodes());
+                        let read = opener.read_from_barred(&net, members.collect(), tenant, &chunk);
+                        Box::pin(read).await?.ok_or(lack)
                     }
                     read => read,
                 };
@@ -107,6 +110,16 @@ impl Opener {
                     }
                     read => read,
                 }
+            }
+        });
+        let (opener, own_net) = (self.clone(), net.clone());
+        net.handle(move |caller, OpenSealed(holder, read)| {
+            let (opener, net) = (opener.clone(), own_net.clone());
+            async move {
+                opener.check_caller(caller.node)?;
+                opener.learn_fences(read.tenant, read.fenced_versions).await?;
+                let opened = opener.read_from_barred(&net, vec![holder], read.tenant, &read.chunk);
+                opened.await?.ok_or_else(|| StoreError::Io(format!("node {holder} gave no copy")))
             }
         });
         let opener = self.clone();
@@ -139,12 +152,13 @@ impl Opener {
     async fn read_from_barred(
         &self,
         net: &Net,
+        holders: Vec<NodeId>,
         tenant: TenantId,
         chunk: &ChunkRef,
     ) -> Result<Option<Bytes>, StoreError> {
         let view = self.member.view();
-        let holders = view.group_of(chunk).into_iter().flat_map(|group| group.nodes());
-        let barred = holders.filter(|node| view.is_up(*node) && view.is_denied_keys(*node));
+        let barred =
+            holders.into_iter().filter(|node| view.is_up(*node) && view.is_denied_keys(*node));
         let mut records: FuturesUnordered<_> =
             barred.map(|node| net.call(node, ReadSealed(*chunk), SEALED_READ_TIMEOUT)).collect();
         while let Some(reply) = records.next().await {

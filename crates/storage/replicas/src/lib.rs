@@ -5,6 +5,7 @@ mod locality;
 mod placement;
 mod read;
 mod relay;
+mod search;
 mod write;
 
 use std::sync::Arc;

@@ -4,14 +4,16 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyfall_net::{Ask, Lane, Miss, Score};
+use keyfall_net::{Ask, Lane, Miss, RpcError, Score};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::store::{ReadChunk, StoreError};
-use keyfall_types::{GroupEpoch, NodeId, TenantId};
+use keyfall_proto::control::FindHolders;
+use keyfall_proto::store::{OpenSealed, ReadChunk, StoreError};
+use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::placement::read_order;
+use crate::search::Search;
 use crate::{
     CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable,
 };
@@ -25,29 +27,7 @@ const READ: Ask = Ask {
     retries: true,
     limit: GIVE_UP_AFTER,
 };
-/// All members may lack a chunk for a moment, to a gateway whose view of the group is behind, or
-/// while repair fetches it from a member that has just left.
-const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
-
-/// The nodes that have told one read that they lack its chunk, in one epoch of the group.
-struct Lacking {
-    epoch: Option<GroupEpoch>,
-    /// When the read first saw that epoch.
-    since: Instant,
-    nodes: Vec<NodeId>,
-    /// These have a copy, but its key is lost.
-    keyless: Vec<NodeId>,
-}
-
-impl Lacking {
-    fn new(epoch: Option<GroupEpoch>) -> Self {
-        Self { epoch, since: Instant::now(), nodes: Vec::new(), keyless: Vec::new() }
-    }
-
-    fn has_heard(&self, node: NodeId) -> bool {
-        self.nodes.contains(&node) || self.keyless.contains(&node)
-    }
-}
+const FIND_HOLDERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Replicas {
     /// Notes a download, and says whether one of the same `subject` came lately. The subject must
@@ -77,41 +57,31 @@ impl Replicas {
 impl Inner {
     pub async fn fetch(&self, read: &ReadChunk) -> Result<Bytes, ReplicaError> {
         let chunk = &read.chunk;
-        let (began, lacking) = (Instant::now(), Mutex::new(Lacking::new(None)));
+        let search = Mutex::new(Search::new(Instant::now()));
         let holders = || {
             let view = self.member.view();
             let Some(group) = view.group_of(chunk) else {
                 // A group that is newer than the view may be anywhere, and this node is as good a guess.
                 return vec![self.net.me()];
             };
-            let mut lacking = lacking.lock();
-            if lacking.epoch != Some(group.epoch) {
-                *lacking = Lacking::new(Some(group.epoch));
-            }
-            if lacking.since.elapsed() >= MISSING_FOR_SURE
-                && group.nodes().all(|node| lacking.nodes.contains(&node))
-            {
-                return Vec::new();
-            }
-            if !lacking.keyless.is_empty()
-                && group
-                    .nodes()
-                    .all(|node| lacking.has_heard(node) || self.score(&view, node) == Score::Silent)
-            {
+            let mut search = search.lock();
+            let is_silent = |node| self.score(&view, node) == Score::Silent;
+            if search.is_over(group, Instant::now(), is_silent, |node| view.is_up(node)) {
                 return Vec::new();
             }
             let me = self.net.me();
             let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node)).to_vec();
+            holders.extend(search.former_members().filter(|node| view.is_up(*node)));
             // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
-            if !group.has_member(me) && group.nodes().any(|node| view.is_denied_keys(node)) {
+            if !holders.contains(&me) && group.nodes().any(|node| view.is_denied_keys(node)) {
                 holders.push(me);
             }
             holders
         };
         let ask = async |node, left: Duration| {
-            let asked_in = lacking.lock().epoch;
-            lacking.lock().nodes.retain(|other| *other != node);
-            match self.net.call(node, read.clone(), left.min(CALL_TIMEOUT)).await {
+            let asked_in = search.lock().ask(node);
+            let is_former = search.lock().former_members().any(|former| former == node);
+            match self.read_at(node, is_former, read, left.min(CALL_TIMEOUT)).await {
                 Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => {
                     return Ok(content);
                 }
@@ -120,22 +90,42 @@ impl Inner {
                 }
                 Ok(Err(StoreError::NotHere | StoreError::Damaged)) => {}
                 Ok(Err(StoreError::KeyLost(()))) => {
-                    lacking.lock().keyless.push(node);
+                    search.lock().note_lost_key(node);
                     return Err(Miss::Elsewhere(ReplicaError::KeyLost));
                 }
                 Ok(Err(error)) => return Err(Miss::Refused(unavailable(error))),
                 Err(error) => return Err(Miss::Elsewhere(unavailable(error))),
             }
-            let mut lacking = lacking.lock();
-            if lacking.epoch == asked_in {
-                lacking.nodes.push(node);
-            }
-            Err(Miss::Elsewhere(ReplicaError::Missing))
+            search.lock().note_lack(node, asked_in, Instant::now());
+            Box::pin(self.find_former_members(chunk, &search)).await;
+            Err(Miss::Elsewhere(too_late()))
         };
-        self.net.ask(&READ, holders, ask).await.map_err(|cause| match cause {
-            _ if !lacking.lock().keyless.is_empty() => ReplicaError::KeyLost,
-            Some(ReplicaError::Missing) if began.elapsed() >= GIVE_UP_AFTER => too_late(),
-            cause => cause.unwrap_or_else(too_late),
-        })
+        let outcome = self.net.ask(&READ, holders, ask).await;
+        outcome.map_err(|cause| search.lock().verdict().or(cause).unwrap_or_else(too_late))
+    }
+
+    async fn read_at(
+        &self,
+        node: NodeId,
+        is_former: bool,
+        read: &ReadChunk,
+        limit: Duration,
+    ) -> Result<Result<Bytes, StoreError>, RpcError> {
+        if is_former && self.member.view().is_denied_keys(node) {
+            Box::pin(self.net.call(self.net.me(), OpenSealed(node, read.clone()), limit)).await
+        } else {
+            self.net.call(node, read.clone(), limit).await
+        }
+    }
+
+    /// A group may have moved on without the chunk (rule 10), and only control knows from where.
+    async fn find_former_members(&self, chunk: &ChunkRef, search: &Mutex<Search>) {
+        let view = self.member.view();
+        let is_due = |group: &&_| search.lock().begin_lookup(group, Instant::now());
+        let Some(group) = view.group_of(chunk).filter(is_due) else { return };
+        let call = self.member.call_control(FindHolders(chunk.narrowest_group()));
+        if let Ok(Ok(holders)) = timeout(FIND_HOLDERS_TIMEOUT, call).await {
+            search.lock().note_holders(group, holders);
+        }
     }
 }

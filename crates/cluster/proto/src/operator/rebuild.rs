@@ -59,13 +59,27 @@ impl std::fmt::Display for LostRange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReplicas;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub range: RangeDescriptor,
     /// The latest in its log.
     pub voters: Vec<(NodeId, Incarnation)>,
     /// The term and index of its last entry.
     pub log_end: (u64, u64),
+    /// The same voters as one set, or during a change as the old and the new. Empty before format 6.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub voter_sets: Vec<Vec<(NodeId, Incarnation)>>,
+}
+
+impl ReplicaReport {
+    /// The range needs a majority of each.
+    pub fn sets(&self) -> &[Vec<(NodeId, Incarnation)>] {
+        if self.voter_sets.is_empty() {
+            std::slice::from_ref(&self.voters)
+        } else {
+            &self.voter_sets
+        }
+    }
 }
 
 /// From control: this node's replica becomes the range's only voter. Replies with why it could not.

@@ -88,7 +88,8 @@ impl Service {
         nodes: &BTreeSet<NodeId>,
     ) -> ControlResult<Vec<LostRange>> {
         // Voters that only wait must not be kept waiting while every node is asked.
-        if ranges_without_majority(after).all(|(_, lost)| lost.is_disjoint(nodes)) {
+        let loads = self.loads.lock().clone();
+        if ranges_without_majority(after, &loads).values().all(|lost| lost.is_disjoint(nodes)) {
             return Ok(Vec::new());
         }
         let planned = self.plan_rebuilds(after).await.map_err(|node| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{
-    CatalogsErased, ControlError, ControlResult, DiskErased, FindRanges, GroupFilled,
+    CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, FindRanges, GroupFilled,
     IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::FindFingerprints;
@@ -43,6 +43,9 @@ impl Service {
                 0 => Err(ControlError::NotLeader(None)),
                 _ => Ok(directory.onward_from(&from).take(limit).cloned().collect()),
             }
+        });
+        self.handle_relayed(|service, _, FindHolders(group)| async move {
+            Ok(service.read().await?.possible_holders(group))
         });
         self.handle_relayed(|service, _, FindFingerprints(keys)| async move {
             let state = service.read().await?;

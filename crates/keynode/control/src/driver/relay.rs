@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
-    CatalogsErased, ControlError, ControlResult, DiskErased, GroupFilled, IsAllRewritten,
-    PlaceRange, ReportRanges, ReportSurveys,
+    CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, GroupFilled,
+    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
@@ -38,6 +38,7 @@ requests! {
     Relayed<RecordLifecycleChange> => ControlResult<()>, "control.relayed-lifecycle", Foreground, [Key];
     Relayed<RecordLockChange> => ControlResult<()>, "control.relayed-lock-change", Foreground, [Key];
     Relayed<PlaceRange> => ControlResult<Vec<NodeId>>, "control.relayed-place-range", Foreground, [Key];
+    Relayed<FindHolders> => ControlResult<Vec<NodeId>>, "control.relayed-find-holders", Foreground, [Key];
 }
 
 impl Service {

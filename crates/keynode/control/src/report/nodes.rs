@@ -140,14 +140,18 @@ impl Reporter {
                 self.key_problems(),
             ]
             .concat(),
-            warnings: self.missing_backup().into_iter().chain(self.crowded_voters()).collect(),
+            warnings: self
+                .missing_backup()
+                .into_iter()
+                .chain(self.crowded_voters())
+                .chain(self.small_zones())
+                .collect(),
         }
     }
 
     fn lost_ranges(&self) -> Option<Blocker> {
-        let lost: Vec<_> = crate::rebuilds::ranges_without_majority(&self.state).collect();
-        let nodes: std::collections::BTreeSet<_> =
-            lost.iter().flat_map(|(_, nodes)| nodes).collect();
+        let lost = crate::rebuilds::ranges_without_majority(&self.state, &self.loads);
+        let nodes: std::collections::BTreeSet<_> = lost.values().flatten().collect();
         let names: Vec<_> = nodes.into_iter().map(|node| self.name(*node)).collect();
         let advice = format!(
             "{} catalog range(s) cannot serve, since {} are abandoned, or have other disks than when those ranges last ran. \

@@ -156,6 +156,18 @@ impl State {
         Ok(())
     }
 
+    /// The members of the group, and the nodes that it has been on. A node is evicted only once the
+    /// members have every live chunk.
+    pub fn possible_holders(&self, group: GroupId) -> Vec<NodeId> {
+        let present = Vec::from_iter(self.view.groups_overlapping(group));
+        let may_hold = |id: &NodeId| {
+            let former = self.nodes[id].former_groups.as_ref();
+            present.iter().any(|(_, group)| group.is_kept_on(*id))
+                || former.is_none_or(|ids| ids.iter().any(|id| id.overlaps(group)))
+        };
+        self.storage_members().map(|(id, _)| id).filter(may_hold).collect()
+    }
+
     /// The node may have lost anything, so nothing that it said or was sent counts any more.
     pub(super) fn unfill(&mut self, node: NodeId) {
         self.abort_moves_to(node);

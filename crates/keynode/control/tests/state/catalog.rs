@@ -64,6 +64,7 @@ fn plan_with(world: &World, hosted: &[&RangeDescriptor]) -> Vec<(Span, Option<Ra
         range: (*range).clone(),
         voters: range.voters.iter().map(|node| (*node, Incarnation::FIRST)).collect(),
         log_end: (1, 1),
+        voter_sets: Vec::new(),
     };
     let replicas = [(11, Vec::new()), (12, Vec::new()), (13, hosted.iter().map(report).collect())];
     let plan = rebuilds::plan(&world.state, &replicas.map(|(id, all)| (NodeId(id), all)).into());

@@ -22,6 +22,8 @@ mod orders;
 mod outages;
 mod pins;
 mod placement;
+mod range_losses;
+mod range_zones;
 mod restore;
 mod rights;
 mod safety;

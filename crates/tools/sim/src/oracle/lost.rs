@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::NodeLoad;
 use keyfall_types::{ChunkId, NodeId, Start};
 use parking_lot::Mutex;
@@ -53,10 +54,13 @@ impl Excuses {
     }
 }
 
-/// Whether its group has moved on from its good copies, after one has rotted or in doubt.
-pub fn is_left_behind(cluster: &Cluster, id: ChunkId) -> bool {
-    let has_cause = cluster.rotted.lock().contains(&id) || cluster.left_behind.lock().contains(&id);
-    has_cause && holding_witnesses(cluster, &Copies::of(cluster), id).is_empty()
+/// Whether a flipped bit has taken its last good copy, on members and former members alike.
+pub fn has_rotted_away(cluster: &Cluster, chunk: &ChunkRef) -> bool {
+    let has_rotted = cluster.rotted.lock().contains(&chunk.id);
+    has_rotted && {
+        let (copies, view) = (Copies::of(cluster), cluster.control.view());
+        !copies.holders(chunk).any(|id| !view.is_evicted(id) && copies.is_kept(cluster, id, chunk))
+    }
 }
 
 fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {

@@ -23,7 +23,7 @@ pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
 pub use self::lost::{
-    Excuses, check_nothing_sound_is_called_lost, is_left_behind, sound_chunk_called_lost,
+    Excuses, check_nothing_sound_is_called_lost, has_rotted_away, sound_chunk_called_lost,
 };
 pub use self::moves::Moves;
 pub use self::rest::come_to_rest;

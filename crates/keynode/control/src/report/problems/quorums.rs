@@ -19,7 +19,7 @@ impl Reporter {
     pub(crate) fn ranges_without_quorum(&self) -> Option<Blocker> {
         let state = &self.state;
         let answers = |node| state.is_up(node) && !self.takes_no_calls(node);
-        let ranges = state.directory.onward_from(&Position::default());
+        let ranges = crate::rebuilds::voter_sets(state, &self.loads);
         let lacking: Vec<_> = ranges.filter(|range| !has_majority(range, answers)).collect();
         let voters = || lacking.iter().flat_map(|range| &range.voters).copied();
         let standings = state.nodes.values().filter_map(|record| record.standing.as_ref());
@@ -27,7 +27,7 @@ impl Reporter {
         let mut missed: BTreeSet<_> =
             awaited.chain(voters()).filter(|node| self.is_missed(*node)).collect();
         let deaf: BTreeSet<_> = voters().filter(|node| self.takes_no_calls(*node)).collect();
-        let why = match lacking.len() {
+        let why = match BTreeSet::from_iter(lacking.iter().map(|range| &range.span.start)).len() {
             _ if missed.is_empty() && deaf.is_empty() => return None,
             0 => "Restarted nodes cannot vote in some catalog ranges before they hear from all others".into(),
             count => format!("{count} catalog range(s) have no majority of their nodes"),
