@@ -443,14 +443,23 @@ impl Repair {
         let pulled = async {
             self.store.drain_writes(id, epoch).await?;
             let slices = self.compare_with(from, id, epoch).await?.slices;
-            self.pull(from, id, &slices, Take::Uncondemned).await
+            let withheld = self.pull(from, id, &slices, Take::Uncondemned).await?;
+            if withheld.is_empty() || !self.member.view().is_denied_keys(from) {
+                return Ok(true);
+            }
+            // An evicted node drops its sound copies on this word alone, and one whose key is lost
+            // for now could not be sealed again here.
+            let sound = self.list_sound(from, id, &slices).await?;
+            let sound = BTreeSet::from_iter(sound.into_iter().map(|copy| copy.chunk));
+            let is_left = |chunk: &ChunkId| sound.contains(chunk) && !self.store.has(id, *chunk);
+            Ok::<_, RepairError>(!withheld.iter().any(is_left))
         };
         // A node that has left the group may be dropping the very copies that it vouches for.
         let is_witness = || {
             let view = self.member.view();
             view.groups.get(&id).is_some_and(|group| duty(self.net.me(), group) == Duty::Keep)
         };
-        pulled.await.is_ok() && is_witness()
+        matches!(pulled.await, Ok(true)) && is_witness()
     }
 
     /// The last step of an evicted node that has come back and handed everything over.

@@ -19,7 +19,8 @@ use keyfall_types::{KeyVersion, Start, TenantId};
 use super::*;
 use crate::duty::Condition;
 use crate::wire::{
-    CompareCopies, Comparison, FetchCopies, InspectCopies, LocateCopies, LocatedCopy,
+    CompareCopies, Comparison, DescribeCopies, FetchCopies, InspectCopies, ListCopies, ListedCopy,
+    LocateCopies, LocatedCopy,
 };
 
 const ME: NodeId = NodeId(1);
@@ -70,6 +71,39 @@ async fn a_damaged_copy_is_dropped_only_once_a_witness_has_read_its_own() {
         }
         assert_eq!(repair.hand_over(GROUP, &moved).await.is_err(), is_kept);
         assert_eq!(repair.store.entry(GROUP, chunk).is_some(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_nodes_offer_is_not_taken_while_a_sound_copy_stays_behind() {
+    for (is_evicted, is_damaged, is_taken) in
+        [(false, false, true), (true, true, true), (true, false, false)]
+    {
+        let ((repair, control, network), from) = (start().await, NodeId(4));
+        let source = network.join(from, Role::Storage);
+        source.handle(|_, _: CompareCopies| async {
+            Ok(Comparison {
+                slices: vec![1],
+                has_unread_segments: false,
+                start: None,
+                has_recovered: true,
+            })
+        });
+        let chunk =
+            ChunkRef { id: ChunkId([1; 16]), group: GROUP, digest: Default::default(), len: 1 };
+        source.handle(move |_, _: ListCopies| async move {
+            vec![ListedCopy { content: chunk.into(), is_damaged }]
+        });
+        source.handle(|_, _: DescribeCopies| async { Vec::new() });
+        // This is also what becomes of a copy whose key is lost.
+        source.handle(|_, _: FetchCopies| async { vec![Err(StoreError::Damaged)] });
+        if is_evicted {
+            let mut view = ClusterView::clone(&repair.member.view());
+            view.nodes[&from].membership = Membership::Evicted;
+            control.set_view(view).await.unwrap();
+        }
+        let answer = repair.take_offer(from, GROUP, GroupEpoch(1)).await;
+        assert_eq!(answer, is_taken, "evicted: {is_evicted}, damaged: {is_damaged}");
     }
 }
 
