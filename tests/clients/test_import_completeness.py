@@ -365,6 +365,44 @@ def test_a_later_run_revives_nothing_that_a_rule_deleted(minio: Minio, tenant: T
     assert (counts["versions_copied"], [it["key"] for it in problems]) == (0, ["gone"])
 
 
+def test_a_rule_keeps_out_no_newer_object_of_the_source(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    source.put("a", Body=b"draft")
+    minio.run_import(tenant, source.option)
+    source.put("a", Body=b"final")
+    rule: Any = {"Status": "Enabled", "Filter": {}}
+    rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
+    s3.put_bucket_lifecycle_configuration(
+        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
+    )
+    eventually(lambda: s3.list_objects_v2(Bucket=source.name)["KeyCount"] == 0)
+    s3.delete_bucket_lifecycle(Bucket=source.name)
+
+    assert minio.run_import(tenant, source.option)[1] == []
+
+    assert s3.get_object(Bucket=source.name, Key="a")["Body"].read() == b"final"
+
+
+def test_an_uncopied_older_write_revives_no_purged_key(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    keys = ["by-id", "deleted", "overwritten"]
+    imported = [source.put(key) for key in keys]
+    minio.run_import(tenant, source.option)
+    put_all(source, keys)
+    marker = s3.delete_object(Bucket=source.name, Key="deleted")["VersionId"]
+    s3.delete_object(Bucket=source.name, Key="deleted", VersionId=marker)
+    own = s3.put_object(Bucket=source.name, Key="overwritten", Body=b"own")["VersionId"]
+    s3.delete_object(Bucket=source.name, Key="overwritten", VersionId=own)
+    for version in imported:
+        s3.delete_object(**version)
+
+    counts, problems = minio.run_import(tenant, source.option)
+
+    assert (counts["versions_copied"], {it["key"] for it in problems}) == (0, set(keys))
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
+    source.assert_same_in(tenant)
+
+
 def test_an_uncopied_older_write_undoes_no_clients_change(minio: Minio, tenant: Tenant) -> None:
     source, s3 = Source(minio, locked=False), tenant.client()
     gone, tagged = source.put("gone"), source.put("tagged")

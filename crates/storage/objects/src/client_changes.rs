@@ -22,6 +22,8 @@ pub(crate) enum Change {
     ObjectLock,
     Lifecycle,
     Cors,
+    /// A version or a delete marker was put on top of it.
+    Covering,
 }
 
 pub(crate) type Changes = BTreeSet<Change>;
@@ -83,7 +85,7 @@ impl Imported {
     }
 
     pub fn note(self, rows: &mut dyn RowsMut, author: Author, change: Change) {
-        if author == Author::Client {
+        if matches!(author, Author::Client | Author::Rule) {
             let mut changes = self.changes(rows);
             changes.insert(change);
             store(rows, Table::ClientChanges, self.key, &(self.content, changes));
@@ -91,7 +93,11 @@ impl Imported {
     }
 
     pub fn is_changed(&self, rows: &dyn Rows) -> bool {
-        !self.changes(rows).is_empty()
+        self.changes(rows).iter().any(|change| *change != Change::Covering)
+    }
+
+    pub fn was_covered(&self, rows: &dyn Rows) -> bool {
+        self.changes(rows).contains(&Change::Covering)
     }
 
     /// The source agrees with a client's `change`, so whatever it does next is the later change.

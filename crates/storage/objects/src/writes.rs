@@ -254,7 +254,7 @@ impl<'a> Writer<'a> {
                 .is_some_and(|it| it.is_changed(self.rows))
         };
         let undoes = match author {
-            Author::Other | Author::Client => false,
+            Author::Other | Author::Client | Author::Rule => false,
             Author::Undeleter => is_before(self.clients_latest()),
             Author::Import => {
                 is_before(self.clients_latest())
@@ -272,19 +272,30 @@ impl<'a> Writer<'a> {
     }
 
     fn note_removal(&mut self, version: &Version, author: Author) {
-        if author != Author::Client {
+        if !matches!(author, Author::Client | Author::Rule) {
             return;
         } else if let Some(imported) = Imported::of(&self.at, version) {
+            let is_rules_alone = author == Author::Rule && !imported.was_covered(self.rows);
             imported.note(self.rows, author, Change::Deletion);
+            if is_rules_alone {
+                return;
+            }
         } else if client_changes::cleared_at(self.rows, &self.at).is_none() {
             return;
         }
-        // The version that covered this one may go too, and its date must outlast it.
-        let date =
-            match version.id == VersionId::NULL && self.bucket.versioning != Versioning::Enabled {
-                true => Some(self.clock.now),
-                false => self.clients_latest(),
-            };
+        let is_in_place =
+            version.id == VersionId::NULL && self.bucket.versioning != Versioning::Enabled;
+        let ends_imported_key = || {
+            version.imported_id.is_some()
+                && history::latest(self.rows, &self.at)
+                    .is_none_or(|left| left.object.is_none() && left.sequence < version.sequence)
+        };
+        let date = match author {
+            Author::Client if is_in_place || ends_imported_key() => Some(self.clock.now),
+            // The version that covered this one may go too, and its date must outlast it.
+            Author::Client => self.clients_latest(),
+            _ => self.clients_latest().or(version.object.as_ref().map(|_| version.modified)),
+        };
         if let Some(date) = date {
             client_changes::note_cleared(self.rows, &self.at, date);
         }
@@ -314,11 +325,17 @@ impl<'a> Writer<'a> {
         commit: &Commit,
     ) -> Changed {
         let versioning = self.bucket.versioning;
-        let sequence = 1 + match &current {
-            Some(current) => current.sequence,
-            None if versioning == Versioning::Never => 0,
-            None => history::latest(self.rows, &self.at).map_or(0, |marker| marker.sequence),
+        let marker = match current {
+            None if versioning != Versioning::Never => history::latest(self.rows, &self.at),
+            _ => None,
         };
+        let latest = current.as_ref().or(marker.as_ref());
+        let sequence = 1 + latest.map_or(0, |latest| latest.sequence);
+        if commit.author == Author::Client
+            && let Some(covered) = latest.and_then(|it| Imported::of(&self.at, it))
+        {
+            covered.note(self.rows, commit.author, Change::Covering);
+        }
         let id = if commit
             .chosen_id
             .map_or(versioning == Versioning::Enabled, |id| id != VersionId::NULL)

@@ -220,7 +220,7 @@ impl Expirer {
         let (member, tenant) = (&self.server.member, name.tenant);
         let has_format_6 = member.view().format >= FormatVersion::V6;
         let commit = Commit {
-            author: if has_format_6 { Author::Client } else { Author::Other },
+            author: if has_format_6 { Author::Rule } else { Author::Other },
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,

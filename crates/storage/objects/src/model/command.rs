@@ -226,6 +226,8 @@ pub enum Author {
     Import,
     /// An import that may bring back what clients have deleted.
     Undeleter,
+    /// A lifecycle rule, which judges one version and not its key.
+    Rule,
 }
 
 /// What an imported version was in the other store. It gets no default retention, and lifecycle rules

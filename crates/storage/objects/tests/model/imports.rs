@@ -76,8 +76,17 @@ impl Ranges {
     }
 
     fn delete_as_client(&mut self, version: Option<VersionId>, ms: u64) -> Option<VersionId> {
+        self.delete_as(Author::Client, version, ms)
+    }
+
+    fn delete_as(
+        &mut self,
+        author: Author,
+        version: Option<VersionId>,
+        ms: u64,
+    ) -> Option<VersionId> {
         self.set_time(ms);
-        let commit = Commit { author: Author::Client, ..self.commit() };
+        let commit = Commit { author, ..self.commit() };
         let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
         self.change("a", delete).unwrap().version
     }
@@ -115,6 +124,33 @@ fn a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up() {
     ranges.delete_as_client(marker, 9000);
     assert_eq!(ranges.import_as(Author::Import, SECOND, 2400), UNDOES);
     ranges.import_as(Author::Import, SECOND, 2600).unwrap();
+}
+
+#[test]
+fn a_rules_cleanup_keeps_the_date_of_a_clients_marker_but_not_of_its_own() {
+    for (author, outcome) in [(Author::Client, UNDOES), (Author::Rule, Ok(()))] {
+        let mut ranges = Ranges::with_bucket(true);
+        ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+        let marker = ranges.delete_as(author, None, 3000);
+        ranges.delete_as(Author::Rule, version_named(FIRST), 8000);
+        ranges.delete_as(Author::Rule, marker, 9000);
+        assert_eq!(ranges.import_as(Author::Import, FIRST, 1000), UNDOES);
+        assert_eq!(ranges.import_as(Author::Import, SECOND, 2000), outcome);
+    }
+}
+
+#[test]
+fn a_delete_that_was_taken_back_keeps_nothing_out_but_a_purge_does() {
+    for (purges, outcome) in [(false, Ok(())), (true, UNDOES)] {
+        let mut ranges = Ranges::with_bucket(true);
+        ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+        let marker = ranges.delete_as_client(None, 3000);
+        ranges.delete_as_client(marker, 4000);
+        if purges {
+            ranges.delete_as_client(version_named(FIRST), 5000);
+        }
+        assert_eq!(ranges.import_as(Author::Import, SECOND, 2000), outcome);
+    }
 }
 
 #[test]
