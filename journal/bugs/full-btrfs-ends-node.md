@@ -13,3 +13,5 @@ A model-run test of what Keyfall assumes of other systems found it. Its script i
 **The cost.** btrfs neither checksums nor compresses such files. Keyfall has checksums of its own, and ciphertext does not compress. A start lists its folders once more.
 
 **The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full`.
+
+**Expected failure.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full` shows what is left, in its case with a snapshot.

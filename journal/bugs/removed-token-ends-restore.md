@@ -13,3 +13,5 @@ External script: `repro/open/limits-removed_token_ends_restore_and_stays_admin`.
 Two cases remain. If the restorer gives up every disk that knows of a removal, the token works again until one turns up. And a control that has only lost the end of its log has no restorer.
 
 **Test.** `a_token_that_may_have_been_withdrawn_does_nothing_during_a_restore`.
+
+**Expected failure.** `test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew` shows what is left.

@@ -13,3 +13,5 @@ A model-run test of recent changes found it, with `repro/open/review-restore_for
 **What is left.** The history has a tenant's latest 16 versions and those of its last job, since every node stores the view. An earlier version is still forgotten, and so is any if control was lost before format 6. `key find` then says that a restore may be the reason.
 
 **Tests.** `test_a_version_that_was_destroyed_since_the_backup_stays_listed` and `a_version_that_was_made_and_destroyed_since_the_backup_keeps_its_fingerprint_and_dates`.
+
+**Expected failure.** `test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since` shows what is left.

@@ -16,3 +16,5 @@ The reverse was wrong too: a node that the backup had as erased stayed so, thoug
 **A third step.** A drained node that still ran when control was lost had shown its empty disk only in its renewals. If it never started again, certificates listed it. The view now has that mark too, until the node's next start. It outlasts the `node resume` by which a restore goes on without the node.
 
 **Tests.** `a_drained_node_that_ran_until_control_was_lost_is_listed_unless_its_last_start_was_empty`, `a_node_that_left_after_the_backup_is_called_unerased_only_if_it_was` and `an_erasure_in_the_backup_does_not_count_for_a_node_that_has_rejoined_and_left_again`.
+
+**Expected failure.** `a_node_that_was_drained_in_format_5_after_the_backup_is_not_called_unerased` shows what is left.

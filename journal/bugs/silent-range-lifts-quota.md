@@ -15,3 +15,5 @@ That left two faults. What the silent range held did not count, and no partial c
 **Left.** A new leader remembers nothing, and a range that splits as it falls silent has no figure. A refusal then lasts as long as the silence. A delete just before the silence keeps that range's data from counting. An overwrite by a smaller object is not reported as a delete, so the larger one can still count.
 
 **Test.** `a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others`, `a_range_that_gives_no_count_holds_what_it_held` and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody`.
+
+**Expected failure.** `a_silent_range_counts_though_the_tenant_deleted_something_before` shows what is left.

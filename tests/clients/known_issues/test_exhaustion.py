@@ -71,7 +71,11 @@ def test_empty_buckets_with_many_rules_take_little_memory(lab: Lab) -> None:
     expect(not has_grown, f"100 buckets took {peak_mib(lab, STORAGE) - before} MiB")
 
 
-def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "has_snapshot",
+    [False, pytest.param(True, marks=open_bug("full-btrfs-ends-node", strict=False))],
+)
+def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab, has_snapshot: bool) -> None:
     """The other program must win the space that the node's ballast frees."""
     need(shutil.which("mkfs.btrfs") and "btrfs" in Path("/proc/filesystems").read_text(), "btrfs")
     lab.found()
@@ -86,6 +90,8 @@ def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab) -> None:
     lab.up()
     bucket = lab.bucket("acme")
     bucket.store(30)
+    if has_snapshot:
+        run("btrfs", "subvolume", "snapshot", data, data / "snapshot")
 
     def has_ended() -> bool:
         fill_to_the_last_byte(data)

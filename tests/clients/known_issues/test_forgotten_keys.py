@@ -90,3 +90,16 @@ def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab) -> None:
 
     require(within(40, lambda: "key-lost" in problems(lab) or is_read()), "nothing is served")
     expect(is_read(), "an object that is older than the backup is lost")
+
+
+@open_bug("restore-forgets-destroyed-key")
+def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: Lab) -> None:
+    acme(lab)
+    backup = back_up(lab, "backup")
+    for _ in range(20):
+        lab.order("reprotect", "acme", "--again", "--yes")
+
+    restore_and_start(lab, backup)
+
+    versions = [key["version"] for key in lab.admin("key", "list", "acme")]
+    expect(2 in versions, f"the versions are {versions}", sign=20 in versions)

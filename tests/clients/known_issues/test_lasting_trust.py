@@ -7,6 +7,7 @@ import ssl
 import threading
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -14,10 +15,11 @@ import pytest
 import raw
 
 from .faults import WallClock
-from .lab import Lab, in_parallel
-from .scenes import acme, lines
+from .lab import STORAGE, VOTERS, Lab, in_parallel
+from .scenes import acme, insist, lines
 from .test_former_key_nodes import evict
 from .test_keys_and_dates import sign_ahead
+from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
@@ -101,3 +103,47 @@ def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(lab: La
     require(within(30, is_logged), "the write has no record")
 
     expect(not within(60, is_displaced), "refused requests have displaced the tenant's record")
+
+
+def add_admin(lab: Lab) -> Path:
+    """Returns a config with the token of erin, which outlasts her removal."""
+    lab.order("admin-token", "add", "erin", "--dir", lab.directory)
+    return Path(shutil.copy(lab.directory / "admin-erin.toml", lab.directory / "kept.toml"))
+
+
+@open_bug("delivery-withdraws-no-token")
+def test_a_delivery_withdraws_a_token_that_was_removed_while_control_was_down(lab: Lab) -> None:
+    lab.found()
+    config = add_admin(lab)
+    lab.dev("down")
+    lab.attempt("admin-token", "remove", "erin", "--dir", lab.directory)
+
+    for name in VOTERS:
+        token = lab.order("node", "token", name, "--dir", lab.directory).strip()
+        lab.order("join", token, "--dir", lab.home(name))
+    lab.up()
+
+    works = within(10, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
+    expect(not works, "the removed token works")
+
+
+@open_bug("removed-token-ends-restore")
+def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(lab: Lab) -> None:
+    lab.found()
+    config, backup = add_admin(lab), back_up(lab, "backup")
+    lists = {it: it.read_bytes() for it in lab.directory.glob("nodes/*/admins.toml")}
+    lab.dev("stop", "storage-3")
+    lab.order("admin-token", "remove", "erin", "--dir", lab.directory)
+    lab.dev("down")
+    for file, as_delivered in lists.items():
+        file.write_bytes(as_delivered)
+    restore(lab, backup, backup, backup)
+    for name in (*VOTERS, "storage-3"):
+        lab.dev("start", name, "--no-wait")
+
+    for name in STORAGE[:2]:
+        insist(lab, "node", "resume", name, "--yes")
+
+    insist(lab, "settings", "list")
+    works = within(10, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
+    expect(not works, "the removed token works again")

@@ -154,3 +154,14 @@ async fn an_upload_does_not_count_beside_an_object_that_was_deleted_before_it() 
     sleep(Duration::from_secs(5)).await;
     assert!(!tenant.member.view().tenants[&tenant.id].is_at_quota);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: silent-range-lifts-quota"]
+async fn a_silent_range_counts_though_the_tenant_deleted_something_before() {
+    let mut tenant = Limited::new().await;
+    assert!(!tenant.is_refused_with([Some(100), Some(800)]).await);
+    tenant.report(0, true, 0);
+    assert!(!tenant.is_refused_with([Some(0), None]).await);
+    tenant.report(900, false, 0);
+    assert!(tenant.is_refused_with([Some(900), None]).await, "open bug: silent-range-lifts-quota");
+}

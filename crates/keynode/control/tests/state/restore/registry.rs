@@ -212,3 +212,13 @@ fn a_drained_node_that_ran_until_control_was_lost_is_listed_unless_its_last_star
         assert_eq!(disks.iter().any(|disk| disk.node == "node-15"), starts_again);
     }
 }
+
+#[test]
+#[should_panic = "open bug: restore-forgets-erased-disks"]
+fn a_node_that_was_drained_in_format_5_after_the_backup_is_not_called_unerased() {
+    let mut world = World::in_format(5, u32::MAX, keyfall_types::FormatVersion::V5);
+    let backup = world.state.clone();
+    send_away(&mut world, NodeChange::Drain, true);
+    let listing = listing_after_restore(&mut world, &backup);
+    assert_eq!(listing, (false, false), "open bug: restore-forgets-erased-disks");
+}
