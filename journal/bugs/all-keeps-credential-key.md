@@ -13,3 +13,5 @@ External script: `keys-all_keeps_credential_key`. Found by a model-run test of k
 **Test.** `an_answer_of_attach_for_some_of_all_tenants_still_replaces_the_credential_key`. It fails without the fix and passes with it, and the script holds.
 
 **What failed on the way.** The first fix took a tenant's changed version for its own revocation. A model-run test of the fix opened another job during the question, and got exit 0 with a key unrevoked. The refusal's blockers are now compared with those of the jobs in the question: `an_answer_of_attach_does_not_cover_a_job_that_opens_during_the_question`.
+
+**Expected failure.** `test_no_access_key_from_before_a_leak_of_every_key_works_afterwards` shows that earlier access keys stay in use until an admin replaces them.

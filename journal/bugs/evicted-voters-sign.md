@@ -11,3 +11,5 @@ External script: `known-evicted_voters_sign`. Found by a model-run test of the s
 **Left.** A voter that never runs again erases nothing, and a copy that was taken earlier stays valid. An offline check cannot know who has left since, and a forger can choose any date. Only a new CA ends those.
 
 **Test.** `a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none` failed before the fix and passes with it. The script held.
+
+**Expected failure.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate` shows what is left, in its case with no attestation.

@@ -55,11 +55,12 @@ def forget_a_key(bucket: Bucket) -> tuple[int, str]:
 
 @open_bug("forgotten-keys-number-is-reused")
 def test_a_forgotten_keys_number_is_not_used_again(lab: Lab) -> None:
-    number, _ = forget_a_key(acme(lab))
+    number, fingerprint = forget_a_key(acme(lab))
 
     insist(lab, "key", "rotate", "acme")
 
-    expect(active_key(lab)[0] > number, "two keys have one number")
+    keys = {it["version"]: it["fingerprint"] for it in lab.admin("key", "list", "acme")}
+    expect(keys.get(number, fingerprint) == fingerprint, "two keys have one number")
 
 
 @open_bug("an-abandoned-voter-erased-the-only-copy-of-a-key")

@@ -360,7 +360,12 @@ def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab
     expect(stands == ordered, f"it was put off until {ordered}, and is now due at {stands}")
 
 
-def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "is_attested", [True, pytest.param(False, marks=open_bug("evicted-voters-sign"))]
+)
+def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(
+    lab: Lab, is_attested: bool
+) -> None:
     lab.found()
     lab.order("tenant", "create", "acme")
     lab.order("reprotect", "acme", "--yes")
@@ -390,7 +395,9 @@ def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(lab: Lab)
     message.write_text(f"keyfall signature v1\0keyfall certificate of destruction\n{text}")
     contents["signature"] = {**signature("key-2"), "cosignatures": [signature("key-3")]}
     made_up.write_text(json.dumps(contents))
+    shutil.copy(lab.directory / "ca.pem", lab.scratch)
+    ca = (lab.directory if is_attested else lab.scratch) / "ca.pem"
 
-    done = lab.attempt("certificate", "verify", made_up, "--ca", lab.directory / "ca.pem")
+    done = lab.attempt("certificate", "verify", made_up, "--ca", ca)
 
     expect(done.returncode != 0, "a made-up certificate verifies")

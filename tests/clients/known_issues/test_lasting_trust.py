@@ -62,7 +62,7 @@ def test_a_node_whose_clock_is_behind_refuses_an_old_signature(
     sign_ahead(monkeypatch, -1200)
     require(bucket.through("storage-2").send("GET", "0").status == 403, "it is not too old")
 
-    is_served = within(5, lambda: bucket.send("GET", "0").status == 200)
+    is_served = within(30, lambda: bucket.send("GET", "0").status == 200)
 
     expect(not is_served, "a request that was signed 20 minutes ago is served")
 
@@ -78,7 +78,7 @@ def test_an_evicted_node_learns_of_no_later_tenant(lab: Lab) -> None:
         views = lab.data("storage-4").glob("last-view*")
         return any(b"made-after-the-eviction" in file.read_bytes() for file in views)
 
-    expect(not within(20, has_the_name), "the name is on its disk")
+    expect(not within(60, has_the_name), "the name is on its disk")
 
 
 @open_bug("flood-displaces-access-log")
@@ -123,7 +123,7 @@ def test_a_delivery_withdraws_a_token_that_was_removed_while_control_was_down(la
         lab.order("join", token, "--dir", lab.home(name))
     lab.up()
 
-    works = within(10, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
+    works = within(30, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
     expect(not works, "the removed token works")
 
 
@@ -142,8 +142,8 @@ def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(lab
         lab.dev("start", name, "--no-wait")
 
     for name in STORAGE[:2]:
-        insist(lab, "node", "resume", name, "--yes")
+        insist(lab, "node", "resume", name)
 
     insist(lab, "settings", "list")
-    works = within(10, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
+    works = within(30, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
     expect(not works, "the removed token works again")

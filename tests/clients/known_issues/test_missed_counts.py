@@ -10,10 +10,10 @@ import pytest
 
 from .faults import WallClock, drop_packets
 from .lab import STORAGE, VOTERS, Bucket, Lab, in_parallel
-from .scenes import Links, acme, insist, metrics, with_new_key
+from .scenes import Links, acme, insist, lines, metrics, with_new_key
 from .test_exposure_evidence import fill_the_first_nodes_log, segments
 from .test_log_clocks import marks, now, shift
-from .test_lost_audit import LISTING, omits_reads, read_on_a_bare_majority, replace_audit, start
+from .test_lost_audit import LISTING, READ, read_on_a_bare_majority, replace_audit, start
 from .verdicts import expect, open_bug, require, within
 
 
@@ -25,8 +25,11 @@ def test_a_listing_says_that_it_lacks_entries_after_an_abandonment(lab: Lab) -> 
 
     insist(lab, "node", "abandon", "key-1", "--yes")
 
-    is_short = within(30, lambda: omits_reads(lab))
-    expect(not is_short or lab.attempt(*LISTING).stderr, "it omits the reads, with no word")
+    def is_silently_short() -> bool:
+        listing = lab.attempt(*LISTING)
+        return not (listing.returncode or listing.stderr or READ in listing.stdout)
+
+    expect(not within(45, is_silently_short), "it omits the reads, with no word")
 
 
 @open_bug("reads-missing-from-unwraps-metric", strict=False)
@@ -92,8 +95,9 @@ def test_the_refusal_of_an_evicted_node_that_is_cut_off_is_logged_or_in_a_gap(la
 
     request = bucket.send("GET", "0").headers["x-amz-request-id"]
 
-    log = lab.order("access-log", "acme", "--since", since, "--json")
-    expect(request in log or '"gap"' in log, "the log has neither the request nor a gap")
+    log = lines(lab, "access-log", "acme", "--since", since)
+    has_gap = any(it.get("gap", {}).get("node") == "storage-1" for it in log)
+    expect(request in str(log) or has_gap, "the log has neither the request nor a gap")
 
 
 @open_bug("departures-outrun-access-log", strict=False)

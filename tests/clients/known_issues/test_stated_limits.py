@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from .faults import WallClock, drop_packets
-from .lab import STORAGE, VOTERS, Lab
+from .faults import WallClock, drop_packets, failing
+from .lab import STORAGE, VOTERS, Lab, in_parallel
 from .scenes import acme
 from .test_keys_and_dates import retain, soon
 from .verdicts import expect, open_bug, within
@@ -50,3 +50,40 @@ def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
     lab.begin_job("acme")
 
     expect(within(60, lambda: lab.is_done("acme")), lab.blockers("acme"))
+
+
+@open_bug("reads-stop-without-the-audit")
+def test_reads_under_a_revoked_key_go_on_while_the_audit_cannot_be_written(lab: Lab) -> None:
+    fault = failing(lab, "sync", "*/audit/*", "error")
+    lab.plan()
+    lab.up(fault.env)
+    bucket = lab.bucket("acme")
+    bucket.store(1)
+    lab.order("sweep", "pause", "acme")
+    lab.order("key", "revoke", "acme", "--yes")
+
+    fault.begin()
+
+    read = bucket.send("GET", "0")
+    expect(read.status == 200, f"it gets {read.body!r}", sign=read.status == 503)
+
+
+@open_bug("quota-is-passed-between-counts", strict=False)
+def test_a_burst_of_writes_does_not_pass_the_quota(lab: Lab) -> None:
+    """The writes must come before the next count."""
+    bucket = acme(lab)
+    lab.order("tenant", "quota", "acme", "--objects", "2")
+
+    answers = in_parallel(lambda number: bucket.send("PUT", str(number)).status, range(16))
+
+    expect(answers.count(200) <= 2, f"{answers.count(200)} objects were stored")
+
+
+@open_bug("all-keeps-credential-key")
+def test_no_access_key_from_before_a_leak_of_every_key_works_afterwards(lab: Lab) -> None:
+    bucket = acme(lab, 1)
+
+    lab.order("reprotect", "--all", "--yes")
+
+    is_served = within(30, lambda: bucket.send("GET", "0").status == 200)
+    expect(not is_served, "a secret that the leaked credential key yields still works")

@@ -36,7 +36,7 @@ def test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device(lab: Lab) 
 
     lab.attempt("root-key", "rotate")
 
-    require(lab.process("key-3")["pid"] is None, "it was not killed")
+    require(within(10, lambda: lab.process("key-3")["pid"] is None), "it was not killed")
     fault.end()
     lab.up()
     lab.order("root-key", "rotate")

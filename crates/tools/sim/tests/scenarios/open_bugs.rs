@@ -57,3 +57,19 @@ fn repair_does_not_spread_a_forged_copy_that_claims_the_right_digest() {
         assert!(!has_spread, "open bug: forged-copy-spreads");
     });
 }
+
+#[test]
+#[should_panic = "open bug: crashed-upload-waits-for-scrub"]
+fn a_crashed_uploads_chunk_goes_before_the_next_scrub() {
+    simulate(async {
+        let mut shape = keyfall_sim::cluster::Shape::of(3);
+        shape.settings.scrub_every = LONG * 10_000;
+        let scene = Scene::shaped(shape).await;
+        let (chunk, _put) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes[0].crash(&scene.cluster, keyfall_sim::cluster::Crash::Kill);
+        scene.nodes[0].start(&scene.cluster);
+        scene.wait_until_all_serve().await;
+        let is_gone = || !scene.nodes.iter().any(|node| crate::scene::has(node, &chunk));
+        assert!(until(LONG * 3, is_gone).await, "open bug: crashed-upload-waits-for-scrub");
+    });
+}
