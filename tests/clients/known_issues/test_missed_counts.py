@@ -4,9 +4,13 @@ from __future__ import annotations
 
 import re
 import time
+from contextlib import closing
 from dataclasses import replace
 
 import pytest
+
+import raw
+from cluster import MIB
 
 from .faults import WallClock, drop_packets
 from .lab import STORAGE, VOTERS, Bucket, Lab, in_parallel
@@ -112,3 +116,23 @@ def test_a_node_with_a_new_disk_settles_only_with_its_part_of_the_log(lab: Lab) 
 
     lacking = held - segments(lab, "storage-1")
     expect(not lacking, f"it is settled, and lacks {len(lacking)} files")
+
+
+@open_bug("window-misses-running-download", strict=False)
+def test_a_download_that_spans_a_window_of_the_log_is_listed_in_it(lab: Lab) -> None:
+    """None of the download's records may fall into the window."""
+    bucket = acme(lab)
+    bucket.must("PUT", "key", bytes(64 * MIB))
+    with closing(raw.connect(bucket.tenant)) as connection:
+        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
+        download = connection.getresponse()
+        time.sleep(3)
+        since = now()
+        download.read(16 * MIB)
+        until = now()
+        time.sleep(3)
+        download.read()
+
+    log = lines(lab, "access-log", "acme", "--since", since, "--until", until)
+
+    expect(log, "the log has neither the download nor a gap")

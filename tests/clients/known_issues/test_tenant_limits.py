@@ -152,6 +152,8 @@ def test_one_cut_link_does_not_lower_a_tenants_rate(lab: Lab) -> None:
     def is_slowed(nth: int) -> bool:
         turn, tenant = divmod(nth, len(buckets))
         time.sleep(max(0, began + turn / 5 - time.monotonic()))
+        if time.monotonic() - began - turn / 5 > 3:
+            return False  # It would come in a burst.
         return b"used up" in buckets[tenant].send("GET", "key").body
 
     slowed = in_parallel(is_slowed, range(100 * len(buckets)), threads=200)
