@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keyfall_disk::{Access, Disk, Pin, RealDisk};
-use keyfall_member::{Volumes, claim_file};
+use keyfall_member::{Volumes, check_volumes, claim_file};
 use keyfall_proto::view::NodeKind;
 
 use crate::NodeConfig;
@@ -22,7 +22,8 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     let claimed = lock(dir).and_then(|lock| {
         keyfall_migrate::refuse_if_needed(&RealDisk::read_only(dir)?)?;
         if config.kind == NodeKind::Storage {
-            crate::btrfs::turn_copy_on_write_off(dir);
+            let check = || check_volumes(&RealDisk::read_only(dir)?, &config.name, config.kind);
+            crate::btrfs::turn_copy_on_write_off(dir, || check().is_ok());
         }
         let volumes = Volumes::open(Arc::new(RealDisk::new(dir)?), &config.name, config.kind)?;
         if let Err(cause) = lock.set_permissions(Permissions::from_mode(0o700)) {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyfall_disk::{Access, Disk, Format};
+use keyfall_disk::{Access, Disk, File, Format};
 use keyfall_types::Incarnation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -140,14 +140,17 @@ impl Database {
             // That volume may have no reserve. A torn mark costs nothing, since the rows have one too.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 let file = self.data_dir.open(MARK_FILE, Access::Cached).map_err(|_| error)?;
-                let bytes = mark.encode();
-                file.write_at(&bytes, 0)?;
-                file.truncate(bytes.len() as u64)?;
-                file.sync()
+                overwrite(&*file, &mark.encode())
             }
             saved => saved,
         }
     }
+}
+
+fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
+    file.write_at(bytes, 0)?;
+    file.truncate(bytes.len() as u64)?;
+    file.sync()
 }
 
 impl Layers {
