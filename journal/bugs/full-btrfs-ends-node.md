@@ -15,5 +15,3 @@ A model-run test of what Keyfall assumes of other systems found it. Its script i
 **The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full`.
 
 **Expected failure.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full` shows what is left, in its case with a snapshot.
-
-**Also open.** A model-run test of this fix found that an upgrade does not give `fences.reserve` the attribute. On full volumes, the first revocation then stopped every tenant's reads, in two runs of two. That has no test.
