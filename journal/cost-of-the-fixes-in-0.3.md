@@ -13,3 +13,21 @@
 | Worst write p99 during it, ms | 21.5, 116.7, 23.6 | 21.0, 30.2, 22.5 |
 
 Only the CPU at a fixed rate is clearly worse, by 4%. The likely cause is that every voter now gets each entry at once. The import's further requests, and a job under overload, were not timed.
+
+## With the fixes to evidence, quotas, disks and restores
+
+The same method, for f9a48f11. No run had an error or a wrong answer.
+
+| Figure | b3f03b15 | f9a48f11 |
+|---|---|---|
+| CPU at a fixed rate, µs a request | 1,339, 1,244, 1,250 | 1,448, 1,322, 1,390 |
+| p99 at that rate, ms | 9.5, 9.0, 9.0 | 8.2, 6.7, 7.6 |
+| GETs of 4 KiB a second | 27,432, 30,177, 28,354 | 23,318, 30,321, 29,870 |
+| PUTs of 4 KiB a second | 8,147, 8,530, 8,924 | 6,131, 8,901, 8,046 |
+| A job of 9 GB, s | 21.3, 19.0, 21.6 | 22.1, 24.2, 28.8 |
+| Worst read p99 during it, ms | 15.6, 41.0, 90.1 | 49.2, 27.6, 52.2 |
+| Worst write p99 during it, ms | 79.9, 50.2, 143.4 | 98.3, 81.9, 71.7 |
+
+By the medians, CPU at a fixed rate is 11% worse, and the job 14% longer. Neither pair of ranges overlaps. The new runs waited 6 to 15 s for the host's CPUs, and the old ones 1 to 2 s, which may explain a part. The causes were not traced. Each GET takes more locks for the access log, and each survey makes two more scans.
+
+The later fixes to the audit and to ranges were not timed. In debug builds, deleting a key's versions oldest first takes about six times the CPU that it did, since each delete looks for an older version to hand its date to.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 import shutil
+import subprocess
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -90,6 +91,9 @@ def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab, has_snapshot
     lab.up()
     bucket = lab.bucket("acme")
     bucket.store(30)
+    # Only the first revocation overwrites this file.
+    attributes = subprocess.check_output(["lsattr", data / "segments/fences.reserve"], text=True)
+    assert "C" in attributes.split()[0]
     if has_snapshot:
         run("btrfs", "subvolume", "snapshot", data, data / "snapshot")
 

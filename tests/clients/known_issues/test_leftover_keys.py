@@ -75,4 +75,7 @@ def test_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
 
     done = lab.attempt("backup", "create", lab.scratch / "backup", *node)
 
-    expect(done.returncode, "the next rotation would leave nothing that opens the backup")
+    expect(
+        done.returncode and "change its first word" in done.stderr,
+        "the next rotation would leave nothing that opens the backup",
+    )
