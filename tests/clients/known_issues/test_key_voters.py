@@ -102,7 +102,11 @@ def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
         done = lab.attempt("backup", "create", newer, "--node", lab.config(name), *key)
         return done.returncode == 0
 
-    expect(not update("key-2") and update("key-1"), "only the voter with both may update it")
+    [lost] = newer.glob(f"keys/{0:016x}-2-*.key")
+    for name in ("key-2", "key-1"):
+        expect(update(name), f"{name} cannot update the backup")
+        kept = list(newer.glob(f"keys/{0:016x}-2-*.key"))
+        expect(len(kept) == 2 and lost in kept, f"after {name}'s update it has {kept}")
 
 
 def test_a_voter_replaces_a_damaged_log_on_a_volume_of_its_own(lab: Lab) -> None:

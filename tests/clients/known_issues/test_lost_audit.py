@@ -65,7 +65,8 @@ def expect_wait(lab: Lab) -> None:
         status = lab.attempt("status", "--json").stdout
         return "audit-waits" in status and "keyfall node abandon key-1" in status
 
-    expect(within(45, is_shown), "the status does not say what waits")
+    shown = within(45, is_shown)
+    expect(shown, f"the status does not say what waits: {lab.attempt('status').stdout}")
     expect(lab.attempt("audit", "verify").returncode == 3, "the audit is verified")
     export = lab.attempt("evidence", "export", "acme", "--out", lab.scratch / "evidence")
     expect(export.returncode != 0, "evidence is exported without the reads")

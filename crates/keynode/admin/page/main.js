@@ -48,7 +48,7 @@ let waitingSinceMs = Date.now();
  * @type {Health | undefined}
  */
 let health;
-/** @type {{tenant?: string, job?: number | null, active_version?: number}} */
+/** @type {{tenant?: string, job?: number | null, newestKey?: number}} */
 let current = {};
 /**
  * The tenant that is shown while the address names none.
@@ -218,16 +218,18 @@ async function askOnce(question) {
 
 /**
  * Clears what was shown of another tenant or job, or before a further revocation widened the job.
- * @param {TenantStatus} status
+ * @type {(status: TenantStatus, keys: KeyInfo[]) => void}
  */
-function turnTo({ tenant, job, active_version }) {
-  if (current.tenant === tenant && current.job === job && current.active_version === active_version) return;
+function turnTo({ tenant, job, active_version }, keys) {
+  // Either answer may be the later one.
+  const newestKey = Math.max(active_version, keys.at(-1)?.version ?? 0);
+  if (current.tenant === tenant && current.job === job && current.newestKey === newestKey) return;
   if (current.tenant !== tenant) {
     show("audit", element("p", { className: "muted" }, "Reading the audit…"));
     audit.asked = undefined;
     if (current.tenant !== undefined) byId("job").scrollIntoView({ block: "nearest" });
   }
-  current = { tenant, job, active_version };
+  current = { tenant, job, newestKey };
   show("data");
 }
 
@@ -354,7 +356,7 @@ async function load(overtaken) {
     views.showCertificates(certificates, saveCertificate, (serial) =>
       askOnce((tenant) => saveExposure(tenant, serial)),
     );
-    turnTo(job);
+    turnTo(job, keys);
     loadAudit(job);
   }
   byId("no-such-tenant").textContent = `No tenant is named “${chosen}”.`;
