@@ -9,3 +9,7 @@ The test now forces each case. In one the node stops before the image. In the ot
 **The status page's tests** failed once in CI, whose output was cut. Eleven runs on a busy machine passed. Two runs on two crowded cores failed alike: the page showed the loaded node as limping, so the test found two red nodes where it wanted one, and later tests found its job unfinished. That this was CI's failure is inferred. The test now passes over a limping node, and still wants exactly one other red node. Each test also closes its pages, which went on asking the cluster every second.
 
 **`the_voters_together_count_each_read_under_a_revoked_key_once`** had failed once with no known cause, and did so again on a machine at five times its cores. It wanted under 24 keys released for 12 reads. That cluster's audit had 29 releases, by three custodians: slow reads had asked for their other copies too, and each copy has its own key. So the metric was right. The test now compares it with the shares that were given. Where the old test allowed just under two counts for a release, the new one allows one and a half.
+
+**`test_the_summary_of_an_exposure_goes_when_its_job_widens`** failed once, by a fault of the page. It asks for a job and for the keys at once, and dropped the summary only on the job's word. It now goes by the later of the two.
+
+**`test_a_voter_with_an_emptied_audit_does_not_vouch_for_a_listing[old-3]`** failed once, and the cause is unknown. No listing was wrong, but for 45 s `status` lacked `audit-waits` or its advice. 56 further tries of that step passed, 32 of them on three crowded cores. The test now prints the status when it fails.

@@ -11,3 +11,4 @@ A model-run test of restores found it, with `repro/open/restore-automatic_backup
 **Cost.** None.
 
 **Tests.** `test_automatic_backups_go_on_after_a_restore_past_a_new_credential_key`.
+`test_two_credential_keys_under_one_number_cost_no_secret` demanded the refusal that was this bug. It now demands that the backup keeps both keys after each voter's update.
