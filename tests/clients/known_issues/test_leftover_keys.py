@@ -79,3 +79,4 @@ def test_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
         done.returncode and "change its first word" in done.stderr,
         "the next rotation would leave nothing that opens the backup",
     )
+    expect(lab.admin("backup", "list") == [], "the refused place is registered")

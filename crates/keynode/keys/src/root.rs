@@ -378,7 +378,7 @@ impl RootKeys {
         self.keys.iter().any(|it| it.fingerprint() == key)
     }
 
-    pub(crate) fn as_backup_key(&self) -> io::Result<&KeyMaterial> {
+    pub fn as_backup_key(&self) -> io::Result<&KeyMaterial> {
         match &self.entries[0].line {
             Line::Backup(key) => Ok(key),
             _ => Err(io::Error::other(format!(

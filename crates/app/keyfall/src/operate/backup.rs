@@ -15,7 +15,7 @@ use keyfall_audit::{chains_within, copy_chains};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{
-    BackupKey, KeyName, KeyPlace, KeySource, live_keys, public_backup_key, restore_keys,
+    BackupKey, KeyName, KeyPlace, KeySource, RootKeys, live_keys, public_backup_key, restore_keys,
 };
 use keyfall_member::{check_volumes, claim_file, read_disk_mark};
 use keyfall_node::backup::{
@@ -225,6 +225,12 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     folder.is_node_stopped = offline;
     if let Some(error) = &folder.lock_error {
         eprintln!("Cannot lock {} ({error}), so let no two runs overlap.", dir.display());
+    }
+    // A place that is registered and then refused would be named in certificates.
+    if !dir.join("keys").try_exists()?
+        && let Ok(key) = RootKeys::load(&places.backup_key)
+    {
+        key.as_backup_key()?;
     }
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
