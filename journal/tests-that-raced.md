@@ -10,6 +10,6 @@ The test now forces each case. In one the node stops before the image. In the ot
 
 **`the_voters_together_count_each_read_under_a_revoked_key_once`** had failed once with no known cause, and did so again on a machine at five times its cores. It wanted under 24 keys released for 12 reads. That cluster's audit had 29 releases, by three custodians: slow reads had asked for their other copies too, and each copy has its own key. So the metric was right. The test now compares it with the shares that were given. Where the old test allowed just under two counts for a release, the new one allows one and a half.
 
-**`test_the_summary_of_an_exposure_goes_when_its_job_widens`** failed once, by a fault of the page. It asks for a job and for the keys at once, and dropped the summary only on the job's word. It now goes by the later of the two.
+**`test_the_summary_of_an_exposure_goes_when_its_job_widens`** failed twice. The first guess was that the page had the keys' answer before the job's, so it now goes by the later of the two. That did not help. The test waited for a second row with "revoked", but the table's head has that word too, so it never waited. It now waits for the second badge.
 
 **`test_a_voter_with_an_emptied_audit_does_not_vouch_for_a_listing[old-3]`** failed once, and the cause is unknown. No listing was wrong, but for 45 s `status` lacked `audit-waits` or its advice. 56 further tries of that step passed, 32 of them on three crowded cores. The test now prints the status when it fails.

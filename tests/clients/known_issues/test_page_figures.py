@@ -39,7 +39,7 @@ def test_the_summary_of_an_exposure_goes_when_its_job_widens(lab: Lab) -> None:
         await_text(page, "#data", "3 object versions")
         bucket.store(2, prefix="later-")
         lab.order("reprotect", "acme", "--again", "--yes", "--no-wait")
-        page.locator("#keys tr").filter(has_text="revoked").nth(1).wait_for()
+        page.locator("#keys .badge").filter(has_text="revoked").nth(1).wait_for()
         shown = page.inner_text("#data")
     expect("3 object versions" not in shown, f"5 are exposed, and it says: {shown}")
 
