@@ -382,7 +382,7 @@ impl RootKeys {
         match &self.entries[0].line {
             Line::Backup(key) => Ok(key),
             _ => Err(io::Error::other(format!(
-                "{} is marked as a node's root key, which a rotation erases; name a new file. If it is a \
+                "{} is marked as a node's root key, which a rotation erases; keep the backup key apart. If it is a \
                  backup key that an earlier release made, change its first word to `{}`",
                 self.file.path().display(),
                 BACKUP_PREFIX.trim()
