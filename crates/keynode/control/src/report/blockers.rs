@@ -186,27 +186,10 @@ impl Reporter {
         } else if self.state.is_up(node) {
             "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
-            let name = quoted(subject);
-            let gaps = self.state.departure_gaps(self.hardest_to_spare(node));
-            let is_refused = gaps.iter().any(|gap| matches!(gap, Gap::NeededAsSource(_)));
-            let order = if is_refused { "abandon" } else { "evict" };
             let first = if self.is_down_alone(node) { "Mend the disk" } else { "Start the node" };
-            format!("{first}. If it is gone for good, run `keyfall node {order} {name}`.")
+            format!("{first}. If it is gone for good, {}.", self.way_without_dead(node))
         };
         Blocker::new("node-down", advice).on(subject)
-    }
-
-    /// An order for a dead node is refused if it is for any of its disks.
-    fn hardest_to_spare(&self, disk: NodeId) -> NodeId {
-        let view = &self.state.view;
-        if self.name_of_what_is_down(disk) == self.name(disk) {
-            return disk;
-        }
-        let short = view.groups.values().find_map(|group| {
-            let member = group.nodes().find(|member| member.node() == disk.node())?;
-            (view.witnesses_up(group).count() < keyfall_proto::view::MAJORITY).then_some(member)
-        });
-        short.unwrap_or(disk)
     }
 
     fn paused(&self, tenant: TenantId) -> Option<Blocker> {
@@ -240,8 +223,7 @@ impl Reporter {
                 );
                 return self.on_node(node, "no-keys", advice);
             }
-            let name = quoted(self.name(node));
-            let advice = format!("{trouble}. Mend that, or run `keyfall node evict {name}`.");
+            let advice = format!("{trouble}. Mend that, or {}.", self.way_without(node));
             self.on_node(node, "node-trouble", advice)
         });
         blockers.push(match (self.trouble(node).or(of_sweep), self.paused(tenant)) {

@@ -1,7 +1,7 @@
 //! Telling the operator of a node that limps, or a link that is cut.
 
 use keyfall_proto::limping::{Symptom, have_common_cause};
-use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::operator::Blocker;
 use keyfall_types::NodeId;
 
 use super::Reporter;
@@ -23,7 +23,7 @@ impl Reporter {
             // An eviction would have to fetch its copies.
             "Mend that, or stop the node, so that the cluster does without it.".into()
         } else {
-            format!("Mend that, or run `keyfall node evict {}`.", quoted(self.name(node)))
+            format!("Mend that, or {}.", self.way_without(node))
         };
         let outlook = match (limp.is_sickness, view.is_storage(node)) {
             (false, _) => "Other nodes take its work meanwhile.",

@@ -10,6 +10,7 @@ mod lost_keys;
 mod nodes;
 mod notices;
 mod problems;
+mod removal;
 mod repairs;
 mod tenants;
 mod timeline;

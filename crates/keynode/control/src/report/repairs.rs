@@ -68,8 +68,8 @@ impl Reporter {
             advice += &format!(" If they are gone for good, run `keyfall node abandon {names}`.");
         }
         if let Some(node) = sick.first() {
-            let name = quoted(self.name(*node));
-            advice += &format!(" Evict each that stays sick: `keyfall node evict {name}`.");
+            let (name, way) = (self.name(*node), self.way_without(*node));
+            advice += &format!(" Evict each that stays sick. For {name}, {way}.");
         }
         Some(Blocker::new("repair-waits", advice))
     }

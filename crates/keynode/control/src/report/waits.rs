@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::operator::Blocker;
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
@@ -29,18 +29,19 @@ impl Reporter {
         let causes = Vec::from_iter(standing.troubles.iter().map(|(work, cause)| {
             self.quote_node(cause, &format!("It reports the trouble `{}`", work.name()))
         }));
-        let (causes, name) = (causes.join("; "), quoted(self.name(node)));
+        let causes = causes.join("; ");
         let next = if !standing.is_sick(self.state.format()) {
             "Free space on its disk, delete objects, or add a node: `keyfall node add`.".into()
         } else if self.state.view.nodes[&node].kind == NodeKind::Storage
             && !self.state.view.condition(node).draining
         {
             format!(
-                "Mend that, or run `keyfall node evict {name}`. After `evict_after` the cluster \
-                 does that by itself, if it can spare the node."
+                "Mend that, or {}. After `evict_after` the cluster evicts it by itself, if it can \
+                 spare the node.",
+                self.way_without(node)
             )
         } else {
-            format!("Mend that, or run `keyfall node evict {name}`.")
+            format!("Mend that, or {}.", self.way_without(node))
         };
         Some(self.on_node(node, "node-trouble", format!("{causes}. {next}")))
     }

@@ -1,5 +1,6 @@
 //! The state machine and the planner, with no network and no clock.
 
+mod advice;
 mod catalog;
 mod client_waits;
 mod destruction;

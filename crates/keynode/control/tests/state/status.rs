@@ -121,7 +121,8 @@ fn rule_3_blockers_name_the_object_and_the_command_that_helps() {
     let kinds: Vec<_> = blockers.iter().map(|blocker| &blocker.kind).collect();
     assert_eq!(kinds, ["no-good-copy", "node-down", "paused"]);
     assert_eq!(blockers[0].object.as_deref(), Some("photos/cat"));
-    assert!(blockers[1].advice.contains("`keyfall node evict node-13`"));
+    // Three storage nodes must remain, so its eviction would be refused.
+    assert!(blockers[1].advice.contains("`keyfall node add`, so that it can be evicted"));
     assert!(blockers[2].advice.contains("`keyfall sweep resume acme`"));
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::operator::{Blocker, NodeChange, NodeInfo, NodeState, quoted};
+use keyfall_proto::operator::{Blocker, NodeChange, NodeInfo, NodeState};
 use keyfall_types::NodeId;
 
 use crate::report::Reporter;
@@ -92,11 +92,11 @@ impl Reporter {
     pub(super) fn disks_down(&self) -> Vec<Blocker> {
         let down =
             self.state.staying_storage().filter(|(id, disk)| !disk.up && self.is_down_alone(*id));
-        let blockers = down.take(MOST_LISTED).map(|(_, disk)| {
+        let blockers = down.take(MOST_LISTED).map(|(id, disk)| {
             let advice = format!(
                 "This disk is down, though its node runs; the node's log says why. Mend or replace \
-                 it, or go on without it: `keyfall node evict {}`.",
-                quoted(&disk.name)
+                 it, or {}.",
+                self.way_without(id)
             );
             Blocker::new("disk-down", advice).on(&disk.name)
         });
