@@ -125,7 +125,7 @@ impl World {
         }
         self.store_starts(node);
         if silent.iter().any(|voter| self.has_abandoned(node, voter.node.0)) {
-            self.write_off_what_the_other_voters_lack();
+            self.write_off_what_the_other_voters_lack(&round.members().voters());
         }
         let recovery = match self.has(Flaw::AbandoningLeavesNoGap) {
             true => RecoveryState::Recovered { floor: None },
@@ -143,12 +143,15 @@ impl World {
     }
 
     /// The order accepts the loss of what only abandoned voters still hold. Any other still fails the seed.
-    fn write_off_what_the_other_voters_lack(&mut self) {
+    fn write_off_what_the_other_voters_lack(&mut self, listed: &Nodes) {
         let others = self.nodes().filter(|node| !self.abandoned.0.contains(node));
         let held = others.filter_map(|node| {
             let log = &self.stored(node, PARENT)?.log;
             let count = log.iter().zip(&self.committed[PARENT]).take_while(|(a, b)| a == b).count();
-            // A learner's copy of an entry is in no quorum.
+            if listed.contains(&id(node)) {
+                return Some(count);
+            }
+            // Another node's copy is in no quorum if it got the entry as a learner.
             log[..count]
                 .iter()
                 .rposition(|it| it.members.voters().contains(&id(node)))
