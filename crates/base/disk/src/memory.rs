@@ -52,6 +52,8 @@ struct Medium {
     changes_left: Option<u64>,
     failing_syncs: Failures,
     failing_reads: Failures,
+    /// By file.
+    failed_reads: BTreeMap<PathBuf, u64>,
     held_jobs: Option<Vec<Job>>,
     refuses_holes: bool,
     preallocates: bool,
@@ -395,6 +397,13 @@ impl MemoryDisk {
         self.medium.lock().failing_reads.0.insert(self.path.clone(), count);
     }
 
+    /// How many reads in this folder have failed.
+    pub fn failed_reads(&self) -> u64 {
+        let medium = self.medium.lock();
+        let here = medium.failed_reads.iter().filter(|(file, _)| file.starts_with(&self.path));
+        here.map(|(_, count)| count).sum()
+    }
+
     /// Ends the failures of every folder, and what `stop_after` began.
     pub fn end_failures(&self) {
         let mut medium = self.medium.lock();
@@ -639,15 +648,21 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.check_alignment(buffer, offset as usize);
         let mut medium = self.disk.lock()?;
-        medium.failing_reads.take(&self.disk.path)?;
-        let (inode, offset) = (medium.inode(self.inode), offset as usize);
-        match (self.access, inode.bad_block_in(offset..offset + buffer.len())) {
-            (Access::Direct, Some(_)) => return Err(Errno::NODATA.into()),
-            (Access::Direct, None) => inode.forget_lost_writes(),
-            (Access::Cached, Some(bad)) if !bad.is_cached => return Err(Errno::IO.into()),
-            (Access::Cached, _) => {}
-        }
-        let rest = inode.bytes.get(offset..).unwrap_or_default();
+        let offset = offset as usize;
+        let outcome = medium.failing_reads.take(&self.disk.path).and_then(|()| {
+            let inode = medium.inode(self.inode);
+            match (self.access, inode.bad_block_in(offset..offset + buffer.len())) {
+                (Access::Direct, Some(_)) => return Err(Errno::NODATA.into()),
+                (Access::Direct, None) => inode.forget_lost_writes(),
+                (Access::Cached, Some(bad)) if !bad.is_cached => return Err(Errno::IO.into()),
+                (Access::Cached, _) => {}
+            }
+            Ok(())
+        });
+        outcome.inspect_err(|_| {
+            *medium.failed_reads.entry(self.disk.path.clone()).or_default() += 1
+        })?;
+        let rest = medium.inode(self.inode).bytes.get(offset..).unwrap_or_default();
         let len = rest.len().min(buffer.len());
         buffer[..len].copy_from_slice(&rest[..len]);
         Ok(len)

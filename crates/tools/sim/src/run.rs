@@ -62,6 +62,7 @@ pub async fn run() -> Report {
 
     cluster.trace.note("heal", ());
     nemesis::heal(&cluster);
+    actors.spawn(oracle::check_healed_nodes_stay_well(cluster.clone()));
     actors.spawn(operator::wind_down(cluster.clone()));
     let resuming = actors.spawn(operator::resume_nodes(cluster.clone(), Resume::All));
     actors.spawn(follow_the_runbook(cluster.clone()));

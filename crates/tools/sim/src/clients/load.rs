@@ -37,6 +37,7 @@ impl Clients {
         let Some((tenant, piece)) = pick(oracle::live_pieces(cluster)) else { return };
         // A write that is tried again stores its bytes as another chunk, and only one must last.
         let chunks = Copies::of(cluster).chunks_of(piece);
+        let began = crate::world::elapsed();
         for chunk in chunks.clone() {
             let replicas = node.replicas.clone();
             let read = async move { replicas.read(tenant, &chunk, Demand::Once).await };
@@ -45,8 +46,7 @@ impl Clients {
             }
         }
         let is_lost = oracle::live_pieces(cluster).contains(&(tenant, piece))
-            && cluster.failed_readers.lock().is_empty()
-            && !chunks.iter().any(|chunk| oracle::has_rotted_away(cluster, chunk));
+            && !chunks.iter().any(|chunk| oracle::may_call_missing(cluster, chunk, began));
         assert!(!is_lost, "P1: node {} calls {piece:?} lost: {chunks:?}", node.member.me());
     }
 

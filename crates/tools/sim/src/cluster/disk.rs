@@ -105,7 +105,12 @@ impl Disk for Mounted {
             if world::elapsed() > began + SLOW_JOB {
                 this.node.note_hold_up();
             }
+            let segments = this.files.top().at(SEGMENTS);
+            let failed_reads = segments.failed_reads();
             job();
+            if segments.failed_reads() > failed_reads {
+                this.node.note_failed_read();
+            }
             if this.files.path().ends_with(KEYS) && this.process.is_alive() {
                 oracle::check_key_node(&this.cluster, &this.node);
             }

@@ -1,6 +1,6 @@
 //! One machine, and the node's process on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +61,8 @@ pub struct Node {
     pub slowest_other_job_ms: Mutex<u64>,
     /// The least that each of those other jobs takes.
     pub other_jobs_wait: Mutex<Duration>,
+    /// The chunks that a scenario has taken from it, which no seed's fault does.
+    pub taken: Mutex<BTreeSet<ChunkId>>,
     /// What it shares with the other disks of its node.
     disks: Option<Arc<Disks>>,
     life: Mutex<Life>,
@@ -83,6 +85,7 @@ struct Life {
     clock_has_stopped: bool,
     held_up_until: Duration,
     faulty_until: Duration,
+    last_failed_read: Option<Duration>,
 }
 
 struct Running {
@@ -145,6 +148,7 @@ impl Node {
             stalled_until: Mutex::new(Instant::now()),
             slowest_other_job_ms: Mutex::new(1),
             other_jobs_wait: Mutex::default(),
+            taken: Mutex::default(),
             life: Mutex::default(),
         };
         if node.is_key_node() {
@@ -247,12 +251,25 @@ impl Node {
         let (this, cluster) = (self.clone(), cluster.clone());
         tokio::spawn(async move {
             if let Some(cause) = process.run(serving).await.filter(|_| process.is_alive()) {
-                cluster.trace.note("exit", (this.id, cause));
+                cluster.trace.note("exit", (this.id, &cause));
                 this.end(&cluster, Crash::Kill);
+                this.vouch_as_advised(&cluster, &cause);
                 sleep(random_ms(1..=1000)).await;
                 this.start(&cluster);
             }
         });
+    }
+
+    /// The operator makes the empty superblock that a refusal of the node's own volume names.
+    fn vouch_as_advised(&self, cluster: &Cluster, refusal: &str) {
+        let is_named =
+            |it: &&str| refusal.contains(&format!("make the empty file {it}/superblock"));
+        let named = ["control", "audit"].into_iter().find(is_named);
+        let Some(folder) = named.filter(|_| self.wrong_drive.lock().is_none()) else { return };
+        cluster.trace.note("vouched", (self.id, folder));
+        // If a fault prevents this, the next refusal asks again.
+        let volume: &dyn Disk = &self.drive.lock().whole().at(folder);
+        _ = volume.replace_file("superblock", &[]);
     }
 
     /// As SIGTERM does. Its supervisor then starts it again.
@@ -316,6 +333,15 @@ impl Node {
     pub fn note_fault(&self, lasting: Duration) {
         let mut life = self.life.lock();
         life.faulty_until = life.faulty_until.max(world::elapsed() + lasting);
+    }
+
+    pub(super) fn note_failed_read(&self) {
+        self.life.lock().last_failed_read = Some(world::elapsed());
+    }
+
+    /// Whether its disk has failed a read of a segment since then.
+    pub fn has_failed_a_read_since(&self, since: Duration) -> bool {
+        self.life.lock().last_failed_read.is_some_and(|at| at >= since)
     }
 
     /// Whether it has been down or frozen since then, or its disk slow or failing.

@@ -346,10 +346,6 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     tracing::info!(path, offset, is_removed, "damaging a file");
     if is_removed {
         files.remove(&path).ok()?;
-        // The node would refuse such a volume, so the operator vouches for it, as the refusal advises.
-        if ["control/superblock", "audit/superblock"].contains(&path.as_str()) {
-            files.create(&path, keyfall_disk::Access::Cached).ok()?;
-        }
         files.at(&folder_of(&path)).sync_dir().ok()?;
     } else {
         files.flip_bit(&path, offset, rand::random_range(0..8));

@@ -16,7 +16,10 @@ pub fn check_start(
     indexed: &[(GroupId, ChunkId, SegmentId)],
     files: &MemoryDisk,
 ) {
-    let Some(storage) = node.storage() else { return check_key_node(cluster, node) };
+    let Some(storage) = node.storage() else {
+        check_volumes_were_labelled(node, files);
+        return check_key_node(cluster, node);
+    };
     let mut forgotten = indexed.to_vec();
     forgotten.retain(|(group, chunk, _)| storage.store.entry(*group, *chunk).is_none());
     if forgotten.is_empty() || storage.store.has_unread_segments() || storage.member.is_evicted() {
@@ -35,6 +38,19 @@ pub fn check_start(
                 chunk.id
             );
         }
+    }
+}
+
+/// Nothing shows whose log or audit a volume without a superblock has, so a start must refuse it.
+fn check_volumes_were_labelled(node: &Node, files: &MemoryDisk) {
+    let paths = files.top().shared_files();
+    for (volume, ending) in [("control/", ".log"), ("audit/", ".chain")] {
+        let is_used = paths.keys().any(|path| path.starts_with(volume) && path.ends_with(ending));
+        assert!(
+            !is_used || paths.contains_key(&format!("{volume}superblock")),
+            "node {} runs on a {volume} with no superblock",
+            node.id
+        );
     }
 }
 

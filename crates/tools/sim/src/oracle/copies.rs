@@ -25,7 +25,17 @@ pub struct Copy {
 
 /// What each segment held when it was last read. Most do not change between two checks.
 #[derive(Default)]
-pub struct Scans(Mutex<BTreeMap<(NodeId, String), Scan>>);
+pub struct Scans {
+    segments: Mutex<BTreeMap<(NodeId, String), Scan>>,
+    /// What each chunk held, also after its last copy has gone.
+    pieces: Mutex<BTreeMap<ChunkId, Piece>>,
+}
+
+impl Scans {
+    pub fn piece_once_in(&self, chunk: ChunkId) -> Option<Piece> {
+        self.pieces.lock().get(&chunk).copied()
+    }
+}
 
 struct Scan {
     bytes: Arc<Vec<u8>>,
@@ -53,13 +63,14 @@ fn scan(cluster: &Cluster, node: NodeId, files: &dyn Disk, segment: SegmentName)
             }));
         });
     scanned.expect("an image has no faults");
+    cluster.scans.pieces.lock().extend(copies.iter().map(|copy| (copy.chunk.id, copy.piece)));
     copies
 }
 
 impl Copies {
     pub fn of(cluster: &Cluster) -> Self {
         let (view, mut all, mut scans) =
-            (cluster.control.view(), Self::default(), cluster.scans.0.lock());
+            (cluster.control.view(), Self::default(), cluster.scans.segments.lock());
         let mut earlier = std::mem::take(&mut *scans);
         for node in cluster.storage_nodes() {
             let files = node.drive.lock().files.synced_image();

@@ -4,6 +4,7 @@
 //! try, and a former member may have brought the chunk back since.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::NodeLoad;
@@ -54,13 +55,14 @@ impl Excuses {
     }
 }
 
-/// Whether a flipped bit has taken its last good copy, on members and former members alike.
-pub fn has_rotted_away(cluster: &Cluster, chunk: &ChunkRef) -> bool {
-    let has_rotted = cluster.rotted.lock().contains(&chunk.id);
-    has_rotted && {
-        let (copies, view) = (Copies::of(cluster), cluster.control.view());
-        !copies.holders(chunk).any(|id| !view.is_evicted(id) && copies.is_kept(cluster, id, chunk))
-    }
+/// Whether each good copy, on members and former members alike, is on a disk that has failed a read
+/// since then. Only a flipped bit may leave none.
+pub fn may_call_missing(cluster: &Cluster, chunk: &ChunkRef, since: Duration) -> bool {
+    let (copies, view) = (Copies::of(cluster), cluster.control.view());
+    let keeps = |id: &NodeId| !view.is_evicted(*id) && copies.is_kept(cluster, *id, chunk);
+    let keepers = Vec::from_iter(copies.holders(chunk).filter(keeps));
+    keepers.iter().all(|id| cluster.node(*id).has_failed_a_read_since(since))
+        && (!keepers.is_empty() || cluster.rotted.lock().contains(&chunk.id))
 }
 
 fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {
@@ -74,10 +76,16 @@ fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<Nod
         .collect()
 }
 
-/// One whose reads were made to fail may not know that its copy is good.
+/// Whether the node takes its good copy for damaged, since its disk has failed a read.
+fn doubts_its_copy(cluster: &Cluster, node: NodeId, chunk: ChunkId) -> bool {
+    let node = cluster.node(node);
+    node.has_failed_a_read_since(Duration::ZERO)
+        && node.storage().is_some_and(|it| it.store.damaged().iter().any(|(_, id)| *id == chunk))
+}
+
 fn other_holder(cluster: &Cluster, copies: &Copies, (node, id): Claim) -> Option<NodeId> {
     let mut holders = holding_witnesses(cluster, copies, id).into_iter();
-    holders.find(|other| *other != node && !cluster.failed_readers.lock().contains(other))
+    holders.find(|other| *other != node && !doubts_its_copy(cluster, *other, id))
 }
 
 pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {

@@ -23,10 +23,10 @@ pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
 pub use self::lost::{
-    Excuses, check_nothing_sound_is_called_lost, has_rotted_away, sound_chunk_called_lost,
+    Excuses, check_nothing_sound_is_called_lost, may_call_missing, sound_chunk_called_lost,
 };
 pub use self::moves::Moves;
-pub use self::rest::come_to_rest;
+pub use self::rest::{check_healed_nodes_stay_well, come_to_rest};
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
 
@@ -80,24 +80,27 @@ fn check_majority(
             |id: &NodeId| !may_lack_copies(cluster, *id) && !copies.is_kept(cluster, *id, chunk);
         view.group_of(chunk).unwrap().witnesses().filter(lacks).collect()
     };
-    // A fill goes on without a copy that no node that is up can read. Control must know that.
+    // A fill goes on without a copy that no node supplies. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
-        let mut left_behind = cluster.left_behind.lock();
-        let had_cause = !cluster.failed_readers.lock().is_empty()
-            || cluster.moved_from_few.lock().iter().any(|id| id.contains(chunk.narrowest_group()));
-        let is_so = had_cause
+        let (mut left_behind, group) = (cluster.left_behind.lock(), chunk.narrowest_group());
+        let keepers =
+            Vec::from_iter(copies.holders(chunk).filter(|id| copies.is_kept(cluster, *id, chunk)));
+        let is_so = !keepers.is_empty()
             && (left_behind.contains(&chunk.id)
-                || is_in_doubt(&cluster.state(), chunk.narrowest_group()))
-            && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
+                || is_in_doubt(&cluster.state(), group)
+                    && keepers.iter().all(|id| cluster.moves.may_have_missed(cluster, chunk, *id)));
         if is_so {
             left_behind.insert(chunk.id);
         }
         is_so
     };
     let is_safe = |chunk: &ChunkRef| {
+        let has_rotted = cluster.rotted.lock().contains(&chunk.id);
+        let was_taken = || cluster.nodes().iter().any(|it| it.taken.lock().contains(&chunk.id));
         !asked(chunk)
-            || lacking(chunk).len() <= COPIES - MAJORITY
-            || cluster.rotted.lock().contains(&chunk.id)
+            || lacking(chunk).len() <= COPIES - MAJORITY + usize::from(has_rotted)
+            // A scenario that does both to one chunk has left the promises on purpose.
+            || has_rotted && was_taken()
             || is_left_behind(chunk)
     };
     // A write that is tried again stores its bytes as another chunk.
@@ -155,13 +158,12 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         }
         let has_forgetful_member =
             cluster.rolled_back.lock().is_some_and(|it| group.has_member(it));
-        let sources = group.witnesses().filter(|node| new.is_source(group, *node));
-        let are_few = sources.count() < MAJORITY || has_forgetful_member;
+        let are_few = moves::sources(new, group) < MAJORITY || has_forgetful_member;
         if are_few && cluster.moved_from_few.lock().insert(*id) {
             cluster.trace.note("move-from-few", id);
         }
     }
-    cluster.moves.note_overdue(cluster, old, new);
+    cluster.moves.note(cluster, old, new);
     let has_other_members = |id| {
         let both = old.group_containing(id).zip(new.group_containing(id));
         both.is_some_and(|((_, was), (_, is))| was.members != is.members)
@@ -211,12 +213,12 @@ fn check_destruction(
             || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
         good + usize::from(may_have_lost_one) >= MAJORITY
     };
-    // Without a copy nothing says which chunk a piece was, so these are counted.
-    let mut written_off = view.written_off_chunks();
-    written_off.retain(|chunk| copies.piece_in(*chunk).is_none());
+    let written_off = view.written_off_chunks().into_iter();
+    let written_off: Vec<_> =
+        written_off.filter_map(|id| cluster.scans.piece_once_in(id)).collect();
     for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {
         let found = copies.all_of(piece);
-        if found.is_empty() && written_off.pop_first().is_some() {
+        if found.is_empty() && written_off.contains(&piece) {
             continue;
         }
         assert!(copies.chunks_of(piece).iter().any(is_safe), "P4: {piece:?} has only {found:?}");

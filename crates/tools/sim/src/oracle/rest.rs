@@ -1,11 +1,13 @@
 //! What must come to hold once the faults have ended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::operator::{ListNodes, NodeState};
-use keyfall_proto::view::Membership;
+use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_store::SegmentKey;
+use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::keys::flaw_in_key_files;
@@ -15,6 +17,27 @@ use crate::cluster::Cluster;
 use crate::{operator, pick};
 
 const READ_EVERY: Duration = Duration::from_secs(30);
+/// A symptom is judged over the last eight seconds, and its report takes a while to count.
+const SYMPTOMS_OUTLAST_FAULTS_BY: Duration = Duration::from_secs(15);
+
+/// Call it as the faults end. It returns once a lasting defect has begun.
+pub async fn check_healed_nodes_stay_well(cluster: Arc<Cluster>) {
+    let defects = || cluster.trace.counts().remove("defect");
+    let before = defects();
+    sleep(SYMPTOMS_OUTLAST_FAULTS_BY).await;
+    let mut views = cluster.control.views.subscribe();
+    let mut was_sick = limping_sick(&cluster.control.view());
+    while views.changed().await.is_ok() && defects() == before {
+        let sick = limping_sick(&cluster.control.view());
+        assert!(sick.is_subset(&was_sick), "P6: {:?} turned sick once healed", &sick - &was_sick);
+        was_sick = sick;
+    }
+}
+
+fn limping_sick(view: &ClusterView) -> BTreeSet<NodeId> {
+    let sick = view.conditions.iter().filter(|(_, it)| it.limp.is_some_and(|it| it.is_sickness));
+    sick.map(|(id, _)| *id).collect()
+}
 
 /// Waits until every node serves, all work is done, everything reads back, and every copy is in its
 /// place with no other left.

@@ -71,6 +71,7 @@ pub fn rot(node: &Node, chunk: &ChunkRef, in_head: bool) {
 
 /// As if the write had never reached the node.
 pub async fn lose(node: &Node, chunk: &ChunkRef) {
+    node.taken.lock().insert(chunk.id);
     node.storage().unwrap().store.drop_copies(&[(chunk.group, chunk.id)]).await;
 }
 
