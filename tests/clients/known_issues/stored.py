@@ -16,7 +16,8 @@ FOURTH_VOTER = "key-4"
 
 def unpack_format(lab: Lab, number: int) -> None:
     lab.directory.mkdir()
-    run("tar", "xf", FIXTURES / f"format-{number}.tar.xz", "-C", lab.directory)
+    (archive,) = FIXTURES.glob(f"format-{number}.tar.*")
+    run("tar", "xf", archive, "-C", lab.directory)
 
 
 def unpack_and_renew(lab: Lab, number: int) -> None:

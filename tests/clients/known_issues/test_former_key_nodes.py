@@ -20,6 +20,20 @@ def run_to_its_end(lab: Lab, name: str) -> None:
     require(within(30, lambda: lab.process(name)["pid"] is None), f"{name} runs on")
 
 
+def test_a_key_node_that_left_with_no_list_keeps_and_names_its_key_files(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme")
+    lab.settle()
+    lab.dev("stop", "key-3")
+    keys = set(lab.data("key-3").glob("keys/*.key"))
+    (lab.home("key-3") / "identity/has-left").touch()  # As earlier releases leave it.
+
+    done = lab.attempt("server", "--config", lab.config("key-3"))
+
+    expect(done.returncode == 1 and "still has key files" in done.stderr, f"it says: {done}")
+    expect(keys and all(key.exists() for key in keys), "it erased keys that may be needed")
+
+
 def test_voters_that_forgot_their_successors_lead_no_second_control(lab: Lab) -> None:
     lab.found()
     lab.dev("down")

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import time
+
 import pytest
 
-from .lab import Lab
-from .stored import run_in_format
-from .verdicts import expect, require, within
+from .faults import take_space
+from .lab import VOTERS, Lab
+from .scenes import insist, move_to_volume
+from .stored import run_in_format, start_in_format, unpack_and_renew
+from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
 
@@ -29,3 +33,25 @@ def test_a_webhook_order_of_format_5_shows_its_repeat_only_its_own_secret(lab: L
     lab.up()
     require(within(30, lambda: lab.admin("status")["format"] > 5), "the format did not rise")
     expect(set_webhook("later") == later, "the repeat was not shown its secret after the upgrade")
+
+
+@open_bug("full-audit-omits-orders")
+def test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot(lab: Lab) -> None:
+    unpack_and_renew(lab, 5)
+    for name in VOTERS:
+        move_to_volume(lab, lab.data(name), 128)
+    start_in_format(lab, 5)
+    insist(lab, "tenant", "quota", "finished", "--objects", "313131")
+    is_listed = within(20, lambda: "313131" in lab.order("audit", "list", "finished", "--json"))
+    require(is_listed, "such an order is never listed")
+    for turn in range(5):  # A voter first gives up its ballast, at its next entry.
+        for name in VOTERS:
+            take_space(lab, name, leave=1536 << 10)  # Enough for control, but not for the audit.
+            (lab.data(name) / "foreign").rename(lab.data(name) / f"foreign-{turn}")
+        insist(lab, "tenant", "quota", "finished", "--none")
+        time.sleep(1)
+    insist(lab, "tenant", "quota", "finished", "--objects", "424242")
+
+    listing = lab.attempt("audit", "list", "finished", "--json")
+
+    expect(listing.returncode or "424242" in listing.stdout, "it silently lacks the order")

@@ -121,6 +121,19 @@ mod tests {
         assert_eq!(Vec::from_iter(report), [(0, 3), (0, 1)]);
     }
 
+    /// A third peer answers, or the watcher would take the first one's waits for its own.
+    #[test]
+    fn a_pause_that_still_lasts_is_one_long_stall_and_hides_no_other_peers() {
+        let mut waits = Waits::default();
+        for n in 0..100 {
+            let trips = [Some(if n % 14 == 0 { 201 } else { 1 }), (n < 85).then_some(1), Some(1)];
+            let trips = trips.map(|ms| ms.map(Duration::from_millis));
+            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect());
+        }
+        let report = waits.report().into_values().map(|peer| (peer.wait_ms, peer.long_stalls));
+        assert_eq!(Vec::from_iter(report), [(0, 3), (0, 1), (0, 0)]);
+    }
+
     #[test]
     fn stalls_and_losses_count_if_they_recur() {
         assert_eq!(waits_after(|n| [Some(1), Some(if n % 5 == 0 { 151 } else { 1 })]), [0, 150]);
