@@ -11,10 +11,12 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_catalog::Warrant;
 use keyfall_objects::{
-    BucketName, Commit, Condition, Entry, Item, Listed, Listing, ObjectChange, Refusal,
+    BucketName, Clock, Commit, Condition, Entry, Found, Item, Listed, Listing, ObjectChange, Query,
+    Refusal, Wanted,
 };
+use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::{Emptiness, IsBeingEmptied};
-use keyfall_types::{TenantId, Timestamp};
+use keyfall_types::{TenantId, Timestamp, VersionId};
 use s3s::{S3Result, s3_error};
 use tokio::time::Instant;
 
@@ -87,9 +89,30 @@ impl Backend {
                 };
                 let change =
                     ObjectChange::Delete { version: Some(id), bypass_governance: false, commit };
-                self.change(warrant(), name, change).await.map(drop)
+                match self.change(warrant(), name.clone(), change).await {
+                    Err(Failure::Refused(Refusal::Locked)) => self.judge_lock(name, id).await,
+                    outcome => outcome.map(drop),
+                }
             }
         };
         stream::iter(entries).map(delete).buffer_unordered(in_flight).try_collect().await
+    }
+
+    /// A retention that the steady clock has ended binds again only if a wall clock has stepped back
+    /// since the locks were counted. The deletion then waits, since other versions may have gone.
+    async fn judge_lock(&self, name: ObjectName, id: VersionId) -> Result<(), Failure> {
+        let query = Query::Version { name, version: Some(id), bytes: Wanted::Nothing };
+        let found: Found = self.read(query).await?;
+        let lock = found.version.object.map(|object| object.attributes.lock).unwrap_or_default();
+        let (steady, never) = (self.member.steady_clock(), Timestamp(u64::MAX));
+        let clock = Clock { now: never, retention_now: never, steady };
+        Err(if steady.is_some() && lock.protects(clock, false) {
+            Failure::Refused(Refusal::Locked)
+        } else {
+            Failure::Unknown(s3_error!(
+                ServiceUnavailable,
+                "A retention has ended, but the wall clocks have gone back behind its date."
+            ))
+        })
     }
 }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use keyfall_control::state::{Command, DeletionStep};
-use keyfall_proto::operator::{DeleteTenant, EmptyTenant, Order, RevokeAccessKey};
+use keyfall_proto::operator::{DeleteTenant, EmptyTenant, IsBeingEmptied, Order, RevokeAccessKey};
 use keyfall_s3_client::Method;
 use keyfall_sim::clients::request;
-use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET};
+use keyfall_sim::cluster::{Crash, LOCKED_BUCKET, Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
-use tokio::time::sleep;
+use keyfall_types::Timestamp;
+use tokio::time::{sleep, timeout};
 
 use crate::objects::{retain, send};
 use crate::scene::{LONG, Scene, eventually, name, tenant};
@@ -48,7 +49,7 @@ fn a_lock_that_the_orders_count_missed_ends_the_deletion_with_nothing_lost() {
     simulate(async {
         let scene = Scene::of(3).await;
         // Its bucket is emptied first.
-        let object = name(keyfall_sim::cluster::LOCKED_BUCKET, "free");
+        let object = name(LOCKED_BUCKET, "free");
         scene.put(&object).await;
         retain(&scene, "kept", LONG * 100).await;
         let begin = DeletionStep::Begin(Order::by("sim"), tenant());
@@ -107,24 +108,37 @@ fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
 }
 
 #[test]
-#[should_panic = "open bug: refused-deletion-deletes"]
 fn a_clock_that_steps_back_does_not_stop_a_deletion_half_way() {
     simulate(async {
         let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "free"));
         let cluster = &scene.cluster;
         scene.put(&object).await;
-        retain(&scene, "kept", Duration::from_secs(5)).await;
+        let (kept, until) = (name(LOCKED_BUCKET, "kept"), Timestamp::now().plus(LONG / 8));
+        scene.put(&kept).await;
+        let retention = format!(
+            "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>{until}</RetainUntilDate></Retention>"
+        );
+        let lock = request(Method::PUT, &kept).query("retention", "").digested_body(retention);
+        send(&scene, lock).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         // The deletes begin only once the nodes have heard control's new time.
-        let method = <EmptyTenant as keyfall_net::Request>::METHOD;
-        cluster.network.watch(move |it| Duration::from_secs(4) * u32::from(it.method == method));
+        let method = <IsBeingEmptied as keyfall_net::Request>::METHOD;
+        cluster.network.watch(move |it| Duration::from_secs(2) * u32::from(it.method == method));
         let begin = DeletionStep::Begin(Order::by("sim"), tenant());
         cluster.commit(Command::DeleteTenant(begin)).await.unwrap();
         eventually("the count", || cluster.state().tenants[&tenant()].access_keys.is_empty()).await;
         cluster.key_nodes().iter().for_each(|node| node.wall.set_ahead_ms(-600_000));
         sleep(LONG).await;
-        let is_called_off = cluster.state().view.tenants[&tenant()].deletion.is_none();
-        let is_half_done = is_called_off && scene.chunks_of(&object).await.is_empty();
-        assert!(!is_half_done, "open bug: refused-deletion-deletes");
+        assert!(cluster.state().view.tenants[&tenant()].deletion.is_some(), "it was called off");
+        assert_eq!(scene.chunks_of(&object).await, [], "it had not begun");
+        assert_ne!(scene.chunks_of(&kept).await, [], "one clock ended the retention");
+
+        cluster.key_nodes().iter().for_each(|node| node.wall.set_ahead_ms(0));
+        let goes_on = async {
+            while !scene.chunks_of(&kept).await.is_empty() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(LONG, goes_on).await.unwrap();
     });
 }
