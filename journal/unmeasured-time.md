@@ -53,16 +53,26 @@ That branch's test of history B signed with the true time. The gateway then coun
 The range decides as before. When it refuses a change because of a lock, the gateway looks the version up. If only a retention is in the way, and its date may have passed, the answer is `ServiceUnavailable` with the seconds left.
 No stored format or message changed, and nothing ends sooner.
 
-A gateway that saw its clocks jump knows that the date has not come, and still denies. For that it counts on from the wall clocks at its start, by the boot clock.
+A gateway that saw its clocks jump over a date still denies. A date must be ahead when it is set, so that one was set by the clocks as they were, and its period has not passed.
+For that the gateway counts on from the wall clocks at its start, by the boot clock.
 It does not trust that count in its first start after a reboot, since a machine without a working hardware clock boots behind and is set later.
 
 **Cost.** One lookup for each change that a lock refuses. SDKs repeat a request that gets 503, and a load balancer may count it against the node.
 
-**Left.** Dates are as late as before. If the clocks of a gateway and of control's leader were both behind as it started, and are then set, it takes that for a jump. It denies such deletes until it is restarted.
-Answering 503 after every jump would close that, but would give up a denial that is right, and that the tests of P5 ask for.
+**Left.** Dates are as late as before.
+
+## Clocks that were behind, and were set
+
+At first the gateway denied until its own count had reached the date, whatever the date. If the clocks had been behind at its start and were then set, it denied deletes after their dates until it was restarted.
+
+Two histories look the same here too. In one the cluster starts a month behind and is corrected. In the other it starts right and jumps a month ahead. A client then sets a date a minute away, by the new clocks.
+Two minutes later a denial is right only in the second, so both must get 503. Only the dates that the jump skipped are different, and keep their denial.
+
+Answering 503 after every jump was rejected, since it would tell a client to retry a delete that a retention of years stops.
+The scenario `a_date_that_is_set_while_every_clock_is_ahead_binds_until_it_comes` is the second history, and had asked for 403. It now asks for 503 with a wait of a month, and for the version to be there.
 
 ## Tests
 
 `test_a_retention_that_an_outage_made_late_costs_a_wait_and_no_denial` is history A, and `test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage` is B. Both got 403 before the change.
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` still shows the delay.
-`test_a_founding_under_clocks_that_were_behind_costs_no_denial` shows the denial that is left, and that a restart ends it.
+`test_a_founding_under_clocks_that_were_behind_costs_no_denial` is the corrected founding. Without a restart it got 403 before that change.

@@ -241,9 +241,7 @@ def test_clocks_that_jump_at_a_reboot_of_every_machine_do_not_pass_for_an_outage
         expect(abs(unmeasured_s(lab) - jump_s) < 60, "the metric misses the jump")
 
 
-@pytest.mark.parametrize(
-    "restarts", [True, pytest.param(False, marks=open_bug("earlier-outage-delays-dates"))]
-)
+@pytest.mark.parametrize("restarts", [True, False])
 def test_a_founding_under_clocks_that_were_behind_costs_no_denial(lab: Lab, restarts: bool) -> None:
     clock = WallClock(lab)
     lab.plan()

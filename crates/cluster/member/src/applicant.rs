@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Disks;
-use crate::boot::{BootTime, Clocks, StartClock};
+use crate::boot::{BootTime, Clocks, SkippedDates};
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
@@ -195,7 +195,7 @@ impl Applicant {
         }
         let wall = registered.time.max(Timestamp::now());
         let shared = Arc::new(Shared {
-            start_clock: StartClock::new(self.stored_clocks, wall),
+            skipped_dates: Mutex::new(SkippedDates::new(self.stored_clocks, wall)),
             boot_time: Mutex::new(self.boot_time),
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),

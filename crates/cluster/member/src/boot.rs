@@ -1,6 +1,7 @@
 //! Measures an outage of control on this machine's boot clock, which no process or wall clock moves.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -65,19 +66,39 @@ impl BootTime {
     }
 }
 
-/// The wall clocks as this node started, counted on by the boot clock. No later jump moves it.
-#[derive(Clone, Copy)]
-pub(crate) struct StartClock(BootTime);
+/// A smaller step of the wall clocks may be only the delay of a message.
+const LEAST_JUMP: Duration = Duration::from_secs(1);
 
-impl StartClock {
+/// The dates that the wall clocks have jumped over since this node started.
+///
+/// A date must be ahead when it is set. So one that was jumped over was set by the clocks as they
+/// were before, and has not come by those. A later date may have been set by corrected clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct SkippedDates {
+    /// The wall clocks at the start, which the boot clock counts on from.
+    unjumped: BootTime,
+    /// How far they were ahead of that at the last look.
+    lead: Duration,
+    /// What they showed after their last jump.
+    landed: Timestamp,
+}
+
+impl SkippedDates {
     /// `None` for the first start after a reboot, when the clocks may be far behind until they are set.
     pub fn new(stored: Option<Clocks>, wall: Timestamp) -> Option<Self> {
         let is_rebooted = stored.is_some_and(|it| it.boot.and_then(BootTime::least_time).is_none());
-        BootTime::at_least(wall).filter(|_| !is_rebooted).map(Self)
+        let unjumped = BootTime::at_least(wall).filter(|_| !is_rebooted)?;
+        Some(Self { unjumped, lead: Duration::ZERO, landed: wall })
     }
 
-    pub fn now(self) -> Timestamp {
-        self.0.began.plus(since_boot())
+    /// Looks at the wall clocks, and gives the dates that have been skipped and have not come yet.
+    pub fn look(&mut self, wall: Timestamp) -> RangeInclusive<Timestamp> {
+        let unjumped = self.unjumped.began.plus(since_boot());
+        let lead = wall.since(unjumped);
+        if lead > std::mem::replace(&mut self.lead, lead) + LEAST_JUMP {
+            self.landed = wall;
+        }
+        unjumped..=self.landed
     }
 }
 
@@ -95,6 +116,18 @@ mod tests {
         let passed = noted.least_time().unwrap().since(told);
         assert!(Duration::from_millis(48) <= passed && passed <= since.elapsed(), "{passed:?}");
         assert_eq!(BootTime { boot: noted.boot ^ 1, ..noted }.least_time(), None);
+    }
+
+    #[test]
+    fn only_a_date_that_the_clocks_jumped_over_counts_as_skipped() {
+        let (start, hour) = (Timestamp(1_800_000_000_000), Duration::from_hours(1));
+        let mut skipped = SkippedDates::new(None, start).unwrap();
+        assert!(!skipped.look(start).contains(&start.plus(hour)));
+        let landed = start.plus(2 * hour);
+        skipped.look(landed);
+        let dates = [start.minus(hour), start.plus(hour), landed.plus(LEAST_JUMP / 2)];
+        let later = skipped.look(landed.plus(LEAST_JUMP));
+        assert_eq!(dates.map(|date| later.contains(&date)), [false, true, false]);
     }
 
     #[test]

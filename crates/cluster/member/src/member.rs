@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::SteadyClock;
-use crate::boot::{BootTime, StartClock};
+use crate::boot::{BootTime, SkippedDates};
 use crate::confirm::Renewals;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
@@ -72,7 +73,7 @@ pub(crate) struct Shared {
     pub steady_clock: Mutex<SteadyClock>,
     pub known_downtime: Mutex<Duration>,
     pub boot_time: Mutex<Option<BootTime>>,
-    pub start_clock: Option<StartClock>,
+    pub skipped_dates: Mutex<Option<SkippedDates>>,
     pub foreground: ForegroundLatency,
     pub scheduler: Scheduler,
     pub metrics: Mutex<Registry>,
@@ -115,7 +116,7 @@ impl Shared {
             steady_clock: Mutex::default(),
             known_downtime: Mutex::default(),
             boot_time: Mutex::default(),
-            start_clock: None,
+            skipped_dates: Mutex::default(),
             foreground: ForegroundLatency::default(),
             scheduler: Scheduler::default(),
             metrics: Mutex::new(Registry::with_prefix("keyfall")),
@@ -126,6 +127,13 @@ impl Shared {
 
     pub fn finder(&self) -> &LeaderFinder {
         self.finder.as_ref().expect("a fake member runs no tasks")
+    }
+
+    /// The later of this node's wall clock and control's, and the dates that they have jumped over.
+    pub fn look_at_wall_clocks(&self) -> (Timestamp, Option<RangeInclusive<Timestamp>>) {
+        let control = self.control_clock.lock().map(|(time, at)| time.plus(at.elapsed()));
+        let wall = Timestamp::now().max(control.unwrap_or_default());
+        (wall, self.skipped_dates.lock().as_mut().map(|skipped| skipped.look(wall)))
     }
 }
 
@@ -318,12 +326,12 @@ impl Member {
         Timestamp::now().max(least.max(self.common_time()).unwrap_or_default())
     }
 
-    /// The latest that it may be: the highest of the clocks, less any jump ahead that this node saw.
+    /// Whether any clock has reached `date`, other than by a jump that this node saw.
     /// It must end nothing. It only tells whether a refusal is sure.
-    pub fn latest_time(&self) -> Timestamp {
-        let wall = Timestamp::now().max(self.control_clock().unwrap_or_default());
-        let unjumped = self.shared.start_clock.map_or(wall, |clock| clock.now().min(wall));
-        unjumped.max(self.least_time().unwrap_or(wall))
+    pub fn may_have_come(&self, date: Timestamp) -> bool {
+        let (wall, skipped) = self.shared.look_at_wall_clocks();
+        let is_skipped = skipped.is_some_and(|dates| dates.contains(&date));
+        date <= wall && !is_skipped || date <= self.least_time().unwrap_or(wall)
     }
 
     /// A time that has come whatever the wall clocks say. `None` without a lease.

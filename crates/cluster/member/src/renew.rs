@@ -166,6 +166,7 @@ impl Shared {
                 self.renewals.send_modify(|it| (it.granted, it.revision) = (it.begun, revision));
                 self.finder().net().confirm_pins(time);
                 *self.control_clock.lock() = Some((time, Instant::now()));
+                self.look_at_wall_clocks();
                 self.note_attendance();
                 self.lease.send_modify(|lease| lease.grant(revision, until, lease::now()));
                 self.note_attendance();

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use keyfall_objects::{Changed, Clock, Lock, ObjectChange, Query, Refusal, Wanted};
+use keyfall_objects::{Changed, Clock, Lock, ObjectChange, Query, Refusal, Retention, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockRelease;
 use keyfall_types::{Timestamp, VersionId};
@@ -69,18 +69,18 @@ impl Caller {
     /// have come, a denial would be a wrong answer, so the client is told to wait (P6).
     fn refusal_by(&self, lock: Lock, heeds_hold: bool) -> S3Error {
         let member = &self.backend.member;
-        let mut latest = member.latest_time();
-        // Wall clocks that are all behind the least time may be right, unless the period too has run out.
-        if member.view().clocks.lead().is_some_and(|lead| !lead.is_zero())
-            && lock
-                .retention
-                .and_then(|it| it.steady_until)
-                .zip(member.least_time())
-                .is_some_and(|(end, now)| now < end)
-        {
-            latest = latest.min(Timestamp::now().max(member.control_clock().unwrap_or_default()));
-        }
-        let Some(retention) = lock.overdue_at(latest, heeds_hold) else {
+        let wall = Timestamp::now().max(member.control_clock().unwrap_or_default());
+        let may_be_overdue = |retention: &Retention| {
+            // Wall clocks that are all behind the least time may be right, unless the period too has run out.
+            let is_ahead_of_slow_clocks = retention.until > wall
+                && member.view().clocks.lead().is_some_and(|lead| !lead.is_zero())
+                && retention
+                    .steady_until
+                    .zip(member.least_time())
+                    .is_some_and(|(end, now)| now < end);
+            member.may_have_come(retention.until) && !is_ahead_of_slow_clocks
+        };
+        let Some(retention) = lock.sole_obstacle(heeds_hold).filter(may_be_overdue) else {
             return refused(Refusal::Locked);
         };
         let (now, steady) = (member.retention_clock(), member.steady_clock());

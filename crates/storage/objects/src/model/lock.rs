@@ -87,10 +87,9 @@ impl Lock {
         self.legal_hold == Some(true) || self.binding_retention(clock, bypass_governance).is_some()
     }
 
-    /// The retention, if it is past its date at `time`. With `heeds_hold`, a hold must not bind either.
-    pub fn overdue_at(self, time: Timestamp, heeds_hold: bool) -> Option<Retention> {
-        let is_held = heeds_hold && self.legal_hold == Some(true);
-        self.retention.filter(|kept| kept.until <= time && !is_held)
+    /// The retention, unless `heeds_hold` and a hold binds too.
+    pub fn sole_obstacle(self, heeds_hold: bool) -> Option<Retention> {
+        self.retention.filter(|_| !heeds_hold || self.legal_hold != Some(true))
     }
 
     /// Retention that binds may only be extended, in the same mode.

@@ -176,10 +176,9 @@ fn an_overdue_retention_ends_just_when_its_time_left_says() {
     let (until, steady_until) = (Timestamp(100), Some(Timestamp(60)));
     let retention = Retention { mode: Compliance, until, steady_until };
     let lock = Lock { legal_hold: None, retention: Some(retention) };
-    assert_eq!(lock.overdue_at(Timestamp(99), true), None);
-    assert_eq!(lock.overdue_at(until, true), Some(retention));
+    assert_eq!(lock.sole_obstacle(true), Some(retention));
     let held = Lock { legal_hold: Some(true), ..lock };
-    assert_eq!([true, false].map(|heeds| held.overdue_at(until, heeds)), [None, Some(retention)]);
+    assert_eq!([true, false].map(|heeds| held.sole_obstacle(heeds)), [None, Some(retention)]);
 
     for (wall, steady) in [(100, 20), (30, 60), (90, 40)] {
         let after = |ms| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_objects::{Amendment, Command, Commit, ObjectChange, Retention, RetentionMode};
 use keyfall_proto::operator::{Destruction, Order, RevokeKeys, ScheduleRotation, Tenants, Wait};
 use keyfall_s3_client::Method;
-use keyfall_sim::clients::request;
+use keyfall_sim::clients::{Failure, request};
 use keyfall_sim::cluster::{LOCKED_BUCKET, Storage};
 use keyfall_sim::world::State;
 use keyfall_sim::{operator, simulate};
@@ -24,7 +24,13 @@ fn a_date_that_is_set_while_every_clock_is_ahead_binds_until_it_comes() {
         set_clocks(&scene.cluster, false, 30 * DAY_MS);
         let delete = retain(&scene, "0", 30 * DAY + Duration::from_secs(10)).await;
         sleep(LONG).await;
-        assert_eq!(send(&scene, delete).await.err().and_then(|error| error.status()), Some(403));
+        // The nodes would see the same if the clocks had been behind, and were now right.
+        let Err(Failure::Status(503, _, message)) = send(&scene, delete).await else {
+            panic!("the client is not told to wait");
+        };
+        let seconds: u64 = message.rsplit(' ').nth(1).unwrap().parse().unwrap();
+        assert!(Duration::from_secs(seconds) > 29 * DAY, "{message}");
+        send(&scene, request(Method::HEAD, &name(LOCKED_BUCKET, "0"))).await.unwrap();
     });
 }
 
