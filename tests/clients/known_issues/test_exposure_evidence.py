@@ -146,6 +146,17 @@ def test_a_refused_copy_is_logged_with_its_source(lab: Lab) -> None:
     expect(is_logged(lab, copy, "--bucket", "data", "--prefix", "payroll"), "it has no source")
 
 
+def test_a_copy_whose_query_names_its_source_is_logged_as_a_copy(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "payroll", b"private")
+    narrow = with_new_key(bucket, "--scope", "data/app/", "--allow", "read,write")
+
+    copy = narrow.send("PUT", "app/copy?x-amz-copy-source=data%2Fpayroll")
+
+    require(copy.status == 403 and is_logged(lab, copy), "no refusal was logged")
+    expect(is_logged(lab, copy, "--bucket", "data", "--prefix", "payroll"), "it has no source")
+
+
 def test_a_refused_url_of_version_2_is_in_its_tenants_log(lab: Lab) -> None:
     tenant = acme(lab, 1).tenant
     url = tenant.client().generate_presigned_url("get_object", {"Bucket": "data", "Key": "0"})

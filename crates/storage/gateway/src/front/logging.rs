@@ -71,10 +71,7 @@ impl LogEntry {
             uri: request.uri().clone(),
             host: front.domain.as_ref().and(headers.get(HOST)).cloned(),
             authorization: headers.get(AUTHORIZATION).cloned(),
-            copy_source: headers
-                .get("x-amz-copy-source")
-                .filter(|_| request.method() == Method::PUT)
-                .cloned(),
+            copy_source: (request.method() == Method::PUT).then(|| copy_source(request)).flatten(),
             announced_version: None,
             is_recorded: false,
         }
@@ -232,6 +229,16 @@ impl hyper::body::Body for LoggedBody {
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
     }
+}
+
+/// A presigned request may have it in its query.
+fn copy_source(request: &Request<Body>) -> Option<HeaderValue> {
+    const NAME: &str = "x-amz-copy-source";
+    request.headers().get(NAME).cloned().or_else(|| {
+        let mut parameters = guards::parameters(request.uri());
+        let (_, value) = parameters.find(|(name, _)| name.eq_ignore_ascii_case(NAME))?;
+        HeaderValue::from_bytes(value.as_bytes()).ok()
+    })
 }
 
 /// Each proxy adds its own client at the end of `X-Forwarded-For`. Whatever comes before the last
