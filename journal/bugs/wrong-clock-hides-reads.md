@@ -18,11 +18,15 @@ That time is a little old when it arrives, so a corrected date gets a second mor
 **A wrong leader.** Ahead, it dated the revocation after the first reads. Behind, it ended a dead gateway's gap too early. Control now logs how far the least time is behind the storage nodes' median, so its state knows their time under any leader. That bounds both dates.
 A leader that is up to 2 s ahead is not corrected, so gateways follow one that is up to 4 s ahead.
 
-**Left open.** If the storage nodes' clocks are behind together with the leader's, or by less than the time that the steady clock has missed in outages, the dates are too. Records from before the upgrade keep their dates.
+**All clocks behind, and then set.** Control's leader notes each step of 30 s or more that most storage nodes take. A step ahead may be a correction or a fault, and nothing can tell which.
+So for a leak from before it, the search begins earlier by that step. A read that it finds only there makes `read` null for what is not known to be read. Marking such a read as true would be wrong after a fault.
+Comparing the steady clock with the wall clocks was rejected: a power cut looks the same there, and would make most lists null.
+
+**Left open.** If all clocks are behind and stay so, nothing in the cluster knows the true time, and a true `--leaked-at` is too late by that much. The same goes for a correction of under 30 s, or one while control has no leader. Records from before the upgrade keep their dates.
 
 **Cost.** One more lock and one more reading of a clock for each request.
 
 **Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.
 Also `test_a_clock_that_was_far_ahead_leaves_no_long_gap`, `test_a_read_counts_though_every_storage_nodes_clock_is_behind`, and the tests named `a_leader_whose_clock_is_...` in Python and in Rust.
 
-**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` shows what is left.
+**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` passes if the clocks are corrected, and shows what is left if they are not.

@@ -13,7 +13,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 # A node sees a shift within a second, and the others hear of it with their next leases.
 SPREADS_S = 5
@@ -100,6 +100,31 @@ def test_a_crash_after_a_clock_went_back_leaves_a_gap(lab: Lab, nodes: list[str]
 
     log = lines(lab, "access-log", "acme", "--since", leaked_at, "--until", now())
     expect(log, "the log has neither the read nor a gap")
+
+
+LATE_GAP = open_bug("gap-begins-after-lost-read", strict=False)
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=LATE_GAP)])
+def test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap(
+    lab: Lab, restarts: bool
+) -> None:
+    """The read's record may be stored before the crash."""
+    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+    shift(clock, 25)
+    bucket.must("HEAD", "scan-1")
+    lines(lab, "access-log", "acme")
+    clock.shift(0)
+    time.sleep(1)
+    since, until = read_and_crash(lab, bucket), now()
+    if restarts:
+        time.sleep(26)
+        lab.up(clock.env)
+
+    log = lines(lab, "access-log", "acme", "--since", since)
+
+    is_in_gap = any(it["gap"]["from"] <= until for it in log if "gap" in it)
+    expect(is_in_gap or "GetObject" in str(log), f"the log has only {log}")
 
 
 def test_a_start_under_a_slow_clock_hides_no_gap_of_a_crash(lab: Lab) -> None:

@@ -53,18 +53,22 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
     expect(counted >= 60, f"{counted} of 60 reads are counted")
 
 
-@open_bug("wrong-clock-hides-reads")
-def test_a_read_counts_though_every_clock_was_behind_since_the_founding(lab: Lab) -> None:
-    clock = WallClock(lab)
+@pytest.mark.parametrize(
+    "is_corrected", [True, pytest.param(False, marks=open_bug("wrong-clock-hides-reads"))]
+)
+def test_a_read_counts_though_every_clock_was_behind_since_the_founding(
+    lab: Lab, is_corrected: bool
+) -> None:
+    clock, behind_s = WallClock(lab), 300 if is_corrected else 120
     lab.plan()
-    clock.shift(-300)
+    clock.shift(-behind_s)
     lab.up(clock.env)
     bucket = lab.bucket("acme")
     bucket.store(1)
     leaked_at = now()
     bucket.must("GET", "0")
     lab.order("access-log", "acme")
-    shift(clock, 0)
+    shift(clock, 0 if is_corrected else -behind_s)
 
     lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
 
@@ -118,7 +122,6 @@ def test_a_node_with_a_new_disk_settles_only_with_its_part_of_the_log(lab: Lab) 
     expect(not lacking, f"it is settled, and lacks {len(lacking)} files")
 
 
-@open_bug("window-misses-running-download", strict=False)
 def test_a_download_that_spans_a_window_of_the_log_is_listed_in_it(lab: Lab) -> None:
     """None of the download's records may fall into the window."""
     bucket = acme(lab)

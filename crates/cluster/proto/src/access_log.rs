@@ -24,6 +24,10 @@ pub const NO_ANSWER: u16 = 499;
 /// of a revocation. Gateways follow a leader that is up to twice as far ahead, so no read falls between.
 pub const TOLERATED_LEAD: Duration = Duration::from_secs(2);
 
+/// An idle gateway says so this often, so that the gap after its crash is no longer.
+/// A running download gets a further record as often.
+pub const HEARTBEAT: Duration = Duration::from_mins(1);
+
 /// How the id of each of the tenant's access keys begins.
 pub fn access_key_prefix(tenant: TenantId) -> String {
     format!("KF{:08X}", tenant.0 >> 32)
@@ -151,6 +155,12 @@ impl Window {
     pub fn overlaps(self, from: Timestamp, to: Timestamp) -> bool {
         self.since <= to && from <= self.until
     }
+
+    /// Where this window's records can lie. A download that runs as it begins may get its next
+    /// record only after a heartbeat, and a slow batch.
+    pub fn searched(self) -> Self {
+        Self { until: self.until.max(self.since.plus(HEARTBEAT + HEARTBEAT / 4)), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,7 +191,7 @@ impl AccessFilter {
         (owner == self.tenant || record.access_key.iter().any(is_former))
             // Of a download's records, only the first in the window is listed.
             && record.continues.is_none_or(|earlier| earlier < self.window.since)
-            && self.window.overlaps(record.time, record.time)
+            && self.window.overlaps(record.continues.unwrap_or(record.time), record.time)
             && (self.access_key.is_none() || self.access_key == record.access_key)
             && others.chain([(record.bucket.as_ref(), record.key.as_ref())]).any(fits)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_proto::access_log::{AccessRecord, Extent, FlushAccessLog, LogSegmentId};
+use keyfall_proto::access_log::{AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId};
 use keyfall_proto::view::MAJORITY;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -22,8 +22,6 @@ use crate::placement::holders;
 use crate::wire::{Sections, StoreBatches, Stored};
 
 const FLUSH_EVERY: Duration = Duration::from_secs(2);
-/// An idle gateway says so this often, so that the gap after its crash is no longer.
-pub const HEARTBEAT: Duration = Duration::from_mins(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The clock may go back this far before a new segment begins. Until then, dates wait for it.
 const CLOCK_JITTER: Duration = Duration::from_secs(2);

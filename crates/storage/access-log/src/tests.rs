@@ -289,6 +289,8 @@ async fn a_download_is_listed_once_since_any_time_before_its_end() {
     for (since, count) in [(Timestamp(0), 1), (early, 1), (late, 1), (a_while_later(), 0)] {
         assert_eq!(rig.listed_since(since).await.len(), count, "{since}");
     }
+    let moment = filter(ACME, Window { since: late, until: late });
+    assert_eq!(rig.records(GATEWAY, moment).await.len(), 1, "it ran through that window");
 }
 
 #[tokio::test(start_paused = true)]

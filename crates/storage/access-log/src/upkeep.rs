@@ -8,7 +8,7 @@ use std::time::Duration;
 use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_proto::access_log::{Extent, LogSegmentId};
+use keyfall_proto::access_log::{Extent, HEARTBEAT, LogSegmentId};
 use keyfall_proto::view::{ClusterView, MAJORITY, Membership};
 use keyfall_types::{NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::file::Entry;
 use crate::holder::Holder;
 use crate::placement::holders;
-use crate::recorder::HEARTBEAT;
 use crate::wire::{Offer, StoreBatches};
 
 const TICK: Duration = Duration::from_secs(5);

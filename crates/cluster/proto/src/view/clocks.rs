@@ -17,6 +17,8 @@ const SETTLES_AFTER: Duration = Duration::from_mins(15);
 /// Control notes a lap a moment after it has begun, and a client's clock may be a little behind.
 const LAP_MARGIN: Duration = Duration::from_secs(10);
 const MOST_LAPS: usize = 16;
+/// A smaller step of most nodes' clocks may be only the delay of their renewals.
+const LEAST_CORRECTION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockHistory {
@@ -24,6 +26,21 @@ pub struct ClockHistory {
     pub upgraded_at: Option<Timestamp>,
     /// Oldest first, and each with a greater lead than the one before. The last is running.
     laps: Vec<Lap>,
+    /// All steps ahead that have not been undone, as one that ends where the last did.
+    advance: Option<ClockStep>,
+}
+
+/// Most storage nodes' clocks went from one time to another at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStep {
+    from: Timestamp,
+    to: Timestamp,
+}
+
+impl ClockStep {
+    pub fn between(from: Timestamp, to: Timestamp) -> Option<Self> {
+        (from.since(to).max(to.since(from)) >= LEAST_CORRECTION).then_some(Self { from, to })
+    }
 }
 
 /// What the wall clocks showed between two of their steps back.
@@ -78,6 +95,18 @@ impl ClockHistory {
         has_changed.then_some(if lead > LEAST_STEP { lead } else { Duration::ZERO })
     }
 
+    pub fn note_step(&mut self, ClockStep { from, to }: ClockStep) {
+        let earlier = self.advance.map_or(Duration::ZERO, |it| it.to.since(it.from));
+        self.advance = ClockStep::between(from.minus(earlier), to).filter(|it| it.from < it.to);
+    }
+
+    /// The earliest date that the nodes may have given to what happened at the true `time`.
+    /// A step ahead may have been a correction, and all dates before it were then behind.
+    pub fn earliest_date_of(&self, time: Timestamp) -> Timestamp {
+        let later_step = self.advance.filter(|step| time <= step.to.plus(LAP_MARGIN));
+        later_step.map_or(time, |step| time.minus(step.to.since(step.from) + LAP_MARGIN))
+    }
+
     pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
         let mut lap = Lap { from: least_time.minus(lead), until: None, lead };
         if let Some(undone) = self.laps.iter().position(|earlier| earlier.lead >= lead) {
@@ -116,6 +145,19 @@ mod tests {
     fn a_time_that_comes_twice_is_judged_as_at_its_first_coming() {
         let leads = [95, 101, 103].map(|hour| stepped_back().lead_at(at(hour)).unwrap());
         assert_eq!(leads, [HOUR * 8, Duration::ZERO, HOUR * 8]);
+    }
+
+    #[test]
+    fn dates_before_a_step_ahead_may_be_behind_until_it_is_undone() {
+        let mut history = ClockHistory::default();
+        let mut after_step = |from, to| {
+            history.note_step(ClockStep::between(at(from), at(to)).unwrap());
+            [50, 200].map(|hour| history.earliest_date_of(at(hour)))
+        };
+        assert_eq!(after_step(100, 103), [at(47).minus(LAP_MARGIN), at(200)]);
+        assert_eq!(after_step(110, 112), [at(45).minus(LAP_MARGIN), at(200)]);
+        assert_eq!(after_step(120, 114), [at(50), at(200)]);
+        assert_eq!(after_step(130, 136), [at(44).minus(LAP_MARGIN), at(200)]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ mod splits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-pub use clocks::{ClockHistory, Credential};
+pub use clocks::{ClockHistory, ClockStep, Credential};
 pub use delta::{ViewDelta, ViewUpdate, changes};
 pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};

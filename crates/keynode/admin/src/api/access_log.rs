@@ -46,7 +46,7 @@ struct PageSize {
 }
 
 const RECORDS: PageSize = PageSize { items: 20_000, bytes: 4 << 20, bytes_at_once: 4 << 20 };
-/// Each takes 16 bytes, whatever its record took.
+/// Each takes 24 bytes, whatever its record took.
 const DIGESTS: PageSize = PageSize { items: 1 << 20, bytes: usize::MAX, bytes_at_once: 96 << 20 };
 
 #[derive(Deserialize)]
@@ -79,13 +79,18 @@ pub async fn of_strangers(
 pub async fn versions_read(
     caller: Caller,
     Path(name): Path<String>,
-    Query(search): Query<Search>,
+    Query(mut search): Query<Search>,
 ) -> Answer<ReadIds> {
     let tenant = live_tenant(&caller, name).await?;
-    let Page { items, gaps, next, .. } =
-        page(&caller, tenant, search, DIGESTS, |record| record.version_read()).await?;
-    let has_gaps = gaps.iter().any(|gap| !gap.only_refusals);
-    Ok(Json(ReadIds { ids: Base64(items.into_flattened()), has_gaps, next }))
+    let since = search.since.unwrap_or_default();
+    search.since = Some(caller.member()?.view().clocks.earliest_date_of(since));
+    let read = |record: AccessRecord| Some((record.time, record.version_read()?));
+    let Page { items, gaps, next, .. } = page(&caller, tenant, search, DIGESTS, read).await?;
+    let ids = items.iter().filter(|(time, _)| *time >= since).flat_map(|(_, id)| *id).collect();
+    // Such a read came before `since` or after it, as the clocks were right or behind.
+    let has_doubtful_read = items.iter().any(|(time, _)| *time < since);
+    let has_gaps = has_doubtful_read || gaps.iter().any(|gap| !gap.only_refusals);
+    Ok(Json(ReadIds { ids: Base64(ids), has_gaps, next }))
 }
 
 async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
@@ -178,7 +183,7 @@ async fn page<T: Send + 'static>(
     };
     let mut filter =
         AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes: None };
-    let segments = next_segments(net, &view, &cursor, window).await;
+    let segments = next_segments(net, &view, &cursor, window.searched()).await;
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
     let (mut taken, mut bytes, mut fullest, mut largest) = (0, 0, SEGMENT_RECORDS, 1);
     let has_room = |items: &[T], bytes| items.len() < size.items && bytes < size.bytes;
@@ -221,7 +226,7 @@ async fn page<T: Send + 'static>(
     let refusals = cursor.refusals().filter(|_| is_last).map(|gap| (gap, true));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
     let gaps = (gaps.into_iter().map(|gap| (gap, false)).chain(refusals))
-        .filter(|&(Gap(_, from, to), _)| window.overlaps(from, to))
+        .filter(|&(Gap(_, from, to), _)| window.searched().overlaps(from, to))
         .map(|(Gap(id, from, to), only_refusals)| LogGap {
             node: name(id),
             from,
@@ -294,7 +299,7 @@ async fn read(
     filter: &AccessFilter,
 ) -> Result<(Extent, Bytes), Unread> {
     for &(extent, node) in copies {
-        if !filter.window.overlaps(extent.from, extent.to) {
+        if !filter.window.searched().overlaps(extent.from, extent.to) {
             return Ok((extent, Bytes::new()));
         }
         match net.call(node, ReadLogSegment(extent.id, filter.clone()), READ_TIMEOUT).await {

@@ -3,19 +3,34 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keyfall_proto::view::ClockStep;
 use keyfall_types::{NodeId, Timestamp};
 use tokio::time::Instant;
 
 /// Clocks agree if they are this close to the median.
 const AGREEMENT: Duration = Duration::from_mins(5);
 
-/// Each node's last reading of its wall clock, and when that arrived.
+/// After a longer silence, another leader may have noted the same step.
+const WATCH_LAPSES: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
-pub(super) struct Clocks(BTreeMap<NodeId, (Timestamp, Instant)>);
+pub(super) struct Clocks {
+    /// Each node's last reading of its wall clock, and when that arrived.
+    readings: BTreeMap<NodeId, (Timestamp, Instant)>,
+    /// The same for the time on which most storage nodes agreed.
+    watched: Option<(Timestamp, Instant)>,
+}
 
 impl Clocks {
     pub fn note(&mut self, node: NodeId, time: Timestamp) {
-        self.0.insert(node, (time, Instant::now()));
+        self.readings.insert(node, (time, Instant::now()));
+    }
+
+    /// The step that most of `storage` have taken since the last call, if any.
+    pub fn step(&mut self, storage: &[NodeId]) -> Option<ClockStep> {
+        let to = agreed(&self.times_of(storage), storage.len())?;
+        let (before, at) = self.watched.replace((to, Instant::now()))?;
+        ClockStep::between(before.plus(at.elapsed()), to).filter(|_| at.elapsed() < WATCH_LAPSES)
     }
 
     /// `None` unless most of `storage` agree. Also if the key nodes' `voters` side with one that does not,
@@ -37,7 +52,7 @@ impl Clocks {
     /// In order.
     fn times_of(&self, nodes: &[NodeId]) -> Vec<Timestamp> {
         let now = Instant::now();
-        let readings = nodes.iter().filter_map(|node| self.0.get(node));
+        let readings = nodes.iter().filter_map(|node| self.readings.get(node));
         let mut times: Vec<_> = readings.map(|(time, at)| time.plus(now - *at)).collect();
         times.sort_unstable();
         times
@@ -78,6 +93,17 @@ mod tests {
         assert_eq!(common_beside(&[9, 9, 9, 5], &[5]), None);
         assert_eq!(common_beside(&[9, 9, 9, 5], &[5, 9, 9]), Some(9));
         assert_eq!(common_beside(&[9, 9, 9, 5], &[1, 1, 1]), Some(9));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_step_of_most_clocks_is_noted_and_only_once() {
+        let (mut clocks, nodes) = (Clocks::default(), [1, 2, 3].map(NodeId));
+        let at = |hours: u64| Timestamp(hours * 3_600_000);
+        let steps = [[5, 5, 5], [5, 5, 9], [5, 9, 9], [9, 9, 9]].map(|hours| {
+            nodes.iter().zip(hours).for_each(|(node, hour)| clocks.note(*node, at(hour)));
+            clocks.step(&nodes)
+        });
+        assert_eq!(steps, [None, None, ClockStep::between(at(5), at(9)), None]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -254,6 +254,11 @@ impl Service {
                 });
             }
             self.note_clock_lead(&clocks, &serving).await;
+            if let Some(step) = clocks.step(&serving)
+                && self.replica.with(State::format) >= FormatVersion::V6
+            {
+                _ = self.propose(Command::ClockStep(step)).await;
+            }
         }
     }
 

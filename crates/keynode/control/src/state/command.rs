@@ -139,6 +139,8 @@ pub enum Command {
     /// How far it is behind them.
     #[serde(with = "keyfall_types::only_v6")]
     ClockLag(std::time::Duration),
+    #[serde(with = "keyfall_types::only_v6")]
+    ClockStep(keyfall_proto::view::ClockStep),
 }
 
 /// For a shared or a mutable reference alike.

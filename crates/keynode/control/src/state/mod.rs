@@ -288,6 +288,7 @@ impl State {
             Command::Samples(samples) => self.add_samples(samples),
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
             Command::ClockLag(lag) => self.clock_lag = Some(lag),
+            Command::ClockStep(step) => self.view.clocks.note_step(step),
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }

@@ -44,6 +44,15 @@ struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap(pub NodeId, pub Timestamp, pub Timestamp);
 
+impl Gap {
+    fn between(gateway: NodeId, stored_to: Timestamp, end: Timestamp) -> Self {
+        match stored_to <= end {
+            true => Self(gateway, stored_to, end),
+            false => Self(gateway, end.minus(UNSTORED_AT_MOST), stored_to.plus(UNSTORED_AT_MOST)),
+        }
+    }
+}
+
 impl Cursor {
     pub fn new(in_sequence: bool) -> Self {
         Self { after: None, in_sequence, streams: BTreeMap::new() }
@@ -82,12 +91,7 @@ impl Cursor {
         };
         stream.place = (id.start, id.number);
         (stream.covered_to, stream.has_stopped) = (to, is_last);
-        (!follows).then(|| match covered_to <= from {
-            true => Gap(id.gateway, covered_to, from),
-            false => {
-                Gap(id.gateway, from.minus(UNSTORED_AT_MOST), covered_to.plus(UNSTORED_AT_MOST))
-            }
-        })
+        (!follows).then(|| Gap::between(id.gateway, covered_to, from))
     }
 
     /// The gaps after each gateway's last segment.
@@ -95,11 +99,7 @@ impl Cursor {
         self.streams.iter().filter_map(|(id, it)| {
             let is_whole = it.has_stopped && it.place.0 >= it.goal.0
                 || it.place == it.goal && it.covered_to >= it.goal_time;
-            let to = match it.covered_to <= it.goal_time {
-                true => it.goal_time,
-                false => it.covered_to.plus(UNSTORED_AT_MOST),
-            };
-            (!is_whole).then_some(Gap(*id, it.covered_to, to))
+            (!is_whole).then(|| Gap::between(*id, it.covered_to, it.goal_time))
         })
     }
 
@@ -185,6 +185,8 @@ mod tests {
         assert!(matches!(lacking_one[..], [(..=20, 25..)]), "{lacking_one:?}");
         let crashed_at_45 = gaps(&[&[(1, 0, 10, 45, false)], &WHOLE[2..]].concat(), None);
         assert!(matches!(crashed_at_45[..], [(..=45, 60_045..)]), "{crashed_at_45:?}");
+        let died_before_75 = gaps(&WHOLE, Some(75));
+        assert!(matches!(died_before_75[..], [(..=70, 80..)]), "{died_before_75:?}");
     }
 
     #[test]

@@ -1,0 +1,14 @@
+# A crash's gap began after the read that it lost
+
+Partly open. Found by a model-run test of [the fix for clocks that step back](clock-step-hides-gap.md).
+
+**How it showed.** A node's clock was 20 s ahead, and was set right. The node served a read and crashed within two seconds. Its gap began 20 s after that read, so a listing with `--until` had neither.
+
+**Cause.** A node trusts its own clock up to 30 s ahead, so its last stored batch reached into the future. The segment that it begins after a step back died with it. A gap between two segments was widened at both ends if their dates were out of order, but the gap after the last segment only at its end.
+
+**Fix.** One function now makes both kinds of gap.
+
+**Left open.** Once the node has started again, after the date that its batch had reached, nothing shows that its clock was ahead. The gap then begins up to 30 s late. `read` is not affected, since its search has no end.
+Beginning every crash's gap 30 s earlier would close that, but would widen a stated limit. Trusting a clock less far ahead only moves the moment, and would date reads too early while control's leader stalls.
+
+**Tests.** `test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap`, whose case with a restart is expected to fail, and `a_clock_that_went_back_hides_no_gap_and_makes_none`.
