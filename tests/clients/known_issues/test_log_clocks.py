@@ -112,10 +112,15 @@ def test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap(
     """The read's record may be stored before the crash."""
     bucket, clock = found_with_clock(lab, [STORAGE[0]])
     shift(clock, 25)
+
+    def stored() -> int:
+        return sum(it.stat().st_size for it in (lab.data(STORAGE[0]) / "access-log").iterdir())
+
+    before = stored()
     bucket.must("HEAD", "scan-1")
-    lines(lab, "access-log", "acme")
+    require(within(30, lambda: stored() > before, 0.05), "no batch was stored")
     clock.shift(0)
-    time.sleep(1)
+    time.sleep(1.1)  # The next batch is due two seconds after that one.
     since, until = read_and_crash(lab, bucket), now()
     if restarts:
         time.sleep(26)
