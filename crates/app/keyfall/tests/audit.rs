@@ -55,6 +55,25 @@ fn an_archive_leaves_a_damaged_chain_on_the_key_nodes_and_takes_the_others() {
 }
 
 #[test]
+fn an_archive_waits_for_another_that_is_at_work_in_its_folder() {
+    let cluster = Cluster::up(3);
+    let (archive, dir) = (archive(&cluster.key_nodes()[0]), cluster.dir().join("old"));
+    cluster.tenant("acme");
+    fs::create_dir(&dir).unwrap();
+    let other = fs::File::open(&dir).unwrap();
+    other.lock().unwrap();
+    std::thread::scope(|scope| {
+        let run = scope.spawn(|| cluster.run(&archive));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        let written = fs::read_dir(&dir).unwrap().count();
+        other.unlock().unwrap();
+        run.join().unwrap();
+        assert_eq!(written, 0);
+    });
+    cluster.run("audit verify --archive old");
+}
+
+#[test]
 fn an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged() {
     let cluster = Cluster::up(3);
     let archive = archive(&cluster.key_nodes()[0]);

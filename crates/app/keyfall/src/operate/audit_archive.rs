@@ -1,6 +1,7 @@
 //! Moving the audit's closed chains off the key nodes, and reading them where they went.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,6 +40,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     check_apart_from_nodes(&dir, &config)?;
     let shown = dir.display();
     output::confirm(args.yes, &format!("The audit so far will be kept only in {shown}."))?;
+    let _turn = await_turn(&dir).with_context(|| format!("cannot write in {shown}"))?;
     let ClosedAudit { open_chains, mut names } = api.post("/audit/close", &()).await?;
     // This also has every voter fetch what it lacks.
     let mut problems = super::audit::verify(&api, false).await?.problems;
@@ -87,6 +89,18 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
              them. Keep a second copy of that folder."
         )
     })
+}
+
+/// A run that overlapped another, or a backup to the same folder, would take its writes for damage.
+fn await_turn(dir: &Path) -> std::io::Result<File> {
+    keyfall_disk::create_dir(dir)?;
+    let folder = File::open(dir)?;
+    // Some file systems have no locks, which must not keep the audit on a disk that fills.
+    if matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
+        eprintln!("Waiting for another command that is at work in {}.", dir.display());
+        folder.lock()?;
+    }
+    Ok(folder)
 }
 
 fn load_names(dir: &Path) -> Result<Names> {
