@@ -77,9 +77,8 @@ async fn answer(
 ) -> Option<Answers> {
     let Notices { newest, in_log } = *hosted.vouching.notices.lock();
     let notices = [newest, in_log].into_iter().flatten();
-    let needed = commit.map_or(0, |commit| commit.index.min(last_change.index));
     match commit {
-        Some(_) => hosted.group.until_applied(needed).await,
+        Some(commit) => hosted.group.until_applied(commit.min(last_change).index).await,
         None => hosted.group.apply_upto(&Vec::from_iter(notices.clone().map(|it| it.commit))).await,
     }
     let reader = hosted.replica.reader().filter(|reader| !reader.shape().is_frozen())?;
@@ -88,9 +87,36 @@ async fn answer(
         // Only a leader can tell whether that entry is committed.
         hosted.group.check_on_leader();
     }
-    let led_term = commit.filter(|_| applied.index() >= needed).map(|commit| commit.term);
+    let led_term = commit.and_then(|commit| led_term(commit, last_change, applied.position()));
     let notice = notices.filter(|notice| notice.commit <= applied.position()).max();
     let source = Source { replica: hosted.group.id(), applied, led_term };
     let outcomes = super::calls::answer_queries(&reader, queries).await.ok()?;
     Some(Answers { source, notice, outcomes })
+}
+
+/// The leader's term, if it has applied every commit that could change the answer. Indexes would not
+/// tell: `last_change` may be a dropped entry, in whose place came changes with higher ones.
+fn led_term(commit: LogPosition, last_change: LogPosition, applied: LogPosition) -> Option<u64> {
+    (applied >= commit.min(last_change)).then_some(commit.term)
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_raft::LogTail;
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_entry_does_not_hide_a_later_change_from_a_leader_that_applies_late() {
+        let at = |term, index| LogPosition { term, index };
+        let mut changes = Changes::default();
+        // The leader of term 3 replaces the entry of term 2 with three of term 1.
+        for end in [at(2, 5), at(1, 7)] {
+            changes.note(LogTail { left_out: end, entries: Vec::new(), end });
+        }
+        let (commit, last_change) = (at(4, 9), changes.last_of(NameHash::of(&Default::default())));
+        assert_eq!(led_term(commit, last_change, at(1, 6)), None);
+        assert_eq!(led_term(commit, last_change, at(3, 8)), Some(4));
+        assert_eq!(led_term(commit, at(4, 10), commit), Some(4), "that change is not committed");
+    }
 }
