@@ -1,11 +1,18 @@
-# No inodes stop ranges
+# No inodes stopped ranges
 
-**This is open.** A model-run test of the core found it, with `core-no_inodes_and_a_split_stop_reads`.
+A model-run test of the core found it, with `core-no_inodes_and_a_split_stop_reads`.
 
-**How it shows.** Storage nodes whose volumes have no free inode restart without end once a range splits. Reads then stop.
+**How it showed.** Storage nodes whose volumes had no free inode restarted without end once a range split. Reads then stopped.
 
-**The cause, by reading.** The sync that ends a split makes files, and its failure is fatal. The reserve holds bytes, but no inodes.
+**Cause.** The sync that ends a split makes files, and its failure is fatal. The reserve held bytes, but no inodes.
 
-**A proposed fix.** Keep spare files in the reserve, and let that sync wait. Nothing was tried yet.
+**Fix.** Each ballast also holds 32 empty files with no name (`O_TMPFILE`). Whatever makes a file or a folder on a volume with no free inode closes one of them, and tries again. The ballast takes freed inodes back four times a second, or each second under the store.
+New data counts the free inodes itself, so it takes none of those. While inodes are short, a replica syncs before it applies a split or a merge, and that sync can wait.
 
-**The test.** `test_a_split_on_a_volume_without_inodes_does_not_restart_its_node` is expected to fail.
+**Not taken.** Named files would outlast a restart, but every listing, backup and check of a folder would have to know them.
+
+**Cost.** 32 open files for each volume, and one more `statvfs` for each append of new data.
+
+**Limits.** A program that takes each inode as it comes free can drain the reserve, or take it during a restart. A file system without `O_TMPFILE` has none, nor has a storage node's data directory if its catalog and segments are both mounted elsewhere.
+
+**Test.** `test_a_split_on_a_volume_without_inodes_does_not_restart_its_node` was an expected failure, and passes unchanged.

@@ -1,11 +1,13 @@
-# No inodes stop revocation
+# No inodes stopped revocation
 
-**This is open.** A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_job`.
+A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_job`.
 
-**How it shows.** No key can be revoked while most key voters' volumes have no free inode. `status` gives no warning. A storage node with no free inode holds up jobs.
+**How it showed.** No key could be revoked while most key voters' volumes had no free inode. `status` gave no warning. A storage node with no free inode held up jobs.
 
-**The cause, by reading.** A revocation makes a key file, and a sweep a segment, but the reserve holds no inodes. Key nodes never count them.
+**Cause.** A revocation makes a key file, and a sweep a segment, but the reserve held no inodes. Key nodes never counted them.
 
-**A proposed fix.** Keep spare files in the reserve, and warn of a lack. Nothing was tried yet.
+**Fix.** [The ballast holds some](no-inodes-stop-ranges.md). A key node with under 32 free inodes reports no free bytes, so `status` shows `disk-filling`, which now names inodes. A catalog's own volume reports them too.
 
-**The test.** `test_a_key_is_revoked_on_volumes_without_inodes` is expected to fail.
+**Limit.** Each new key keeps an inode, so the reserve lasts for about 30 of them.
+
+**Tests.** `test_a_key_is_revoked_on_volumes_without_inodes` was an expected failure, and now also demands the warning. `test_a_job_ends_on_volumes_without_inodes` covers the storage nodes.

@@ -149,7 +149,6 @@ def use_up_inodes(lab: Lab, *names: str) -> None:
                 os.close(tempfile.mkstemp(dir=data)[0])
 
 
-@open_bug("no-inodes-stop-ranges")
 def test_a_split_on_a_volume_without_inodes_does_not_restart_its_node(lab: Lab) -> None:
     found_on_small_disks(lab, 400)
     lab.bucket("acme").store(1000, 100)
@@ -161,7 +160,6 @@ def test_a_split_on_a_volume_without_inodes_does_not_restart_its_node(lab: Lab) 
     expect(not has_restarted, "a split has restarted the node")
 
 
-@open_bug("no-inodes-stop-revocation")
 def test_a_key_is_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     lab.plan()
     for name in VOTERS:
@@ -174,6 +172,17 @@ def test_a_key_is_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     done = lab.attempt("key", "revoke", "acme", "--yes")
 
     expect(done.returncode == 0, done.stderr, sign="No space left" in done.stderr)
+    expect(within(10, lambda: "inodes" in lab.attempt("status").stdout), "`status` does not warn")
+
+
+def test_a_job_ends_on_volumes_without_inodes(lab: Lab) -> None:
+    found_on_small_disks(lab, 400)
+    lab.bucket("acme").store(200)
+    use_up_inodes(lab, *STORAGE)
+
+    lab.begin_job("acme")
+
+    expect(within(60, lambda: lab.is_done("acme")), f"the job stands: {lab.blockers('acme')}")
 
 
 def test_a_full_node_whose_disk_fails_holds_up_no_job(lab: Lab) -> None:

@@ -169,6 +169,19 @@ impl RealDisk {
         self.ledger().as_full(error, || Ok(space_in(&rustix::fs::statvfs(&self.dir)?)))
     }
 
+    /// Makes a file or a folder, with one of the ballast's inodes if the volume has none left.
+    fn with_inode<T>(&self, make: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match make() {
+                Err(error)
+                    if error.kind() == io::ErrorKind::StorageFull
+                        && self.free_inodes().is_ok_and(|free| free == Some(0))
+                        && self.ledger().release_inode() => {}
+                made => return made,
+            }
+        }
+    }
+
     fn dir(&self) -> io::Result<&Path> {
         let mut above = self.pins.iter().filter(|pin| self.dir.starts_with(&pin.path));
         above.try_for_each(|pin| pin.check()).map(|()| &*self.dir)
@@ -211,7 +224,7 @@ impl RealDisk {
             .mode(0o600)
             .custom_flags(flags.bits() as i32);
         let kind = if create { "creation" } else { "lookup" };
-        let file = self.call_on(kind, name, |path| options.open(path));
+        let file = self.with_inode(|| self.call_on(kind, name, |path| options.open(path)));
         let file = file.map_err(|error| self.as_full(error))?;
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
@@ -286,7 +299,7 @@ impl Disk for RealDisk {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         let dir = self.dir()?.join(name);
         if self.writable {
-            match watch("creation", &*dir, || fs::create_dir(&dir)) {
+            match self.with_inode(|| watch("creation", &*dir, || fs::create_dir(&dir))) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 other => other.map_err(|error| self.as_full(error))?,
             }
@@ -337,8 +350,15 @@ impl Disk for RealDisk {
     }
 
     fn free_inodes(&self) -> io::Result<Option<u64>> {
-        let stat = rustix::fs::statvfs(&self.dir)?;
+        let stat = self.call_on("lookup", "", |dir| Ok(rustix::fs::statvfs(dir)?))?;
         Ok((stat.f_files > 0).then_some(stat.f_favail))
+    }
+
+    fn create_unnamed(&self) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.write(self.writable).mode(0o600).custom_flags(OFlags::TMPFILE.bits() as i32);
+        let file = self.call_on("creation", "", |dir| options.open(dir))?;
+        Ok(Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }))
     }
 
     fn share_a_volume(&self, one: &str, other: &str) -> bool {

@@ -56,9 +56,12 @@ impl Volume {
 
     async fn keep(self, report: impl Fn(Space)) {
         let Self { ballast, earmark, .. } = self;
+        let tended = ballast.clone();
         let note = move |balance: io::Result<Balance>| {
             let balance = balance.inspect(|it| earmark.set(earmarked_bytes(*it)));
-            report(balance.map_or(Space { total_bytes: 0, free_bytes: 0 }, beyond_reserve));
+            let space = balance.map_or(Space { total_bytes: 0, free_bytes: 0 }, beyond_reserve);
+            // Free bytes are of no use without inodes.
+            report(if tended.lacks_inodes() { Space { free_bytes: 0, ..space } } else { space });
         };
         ballast.keep(note).await;
     }

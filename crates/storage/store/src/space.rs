@@ -8,7 +8,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use keyfall_disk::{Balance, Ballast, Class, Disk, Earmark, File, Queue, Reserved, Space};
 use tokio::sync::OwnedMutexGuard;
@@ -18,8 +18,6 @@ use crate::store::Store;
 const HEADROOM_SEGMENTS: u64 = 4;
 /// What a rewrite that may take days leaves to clients, above the headroom.
 const SEGMENTS_LEFT_BY_SLOW_REWRITES: u64 = 8;
-/// Likewise kept for sweeps and logs.
-const HEADROOM_INODES: u64 = 32;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
 pub const MAX_SEGMENT_COPIES: usize = 8192;
 
@@ -32,7 +30,6 @@ pub struct SpaceKeeper {
     /// For one rewrite.
     earmark: Earmark,
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
-    lacks_inodes: AtomicBool,
     /// Above the headroom.
     kept_from_moves: AtomicU64,
 }
@@ -121,7 +118,6 @@ impl SpaceKeeper {
             ballast: Ballast::open(&disk)?,
             earmark: disk.ledger().earmark(),
             headroom_turn: Arc::default(),
-            lacks_inodes: false.into(),
             kept_from_moves: 0.into(),
             disk,
         })
@@ -133,7 +129,7 @@ impl SpaceKeeper {
     }
 
     pub fn lacks_inodes(&self) -> bool {
-        self.lacks_inodes.load(Ordering::Relaxed)
+        self.ballast.lacks_inodes()
     }
 
     /// Keeps a share of `stored_bytes` free for clients. Returns whether moves are getting near
@@ -149,7 +145,7 @@ impl SpaceKeeper {
                 let kept_bytes = self.kept_from_moves.load(Ordering::Relaxed);
                 self.check_space_for_records(Need::NewData, kept_bytes + bytes)
             }
-            Need::NewData if self.lacks_inodes() => Err(io::ErrorKind::StorageFull.into()),
+            Need::NewData if self.disk.lacks_inodes()? => Err(io::ErrorKind::StorageFull.into()),
             Need::NewData => self.disk.admit(Class::Data, bytes),
             Need::MissingCopy => self.disk.admit(Class::Repair, bytes),
             Need::Replacement => self.disk.admit(Class::Recovery, bytes),
@@ -183,8 +179,6 @@ impl SpaceKeeper {
     pub fn tend(&self, stored_bytes: u64) -> io::Result<u64> {
         let space = self.disk.space()?;
         self.segment_bytes.fetch_max(segment_bytes_for(space), Ordering::Relaxed);
-        let lacks_inodes = self.disk.free_inodes()?.is_some_and(|free| free < HEADROOM_INODES);
-        self.lacks_inodes.store(lacks_inodes, Ordering::Relaxed);
         let quarter = self.segment_bytes() / 4;
         self.earmark.set(quarter + stored_bytes.min(5 * quarter));
         Ok(self.ballast.tend()?.bytes_for(Class::Data))

@@ -1,19 +1,23 @@
 //! The file that holds a volume's earmarked space. It is given up whole, and made again once it fits.
+//!
+//! Beside it are some empty files with no name, which are given up one by one once no inode is free.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{Balance, Class};
+use super::{Balance, Class, HEADROOM_INODES};
 use crate::{Access, Disk, File, Queue};
 
 pub const BALLAST: &str = "ballast";
 const TEND_EVERY: Duration = Duration::from_millis(250);
 /// A quota that refuses one step is known to within that step.
 const MOST_GROWTH_STEPS: u64 = 32;
+/// For files that are not made through a [`Disk`], and so get none from here.
+const INODES_LEFT: u64 = 4;
 
 pub struct Ballast {
     folder: Arc<dyn Disk>,
@@ -21,6 +25,8 @@ pub struct Ballast {
     /// False for a file that an earlier start left: if it was copied, it may have its size and no
     /// blocks. The lock is held while the file changes.
     is_solid: Mutex<bool>,
+    inodes: Mutex<Vec<Arc<dyn File>>>,
+    lacks_inodes: AtomicBool,
 }
 
 impl Ballast {
@@ -31,7 +37,14 @@ impl Ballast {
         let ledger = folder.ledger();
         let mut slot = ledger.ballast.lock();
         let ballast = slot.upgrade().unwrap_or_else(|| {
-            Arc::new(Self { folder: folder.clone(), bytes: bytes.into(), is_solid: false.into() })
+            let (is_solid, inodes, lacks_inodes) = Default::default();
+            Arc::new(Self {
+                folder: folder.clone(),
+                bytes: bytes.into(),
+                is_solid,
+                inodes,
+                lacks_inodes,
+            })
         });
         *slot = Arc::downgrade(&ballast);
         drop(slot);
@@ -59,9 +72,32 @@ impl Ballast {
         Ok(())
     }
 
+    pub(super) fn release_inode(&self) -> bool {
+        let file = self.inodes.lock().pop();
+        file.is_some()
+    }
+
+    /// As of the last [`Self::tend`].
+    pub fn lacks_inodes(&self) -> bool {
+        self.lacks_inodes.load(Relaxed)
+    }
+
+    /// Takes back what the node has freed, before another program does.
+    fn take_inodes(&self) -> io::Result<()> {
+        let wanted = HEADROOM_INODES.saturating_sub(self.inodes.lock().len() as u64);
+        for _ in 0..wanted.min(self.folder.free_inodes()?.unwrap_or(0).saturating_sub(INODES_LEFT))
+        {
+            // Not every file system makes such files, and the volume serves without them.
+            let Ok(file) = self.folder.create_unnamed() else { break };
+            self.inodes.lock().push(file);
+        }
+        self.folder.lacks_inodes().map(|lacks| self.lacks_inodes.store(lacks, Relaxed))
+    }
+
     /// Sizes the file to what is earmarked, or gives it up if the volume is full. Blocks.
     pub fn tend(&self) -> io::Result<Balance> {
         let mut is_solid = self.is_solid.lock();
+        self.take_inodes()?;
         let (ledger, balance) = (self.folder.ledger(), self.folder.balance()?);
         let (wanted, free) = (balance.earmarked_bytes, balance.space.free_bytes);
         let held = if *is_solid { self.bytes() } else { 0 };

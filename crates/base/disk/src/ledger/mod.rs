@@ -3,7 +3,7 @@
 //! A volume keeps a *reserve* from new data. One part is the headroom, which stays free. The other
 //! is what the node has *earmarked* for work that takes space before it frees any: the rewrite of a
 //! segment or of a Raft log, a flush of rows, and a merge of all runs. The [`Ballast`] holds that part,
-//! so that another program cannot fill the volume without leaving it.
+//! so that another program cannot fill the volume without leaving it. It holds some inodes too.
 //!
 //! Each write names its [`Class`], which says how much of the reserve it may take.
 
@@ -21,6 +21,8 @@ use self::quota::Quota;
 use crate::{Disk, Space};
 
 const MOST_LEFT_BY_AUDIT_BYTES: u64 = 16 << 20;
+/// New data leaves this many free, and the ballast holds as many again.
+const HEADROOM_INODES: u64 = 32;
 
 /// In the order in which a volume that fills refuses them. See also `write_essential` on [`Disk`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +137,11 @@ impl Ledger {
         self.ballast.lock().upgrade()
     }
 
+    /// False if the ballast has none.
+    pub(crate) fn release_inode(&self) -> bool {
+        self.ballast().is_some_and(|ballast| ballast.release_inode())
+    }
+
     /// Earmarks count only on a volume that has a ballast to hold them.
     fn balance(&self, space: Space, reserved_bytes: u64) -> Balance {
         let space = Space { free_bytes: space.free_bytes.saturating_sub(reserved_bytes), ..space };
@@ -155,6 +162,11 @@ impl dyn Disk {
         let (ledger, space) = (self.ledger(), self.space()?);
         let reserved_bytes = *ledger.reserved_bytes.lock();
         Ok(ledger.balance(space, reserved_bytes))
+    }
+
+    /// Whether the inodes that are left must be kept for sweeps, logs and keys.
+    pub fn lacks_inodes(&self) -> io::Result<bool> {
+        Ok(self.free_inodes()?.is_some_and(|free| free < HEADROOM_INODES))
     }
 
     /// Fails with `StorageFull` unless `class` may take `bytes`. Gives up the ballast if they lie in it.

@@ -63,10 +63,10 @@ impl Reporter {
                 keyfall_proto::audit::is_nearly_full(load.stored_bytes, load.free_bytes)
             };
             if self.loads.get(&id).filter(is_low).is_some() {
-                let advice = "This key node's disk is nearly full. Once its reserve is used up, it \
-                              takes no audit entries, which reads under a revoked key need. Scheduled \
-                              rotations wait while most voters use theirs. Free some space, or run \
-                              `keyfall audit archive`.";
+                let advice = "This key node's disk is nearly full, or nearly out of inodes. Once \
+                              its reserve is used up, it takes no audit entries, which reads under a \
+                              revoked key need. Scheduled rotations wait while most voters use \
+                              theirs. Free some space, or run `keyfall audit archive`.";
                 problems.push(self.on_node(id, "disk-filling", advice));
             }
         }

@@ -72,15 +72,18 @@ impl OwnVolumes {
 }
 
 async fn report_if_full(server: Arc<Server>, folders: Vec<Arc<dyn Disk>>) {
-    let is_full = |folder: &Arc<dyn Disk>| {
-        folder.balance().is_ok_and(|it| level_of_disk(it) > SpaceLevel::Enough)
+    let lack = |folder: Arc<dyn Disk>| {
+        let is_full = || folder.balance().is_ok_and(|it| level_of_disk(it) > SpaceLevel::Enough);
+        match folder.lacks_inodes() {
+            Ok(true) => Some(format!("{} has run out of inodes", folder.path().display())),
+            _ => is_full().then(|| format!("{} is full", folder.path().display())),
+        }
     };
     loop {
         let folders = folders.clone();
-        let full =
-            server.data_dir.run(Queue::Reads, move || folders.into_iter().find(is_full)).await;
-        let told = full.filter(|_| server.member.view().format >= FormatVersion::V5);
-        let cause = told.map(|folder| format!("{} is full", folder.path().display()));
+        let cause =
+            server.data_dir.run(Queue::Reads, move || folders.into_iter().find_map(lack)).await;
+        let cause = cause.filter(|_| server.member.view().format >= FormatVersion::V5);
         server.member.report_trouble(Work::CatalogSpace, cause);
         sleep(MEASURE_EVERY).await;
     }
