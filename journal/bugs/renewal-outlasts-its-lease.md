@@ -27,6 +27,8 @@ That covers a new leader that has yet to commit the lease's end. The least time 
 
 `no_renewal_from_before_a_lease_ended_shows_its_node_as_settled` fails in its first case without the note, and in its second without the age.
 
-**What no rule changes.** A node that is cut off just after a timely renewal shows as settled for three fifths of a lease. A late renewal now counts for no more than that one.
+**A fifth way.** A node that was cut off just after a timely renewal showed as settled for three fifths of a lease, and no rule about renewals changes that.
+So a listing of the nodes now pings each. One that neither answers within a second nor renews meanwhile is not settled. That costs a call to each node, and the second if one is silent.
+`a_node_that_is_cut_off_is_not_called_settled` was an expected failure, and passes unchanged.
 
-**Expected failure.** `a_node_that_is_cut_off_is_not_called_settled` shows what is left. It asks a fifth of a lease after the cut.
+A node that reaches control but not its peers still shows only once it reports that, or a comparison fails.

@@ -12,8 +12,8 @@ use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
 use keyfall_proto::exposure::FindExposureList;
 use keyfall_proto::operator::*;
-use keyfall_types::TenantId;
-use tokio::time::timeout;
+use keyfall_types::{NodeId, TenantId};
+use tokio::time::{Instant, timeout};
 
 use super::orders::tenant_ids;
 use super::service::Service;
@@ -22,6 +22,7 @@ use crate::state::{Command, Outcome, SurveyRecord};
 
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const RECORD_WAIT: Duration = Duration::from_secs(10);
+const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(1);
 const STORE_WAIT: Duration = Duration::from_millis(500);
 /// Under the time after which the leader ends a count. A full range takes about 20 s.
 pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
@@ -83,9 +84,7 @@ impl Service {
         self.handle(|service, _, ListTenants| async move {
             Ok(service.fresh_reporter().await?.tenants())
         });
-        self.handle(
-            |service, _, ListNodes| async move { Ok(service.fresh_reporter().await?.nodes()) },
-        );
+        self.handle(|service, _, ListNodes| async move { service.list_nodes().await });
         self.handle(|service, _, GetClusterStatus| async move {
             let mut status = service.fresh_reporter().await?.cluster_status();
             // A restored control waits for the storage nodes anyway, and says so.
@@ -135,6 +134,25 @@ impl Service {
                       storage node, or free space on one, or run `keyfall backup create` on each backup.";
         let is_stored = *stored.borrow() >= revision;
         (!is_stored && may_forget()).then(|| Blocker::new("order-unstored", advice))
+    }
+
+    /// A lease outlasts a crash or a cut, so only a node that is heard from during this call is settled.
+    async fn list_nodes(&self) -> ControlResult<Vec<NodeInfo>> {
+        let (began, state) = (Instant::now(), self.read().await?);
+        let ping =
+            async |id: NodeId| (!self.net.is_running(id, SIGN_OF_LIFE_WAIT).await).then_some(id);
+        let up = Vec::from_iter(state.view.nodes.keys().copied().filter(|id| state.is_up(*id)));
+        let silent = join_all(up.into_iter().map(ping)).await;
+        let reporter = self.reporter();
+        let has_not_renewed = |id: &NodeId| reporter.silences.get(id) > Some(&began.elapsed());
+        let mut nodes = reporter.nodes();
+        for id in silent.into_iter().flatten().filter(has_not_renewed) {
+            for node in nodes.iter_mut().filter(|node| node.id.node() == id.node()) {
+                node.settled = false;
+                node.disks.iter_mut().for_each(|disk| disk.settled &= disk.id != id);
+            }
+        }
+        Ok(nodes)
     }
 
     async fn fresh_reporter(&self) -> ControlResult<Reporter> {

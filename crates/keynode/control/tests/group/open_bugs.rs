@@ -70,13 +70,12 @@ async fn a_dead_storage_node_holds_up_no_revocation_after_an_abandonment() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: renewal-outlasts-its-lease"]
 async fn a_node_that_is_cut_off_is_not_called_settled() {
     let cluster = Cluster::new().await;
     eventually(async || cluster.is_settled(13).await).await;
     cluster.network.isolate(NodeId(13));
     sleep(LEASE / 5).await;
-    assert!(!cluster.is_settled(13).await, "open bug: renewal-outlasts-its-lease");
+    assert!(!cluster.is_settled(13).await);
 }
 
 #[tokio::test(start_paused = true)]
