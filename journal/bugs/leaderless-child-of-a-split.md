@@ -18,7 +18,9 @@ each replica's floor.
 **Not taken.** Trusting a clean stop whose log lacks the group: an earlier rollback may have lost it. Naming the parent in invitations: the answers to a
 recovery already come from the same peers, and one check then serves the slow split too.
 
-**Left.** A child whose live voters all got it as a snapshot, or applied the split under an earlier release, cannot name its parent, and waits as before.
+**Later.** From format 6 a snapshot names the parent too, which `a_child_that_came_as_a_snapshot_names_its_parent_from_format_6` checks. The previous release could not read that piece.
+
+**Left.** A child whose live voters all got it as a snapshot before format 6, or applied the split under a release that kept no parent, waits as before. Nothing has the split's index then.
 
 **Tests.** `a_founder_that_is_slow_to_split_needs_no_word_from_a_node_that_is_down`, `a_founder_that_slept_through_a_split_recovers_only_if_it_has_crashed`
 and `a_split_that_was_logged_before_a_clean_stop_is_still_new_after_it`, each seen to fail without the fix and pass with it. The model has both rules.

@@ -11,7 +11,7 @@ that of a replica it has destroyed.
 
 **Fix.** Each rebuild moves the group's serials up by 2^40.
 
-**Left.** A range with fewer voters than control wants does not unsettle a node.
+**Later.** A range with fewer voters than control wants unsettles those that it has. `a_range_that_is_short_of_voters_unsettles_those_that_it_has` passed with no change, though the known issues still denied it.
 
 **Test.** `a_group_that_is_rebuilt_from_far_behind_can_add_a_node_that_it_once_removed`, seen to fail without the fix and pass with it.
 The script held.

@@ -11,4 +11,12 @@ gave 404 after `rebuild-ranges`, though the runbook said that a node that was up
 
 **Test.** None. The script still shows the loss.
 
+**Later.** [Every follower gets each entry at once](spare-voters-lag-at-a-rebuild.md), and a rebuild [keeps a range whole](rebuild-applies-a-split.md) whose split the survivor had only logged.
+
+**Why the rest has no fix.** A write must be acknowledged while a minority of its range's voters is down or cut off, so those may lack it. If the others then all lose their disks, no node has its row, and no procedure can find it.
+The chunks' copies do not stand in for the row: they have no version id, lock or order, and a delete makes none. To close the window, a write would have to wait for every voter, and then one failed node would stop all writes.
+So the loss takes an operator's audited order, whose dry run names it.
+
+One narrow case was only read, and is left. The survivor has logged a merge and later writes to the absorbed half, and has applied none of them. The rebuild then undoes the merge, and those writes go with it.
+
 **Expected failure.** `a_rebuild_keeps_the_writes_that_its_remaining_voter_had_not_received` shows what is left. In the simulation, the remaining voter is cut off during a write, which is `NoSuchKey` after the rebuild.

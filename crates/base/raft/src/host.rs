@@ -245,7 +245,8 @@ impl Host {
 
     async fn restart_alone(&self, old: &Replica) -> io::Result<Arc<Replica>> {
         old.stop().await;
-        let alone = old.log.read().alone();
+        let mut alone = old.log.read().alone();
+        alone.blank_after(old.machine.applied().index(), |command| old.machine.is_split(command));
         let log = self.0.context.wal.create(old.key, alone).await?;
         let past = Past::Intact { uncleared: BTreeSet::new(), floor: None };
         let replica = self.restart(old, log, old.machine.clone(), past).await?;

@@ -62,6 +62,12 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
+    /// Whether this command would found a group on the present voters. A rebuild leaves it out if it
+    /// is not applied yet, since those voters are lost.
+    fn is_split(&self, _command: &[u8]) -> bool {
+        false
+    }
+
     /// The group that this one was split off, and the index of that entry, if this replica knows.
     fn parent(&self) -> Option<(GroupKey, u64)> {
         None

@@ -17,6 +17,8 @@ pub struct Rebuild {
     pub lost: BTreeSet<NodeId>,
     /// `None` if no replica is left.
     pub survivor: Option<(NodeId, RebuildReplica)>,
+    /// False too if the survivor is only what a move has left behind, and so may be of any age.
+    pub has_voter: bool,
 }
 
 fn is_gone(state: &State, node: NodeId) -> bool {
@@ -41,7 +43,7 @@ fn lost_among(
 }
 
 /// The same, if the rest are no majority.
-fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BTreeSet<NodeId>> {
+pub(crate) fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BTreeSet<NodeId>> {
     Some(lost_among(state, disks(range))).filter(|lost| lost.len() * 2 >= range.voters.len().max(1))
 }
 
@@ -128,8 +130,8 @@ fn has_left(state: &State, known: &RangeDescriptor, node: NodeId, has_answered: 
     })
 }
 
-/// What is left of a lost range's entry once a part has been rebuilt. It names no disks, like the
-/// other half of a split, but no living range has its rows.
+/// What is left of a lost range's entry once a part has been rebuilt, if that was before format 6. It
+/// names no disks, like the other half of a split, but no living range has its rows.
 fn remnants<'a>(
     state: &'a State,
     replicas: &BTreeMap<NodeId, Vec<ReplicaReport>>,
@@ -226,7 +228,13 @@ pub fn plan(
         };
         let generation = listed.iter().map(|at| at.generation).max().unwrap_or(0);
         let order = RebuildReplica { range: range.id, cut_at, generation };
-        rebuilds.push(Rebuild { span, lost, survivor: Some((*node, order)) });
+        let has_moved_on = |at: &&RangeDescriptor| {
+            at.generation > range.generation
+                && at.span.intersect(&span).is_some()
+                && !at.voters.contains(node)
+        };
+        let has_voter = !listed.iter().any(has_moved_on);
+        rebuilds.push(Rebuild { span, lost, survivor: Some((*node, order)), has_voter });
     }
     for (range, lost) in &lost_ranges {
         ensure_heard(&range.voters, lost)?;
@@ -234,7 +242,7 @@ pub fn plan(
             living.iter().filter(|at| at.id == range.id || at.generation > range.generation);
         let covered = rebuilds.iter().map(|one| &one.span).chain(newer.map(|at| &at.span));
         for span in uncovered(&range.span, covered) {
-            rebuilds.push(Rebuild { span, lost: lost.clone(), survivor: None });
+            rebuilds.push(Rebuild { span, lost: lost.clone(), survivor: None, has_voter: false });
         }
     }
     rebuilds.sort_by(|a, b| a.span.start.cmp(&b.span.start));

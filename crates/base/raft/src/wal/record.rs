@@ -80,6 +80,15 @@ impl GroupLog {
         log
     }
 
+    /// Takes the chosen commands out of the entries after `index`. No other log may have those.
+    pub fn blank_after(&mut self, index: u64, is_chosen: impl Fn(&[u8]) -> bool) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.log_id.index > index) {
+            if matches!(&entry.payload, EntryPayload::Normal(command) if is_chosen(&command.0)) {
+                entry.payload = EntryPayload::Blank;
+            }
+        }
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }

@@ -81,7 +81,7 @@ impl Service {
         _ = timeout(patience, self.replica.wait_until(is_decided)).await;
     }
 
-    /// Refuses an order after which a range could never serve again.
+    /// Refuses an order after which a range would have no voter left.
     async fn ranges_to_rebuild(
         &self,
         after: &State,
@@ -98,8 +98,10 @@ impl Service {
             ControlError::Blocked(vec![blocker])
         })?;
         let planned = planned.iter().filter(|range| is_lost_with(after, range, nodes));
-        let ranges: Vec<_> = planned.map(|range| describe(after, range)).collect();
-        let lacks_replica = ranges.iter().filter(|range| range.rebuilt_from.is_none());
+        let ranges: Vec<_> = planned.clone().map(|range| describe(after, range)).collect();
+        let lacks_voter = planned.filter(|range| !range.has_voter);
+        let lacks_voter =
+            lacks_voter.map(|range| LostRange { rebuilt_from: None, ..describe(after, range) });
         let blocker = |range| {
             let advice = format!(
                 "A range would be lost for good, with {range}. Start one of those nodes, or leave \
@@ -107,7 +109,7 @@ impl Service {
             );
             Blocker::new("range-lost", advice)
         };
-        let blockers: Vec<_> = lacks_replica.map(blocker).collect();
+        let blockers: Vec<_> = lacks_voter.map(blocker).collect();
         if blockers.is_empty() { Ok(ranges) } else { Err(ControlError::Blocked(blockers)) }
     }
 }

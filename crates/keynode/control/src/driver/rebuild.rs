@@ -35,7 +35,7 @@ impl Service {
     /// Rebuilds those of the ranges without a majority that are `chosen`.
     pub(super) async fn rebuild(
         &self,
-        order: Order,
+        mut order: Order,
         chosen: impl Fn(&State, &Rebuild) -> bool,
     ) -> ControlResult<Vec<LostRange>> {
         let (state, planned) = self.plan_chosen(&chosen).await?;
@@ -46,14 +46,22 @@ impl Service {
             return Ok(report);
         }
         let detail = report.iter().map(LostRange::to_string).collect::<Vec<_>>().join("; ");
-        let change = Administration::GiveUpDisks { nodes: nodes.into_iter().collect(), detail };
-        let give_up = Command::Administer(Administer { order, change });
-        if state.has_obeyed(&give_up) {
-            return Err(ControlError::Invalid(
-                "that order was carried out before; look at the dry run, and give a new one".into(),
-            ));
+        let give_up = |order| {
+            let (nodes, detail) = (nodes.iter().copied().collect(), detail.clone());
+            let change = Administration::GiveUpDisks { nodes, detail };
+            Command::Administer(Administer { order, change })
+        };
+        if state.has_obeyed(&give_up(order.clone())) {
+            if nodes.iter().any(|id| state.nodes[id].former_disks.may_any_resume()) {
+                return Err(ControlError::Invalid(
+                    "that order was carried out before; look at the dry run, and give a new one"
+                        .into(),
+                ));
+            }
+            // It was cut short, and the rest gives up no further disk. A new id gets that audited too.
+            order = Order { id: rand::random(), key: None, ..order };
         }
-        self.commit(give_up).await?;
+        self.commit(give_up(order)).await?;
         // An abandoned majority may only be cut off, so no gateway must still be asking it.
         self.fence().await;
         // A disk may have come back just before it was given up.

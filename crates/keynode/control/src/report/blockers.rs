@@ -141,9 +141,10 @@ impl Reporter {
                 (node, "comparing", advice)
             }
             Gap::TooFewZones(node) => {
-                let advice = "Without this node, one zone would hold more of the same data. First \
-                              add a node in its zone or a new one: `keyfall node add`. To give up \
-                              the zone, stop the node and then evict it.";
+                let advice = "Without this node, one zone would hold more of the same data, or \
+                              the zones would be too small for ranges of five voters. First \
+                              add a node in its zone or a new one: `keyfall node add`. To accept \
+                              that, stop the node and then evict it.";
                 (node, "too-few-zones", advice)
             }
             Gap::KeyNotHeld(node) if self.seems_down(node) => (

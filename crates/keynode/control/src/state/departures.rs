@@ -10,6 +10,7 @@ use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, Start
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, SurveyPurpose, Without, invalid};
+use crate::rebuilds::lost_majority;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
@@ -214,7 +215,14 @@ impl State {
     }
 
     pub(super) fn report_ranges(&mut self, ranges: Vec<RangeDescriptor>) {
-        ranges.into_iter().for_each(|range| self.directory.insert(range));
+        for range in ranges {
+            let is_lost = |old: &&RangeDescriptor| {
+                self.format() >= FormatVersion::V6 && lost_majority(self, old).is_some()
+            };
+            let lost =
+                Vec::from_iter(self.directory.overlapping(&range.span).filter(is_lost).cloned());
+            self.directory.insert_beside(range, &lost);
+        }
         self.advance_departures();
     }
 

@@ -31,7 +31,10 @@ impl Directory {
         self.by_start.range(start.clone()..).map(|(_, range)| range)
     }
 
-    fn overlapping<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a RangeDescriptor> {
+    pub(super) fn overlapping<'a>(
+        &'a self,
+        span: &'a Span,
+    ) -> impl Iterator<Item = &'a RangeDescriptor> {
         self.onward_from(&span.start)
             .take_while(|range| span.end.as_ref().is_none_or(|end| range.span.start < *end))
             .filter(|range| range.span.intersect(span).is_some())
@@ -67,6 +70,11 @@ impl Directory {
     }
 
     pub fn insert(&mut self, range: RangeDescriptor) {
+        self.insert_beside(range, &[]);
+    }
+
+    /// What is left of the entries in `lost` goes on naming their disks, so that it still shows as lost.
+    pub(super) fn insert_beside(&mut self, range: RangeDescriptor, lost: &[RangeDescriptor]) {
         let range = self.completed(range);
         if !self.is_news(&range) {
             return;
@@ -81,7 +89,9 @@ impl Directory {
             for span in
                 [Some(before), after].iter().flatten().filter_map(|s| s.intersect(&old.span))
             {
-                self.put(RangeDescriptor { span, incarnations: Vec::new(), ..old.clone() });
+                let incarnations =
+                    if lost.contains(&old) { old.incarnations.clone() } else { Vec::new() };
+                self.put(RangeDescriptor { span, incarnations, ..old.clone() });
             }
         }
         self.put(range);

@@ -84,6 +84,10 @@ impl FormerDisks {
         self.disks.contains_key(&incarnation)
     }
 
+    pub fn may_any_resume(&self) -> bool {
+        self.disks.values().any(|disk| disk.may_resume)
+    }
+
     pub(super) fn forbid_resuming(&mut self) {
         self.disks.values_mut().for_each(|disk| disk.may_resume = false);
     }

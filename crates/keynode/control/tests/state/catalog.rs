@@ -4,6 +4,7 @@ use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::operator::ReplicaReport;
 use keyfall_types::{Incarnation, NodeId, RangeId, TenantId};
 
+use crate::outages::abandon;
 use crate::world::World;
 
 #[test]
@@ -94,5 +95,54 @@ fn a_rebuild_that_was_cut_short_between_the_halves_of_a_merged_range_goes_on() {
             plan_with(&world, &[&ranges[0], &ranges[1]]),
             [(rest.span.clone(), Some(rest.id))]
         );
+    }
+}
+
+#[test]
+fn status_goes_on_naming_a_span_that_a_rebuild_has_left_with_no_replica() {
+    let (mut world, [mut left, right, _]) = lose_a_merged_range();
+    (left.voters, left.generation) = (vec![NodeId(13)], 21);
+    left.incarnations.truncate(1);
+    world.apply(Command::Ranges(vec![left.clone()])).unwrap();
+    assert_eq!(plan_with(&world, &[&left]), [(right.span, None)]);
+    let problems = world.reporter().cluster_status().problems;
+    assert!(problems.iter().any(|it| it.kind == "range-lost"), "{problems:?}");
+}
+
+#[test]
+fn a_range_that_is_short_of_voters_unsettles_those_that_it_has() {
+    let mut world = World::new(3);
+    let (voters, incarnations) = (vec![NodeId(13)], vec![Incarnation::FIRST]);
+    let short =
+        RangeDescriptor { generation: 99, voters, incarnations, ..world.ranges().remove(0) };
+    assert!(world.info(13).settled);
+    world.apply(Command::Ranges(vec![short])).unwrap();
+    assert!(!world.info(13).settled);
+}
+
+#[test]
+fn a_replica_that_a_move_has_left_behind_is_no_remaining_voter() {
+    for (present, has_voter) in [([14, 15, 16], false), ([13, 15, 16], true)] {
+        let mut world = World::new(7);
+        let range = |generation, voters: [u32; 3]| RangeDescriptor {
+            id: RangeId(70),
+            span: Span::everything(),
+            generation,
+            voters: voters.map(NodeId).into(),
+            incarnations: vec![Incarnation::FIRST; 3],
+        };
+        world.apply(Command::Ranges(vec![range(20, present)])).unwrap();
+        [14, 15, 16].into_iter().for_each(|id| world.kill(id));
+        abandon(&mut world, &[14, 15, 16]);
+        let outdated = ReplicaReport {
+            range: range(10, [11, 12, 13]),
+            voters: [11, 12, 13].map(|id| (NodeId(id), Incarnation::FIRST)).into(),
+            log_end: (1, 1),
+            voter_sets: Vec::new(),
+        };
+        let replicas = [(11, vec![]), (12, vec![]), (13, vec![outdated]), (17, vec![])];
+        let replicas = replicas.map(|(id, all)| (NodeId(id), all)).into();
+        let [plan] = &rebuilds::plan(&world.state, &replicas).unwrap()[..] else { panic!() };
+        assert_eq!((plan.survivor.is_some(), plan.has_voter), (true, has_voter));
     }
 }

@@ -112,6 +112,18 @@ fn a_drain_that_would_crowd_a_zone_is_refused_unless_the_node_is_lost() {
     world.change_node(13, NodeChange::Evict).unwrap();
 }
 
+/// Its ranges would outlast either a zone or two failed nodes, and no longer both.
+#[test]
+fn a_drain_that_would_leave_zones_of_3_1_and_1_is_refused() {
+    // The zones have 11, 14 and 17; 12 and 15; and 13 and 16.
+    let mut world = World::in_zones(7, 3);
+    world.change_node(16, NodeChange::Drain).unwrap();
+    world.finish_group_moves();
+    assert!(matches!(world.change_node(15, NodeChange::Drain), Err(ControlError::Blocked(_))));
+    assert!(world.reporter().departure_blockers(NodeId(15))[0].advice.contains("five voters"));
+    world.change_node(17, NodeChange::Drain).unwrap();
+}
+
 /// Finishes the moves off node 11, the last of them in doubt. Returns that group.
 fn move_off_in_doubt(world: &mut World) -> GroupId {
     loop {

@@ -370,3 +370,16 @@ fn a_drain_counts_on_no_dead_node_but_a_disk_may_leave_for_its_neighbour() {
     assert_eq!(kinds, ["node-down", "too-few-nodes"]);
     world.change_node(disk(13, 1), NodeChange::Drain).unwrap();
 }
+
+#[test]
+fn the_last_working_disk_beside_one_for_the_catalog_is_not_drained_from_three_nodes() {
+    for is_other_dead in [false, true] {
+        let mut world = world_of(&[3, 3, 3]);
+        world.stand(11, Standing { catalog_only: true, ..Standing::default() });
+        world.finish_group_moves();
+        if is_other_dead {
+            world.kill(disk(11, 1));
+        }
+        assert_eq!(world.change_node(disk(11, 2), NodeChange::Drain).is_err(), is_other_dead);
+    }
+}

@@ -48,7 +48,7 @@ pub struct Header {
     pub applied: Applied,
     pub shelf: Shelf,
     /// Its founders are kept until the first entry is applied, in case a crash comes before the
-    /// group is created. Its parent is kept until a snapshot comes.
+    /// group is created. Its parent is kept for good, and from format 6 snapshots have it too.
     pub birth: Option<Birth>,
 }
 
@@ -371,8 +371,11 @@ impl Replica {
     /// The sync that ends a split or a merge cannot wait for space. This one can, and leaves it little to write.
     async fn sync_if_space_is_short(&self) -> io::Result<()> {
         let home = self.0.home.clone();
-        let usable_bytes = self.0.home.promptly(move || Ok(home.bytes_left())).await?;
-        if usable_bytes < 2 * MAX_UNWRITTEN_BYTES { self.make_durable().await } else { Ok(()) }
+        let is_short = move || {
+            let lacks_inodes = home.folder().lacks_inodes().unwrap_or(true);
+            Ok(lacks_inodes || home.bytes_left() < 2 * MAX_UNWRITTEN_BYTES)
+        };
+        if self.0.home.promptly(is_short).await? { self.make_durable().await } else { Ok(()) }
     }
 
     fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
@@ -544,6 +547,10 @@ impl Machine for Replica {
         }
         self.0.erased.cancel();
         Ok(())
+    }
+
+    fn is_split(&self, command: &[u8]) -> bool {
+        matches!(RangeOrder::decode(command), Ok(RangeOrder::Split(_)))
     }
 
     fn parent(&self) -> Option<(GroupKey, u64)> {

@@ -1,4 +1,4 @@
-//! A replica's state as a stream of pieces: its shape, its ledger, then each table's rows.
+//! A replica's state as a stream of pieces: its shape, its parent, its ledger, then each table's rows.
 
 use std::io;
 use std::sync::Arc;
@@ -8,11 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::Format;
 use keyfall_objects::Table;
 use keyfall_raft::{Applied, SnapshotStream};
+use keyfall_types::{FormatVersion, RangeId};
 use serde::{Deserialize, Serialize};
 
 use super::database::Batch;
 use super::keys::{self, ROW_PREFIX_BYTES, Shelf};
-use super::replica::Header;
+use super::replica::{Birth, Header};
 use super::{LocalReplicas, Reader, Replica, damage};
 use crate::machine::Shape;
 use crate::machine::ledger::Ledger;
@@ -25,6 +26,9 @@ enum Piece {
     Shape(Box<Shape>),
     Ledger(Vec<(Bytes, Bytes)>),
     Rows(Table, Vec<(Bytes, Bytes)>),
+    /// As in [`Birth`]. A founder that has missed the split learns it from whichever voter runs.
+    #[serde(with = "keyfall_types::only_v6")]
+    Parent((RangeId, u64)),
 }
 
 impl Format for Piece {
@@ -34,6 +38,8 @@ impl Format for Piece {
 
 pub fn send(reader: Reader) -> SnapshotStream {
     let shape = Piece::Shape(reader.shape().clone().into());
+    let parent = reader.header.birth.as_ref().and_then(|birth| birth.parent);
+    let parent = parent.filter(|_| reader.home.format() >= FormatVersion::V6).map(Piece::Parent);
     let prefix = keys::ledger(reader.header.id(), &[]);
     let ledger_keys = prefix.clone()..keys::ledger(reader.header.id(), &[0xFF; 13]);
     let ledger = in_pieces(reader.clone(), ledger_keys, prefix.len()).map_ok(Piece::Ledger);
@@ -41,7 +47,7 @@ pub fn send(reader: Reader) -> SnapshotStream {
         let keys = reader.header.shelf.rows_in(table, reader.span());
         in_pieces(reader.clone(), keys, ROW_PREFIX_BYTES).map_ok(move |r| Piece::Rows(table, r))
     });
-    let pieces = stream::iter([Ok(shape)]).chain(ledger).chain(rows);
+    let pieces = stream::iter([shape].into_iter().chain(parent)).map(Ok).chain(ledger).chain(rows);
     pieces.map_ok(|piece| piece.encode().into()).boxed()
 }
 
@@ -81,13 +87,13 @@ pub async fn install(
         return Err(damage("a snapshot does not begin with its range"));
     };
     let _installing = home.installs.token();
-    let header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
+    let mut header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
     home.database.store.note_unused(&header.shelf.prefix());
     let mut batch = Batch::default();
     batch.put(&header.orphaned().key(), &header.orphaned().encode());
     home.commit(batch).await?;
 
-    let filled = fill(home, header.shelf, pieces).await;
+    let filled = fill(home, &mut header, pieces).await;
     let ledger = filled.inspect_err(|_| home.clear_away(header.orphaned()))?;
     let replica = replica.clone();
     home.repeatable(move || replica.replace(Some((header, ledger)))).await
@@ -95,18 +101,21 @@ pub async fn install(
 
 async fn fill(
     home: &Arc<LocalReplicas>,
-    shelf: Shelf,
+    header: &mut Header,
     mut pieces: impl futures::Stream<Item = io::Result<Piece>> + Unpin,
 ) -> io::Result<Ledger> {
     let mut ledger_rows = Vec::new();
     while let Some(piece) = pieces.try_next().await? {
         match piece {
             Piece::Shape(_) => return Err(damage("a snapshot holds two ranges")),
+            Piece::Parent(parent) => {
+                header.birth = Some(Birth { founders: Vec::new(), parent: Some(parent) });
+            }
             Piece::Ledger(rows) => ledger_rows.extend(rows),
             Piece::Rows(table, rows) => {
                 let mut batch = Batch::default();
                 for (key, value) in rows {
-                    batch.set(shelf.row(table, &key), Some(value));
+                    batch.set(header.shelf.row(table, &key), Some(value));
                 }
                 home.commit(batch).await?;
             }

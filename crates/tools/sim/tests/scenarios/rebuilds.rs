@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use keyfall_objects::{BucketConfig, BucketName, BucketState, Command, Installed, Phase};
-use keyfall_proto::operator::{Order, RebuildRanges};
+use keyfall_proto::operator::{Administer, Administration, Order, RebuildRanges};
 use keyfall_s3_client::{Method, Request};
-use keyfall_sim::clients::{Answer, Failure, elements};
-use keyfall_sim::cluster::{Crash, Drive, Shape};
+use keyfall_sim::clients::{Answer, Failure, elements, request};
+use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, Shape};
 use keyfall_sim::{operator, simulate};
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
 use crate::buckets::commit;
-use crate::scene::{LONG, Scene, tenant};
+use crate::scene::{LONG, Scene, name, tenant};
 
 const VERSIONING: &str =
     "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
@@ -213,4 +213,64 @@ fn a_setting_that_is_sent_again_mends_a_bucket_whose_range_disagrees_with_its_ho
             assert!(bucket.send(bucket.put("key")).await.unwrap().meta.version_id.is_some());
         });
     }
+}
+
+#[test]
+fn a_change_of_versioning_beside_a_range_that_is_down_stops_no_write() {
+    simulate(async {
+        let mut bucket = Bucket::new().await;
+        let (cluster, mut keys) = (&bucket.scene.cluster, Vec::new());
+        bucket.name.name = "z99".into();
+        bucket.send(bucket.request(Method::PUT, "")).await.unwrap();
+        for key in 0..120 {
+            keys.push(format!("{key:0>900}"));
+            bucket.send(bucket.put(&keys[key])).await.unwrap();
+        }
+        sleep(LONG * 2).await;
+        let ([home, first], directory) =
+            (voters(&bucket.scene, &bucket.name), cluster.state().directory);
+        let later = keys.iter().map(|key| bucket.name.object(key).position());
+        let later = later.map(|at| directory.onward_from(&at).next().unwrap().voters.clone());
+        let mut pairs = later.flat_map(|it| [[it[0], it[1]], [it[0], it[2]], [it[1], it[2]]]);
+        let spares = |pair: &[NodeId; 2]| {
+            [&home, &first].iter().all(|voters| pair.iter().any(|node| !voters.contains(node)))
+        };
+        let down = pairs.find(spares).expect("the ranges have not spread");
+        down.iter().for_each(|id| cluster.node(*id).crash(cluster, Crash::Kill));
+        sleep(Duration::from_secs(10)).await;
+        let up = bucket.scene.nodes.iter().find_map(|node| node.storage()).unwrap();
+        let send = |request| bucket.scene.clients.send(&up, tenant(), request);
+        assert!(send(bucket.set("versioning", VERSIONING)).await.is_err());
+        let deleted = send(bucket.request(Method::DELETE, &keys[0])).await.unwrap();
+        assert_eq!(deleted.meta.version_id, None);
+    });
+}
+
+#[test]
+fn the_repeat_of_a_rebuild_that_was_cut_short_ends_it_and_gives_up_no_further_disk() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "key"));
+        scene.put_off_evictions().await;
+        scene.put(&object).await;
+        let lose_two_disks = async || {
+            scene.come_to_rest().await;
+            scene.nodes[..2].iter().for_each(|node| _ = node.swap_drive(cluster, Drive::default()));
+            scene.nodes[..2].iter().for_each(|node| node.start(cluster));
+            sleep(LONG).await;
+        };
+        lose_two_disks().await;
+        // The leader that dies has got this far.
+        let (order, nodes) = (Order::by("sim"), vec![scene.nodes[0].id, scene.nodes[1].id]);
+        let change = Administration::GiveUpDisks { nodes, detail: String::new() };
+        operator::ask(cluster, Administer { order: order.clone(), change }).await.unwrap();
+
+        let repeat =
+            || operator::ask(cluster, RebuildRanges { order: order.clone(), dry_run: false });
+        assert!(!repeat().await.unwrap().is_empty());
+        sleep(LONG).await;
+        crate::objects::send(&scene, request(Method::GET, &object)).await.unwrap();
+        lose_two_disks().await;
+        assert!(repeat().await.unwrap_err().to_string().contains("carried out before"));
+    });
 }
