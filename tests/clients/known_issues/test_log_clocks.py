@@ -183,6 +183,23 @@ def test_a_leader_whose_clock_is_behind_ends_a_gap_with_the_lease(lab: Lab) -> N
     expect(not has_gap(now()), "the gap outlasts the lease")
 
 
+def test_a_leader_whose_clock_is_behind_hides_no_gap_of_silent_nodes(lab: Lab) -> None:
+    clock, behind_s = WallClock(lab), 15
+    lab.found("lease=30s")
+    bucket = lab.bucket("acme")
+    time.sleep(behind_s)  # A gap that seems to end before its node joined is widened anyway.
+    since = now()
+    bucket.must("HEAD")
+    for name in (*STORAGE, *VOTERS):
+        lab.kill(name)
+    clock.shift(-behind_s)
+    for name in VOTERS:
+        lab.attempt("dev", "start", name, "--no-wait", "--dir", lab.directory, env=clock.env)
+    require(within(60, lambda: lab.order("access-log", "acme")), "the key nodes do not answer")
+
+    expect(lines(lab, "access-log", "acme", "--since", since), "it has no request and no gap")
+
+
 def test_a_clock_that_was_far_ahead_leaves_no_long_gap(lab: Lab) -> None:
     bucket, clock = found_with_clock(lab, [STORAGE[0]])
     shift(clock, 400 * 86_400)

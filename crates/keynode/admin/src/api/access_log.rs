@@ -176,7 +176,7 @@ async fn page<T: Send + 'static>(
     let Json(LogBounds { gateways, former_keys }) = caller.control(GetLogBounds(tenant)).await?;
     let (net, view) = (&caller.node.net, caller.member()?.view());
     let mut cursor = match cursor.is_empty() {
-        true => begin(net, caller.member()?, gateways).await,
+        true => begin(net, caller.member()?, gateways, window).await,
         false => {
             Cursor::decode(&cursor).ok_or_else(|| invalid("that is no cursor; start again"))?
         }
@@ -238,7 +238,7 @@ async fn page<T: Send + 'static>(
 }
 
 /// Has every gateway store what it has answered so far.
-async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>) -> Cursor {
+async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>, window: Window) -> Cursor {
     let view = member.view();
     let flush = async |life: GatewayLife| {
         let is_up = life.down_since.is_none() && !view.is_evicted(life.id);
@@ -247,9 +247,11 @@ async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>) -> Cursor
         (life, flushed.flatten())
     };
     let mut cursor = Cursor::new(view.format >= FormatVersion::V6);
-    for (life, flushed) in join_all(Vec::from_iter(gateways.into_iter().map(flush))).await {
-        cursor.add(life, flushed, member.common_clock());
-    }
+    let flushes = join_all(Vec::from_iter(gateways.into_iter().map(flush))).await;
+    // A silent gateway's gap lasts until now, and this node's clock may be behind with nobody to say so.
+    let least = member.least_time().zip(view.clocks.lead()).map(|(time, lead)| time.minus(lead));
+    let now = member.common_clock().max(least.unwrap_or_default()).max(window.since);
+    flushes.into_iter().for_each(|(life, flushed)| cursor.add(life, flushed, now));
     cursor
 }
 
