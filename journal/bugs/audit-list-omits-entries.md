@@ -12,4 +12,21 @@ External script: `keys-audit_list_omits_entries`. Found by a model-run test of k
 
 **Test.** `every_page_of_a_listing_comes_from_a_voter_that_has_all_entries` and `a_voter_that_cannot_tell_what_it_lacks_lists_nothing` failed before the fix and pass with it. The script holds.
 
-**Expected failure.** `test_a_listing_says_that_it_lacks_entries_after_an_abandonment` shows what is left. Once the last holder of some reads is abandoned, `audit list` exits 0 without them, and with no warning. Only the order itself names the loss.
+## After a voter's wait was ended
+
+Once the last holder of some reads was abandoned, `audit list` exited 0 without them, and with no warning. The entries are gone, so the listing can only say so.
+
+**Fix.** A voter that ends its wait without every node, and without enough complete ones, first commits an `audit-gap` entry for the cluster and one for each tenant. Its copies count only after that, so no listing lacks both the entries and the word.
+`audit list` repeats it on stderr, and `evidence export` among what the folder lacks.
+
+| Not taken | Why |
+|---|---|
+| Fail every later listing | No order could bring the entries back, so the audit would be of no use for good |
+| One entry that every tenant's listing shows | The index, archives and the earlier release all go by one tenant for each entry |
+
+**Cost.** An entry for each tenant from each such voter. A voter cannot know whether it lost anything in a power cut, so the word also comes when nothing was lost.
+
+**Left.** A voter whose disk takes no entries goes on without the word until it has space, since an archive needs a listing.
+A voter that runs the release of format 4 calls any copy complete. Not believing it would stop every listing in the first steps of that upgrade.
+
+**Test.** `test_a_listing_says_that_it_lacks_entries_after_an_abandonment` was expected to fail, and passes.

@@ -21,7 +21,6 @@ from .test_lost_audit import LISTING, READ, read_on_a_bare_majority, replace_aud
 from .verdicts import expect, open_bug, require, within
 
 
-@open_bug("audit-list-omits-entries")
 def test_a_listing_says_that_it_lacks_entries_after_an_abandonment(lab: Lab) -> None:
     others = read_on_a_bare_majority(lab)
     replace_audit(lab, "empty")
@@ -34,6 +33,7 @@ def test_a_listing_says_that_it_lacks_entries_after_an_abandonment(lab: Lab) -> 
         return not (listing.returncode or listing.stderr or READ in listing.stdout)
 
     expect(not within(45, is_silently_short), "it omits the reads, with no word")
+    expect("audit-gap" in lab.order(*LISTING), "the listing does not show the gap")
 
 
 @open_bug("reads-missing-from-unwraps-metric", strict=False)

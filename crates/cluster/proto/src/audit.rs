@@ -30,6 +30,9 @@ pub struct OperatorAction {
 /// The actor of whatever the cluster does by itself.
 pub const CLUSTER_ACTOR: &str = "cluster";
 
+/// The action of an entry which says that earlier ones may be missing.
+pub const AUDIT_GAP: &str = "audit-gap";
+
 /// Refuses a name under which the cluster or a node is audited, such as `custodian:s3`.
 pub fn check_admin_name(name: &str) -> Result<(), String> {
     if name == CLUSTER_ACTOR || name.contains(':') {

@@ -9,8 +9,8 @@ use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
-    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining, CloseChain,
-    ListAudit, ListReadChunks, NewestAudit, OperatorAction, ReadChunks, RecordActions,
+    AUDIT_GAP, AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining,
+    CloseChain, ListAudit, ListReadChunks, NewestAudit, OperatorAction, ReadChunks, RecordActions,
     SkipAuditWait, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::author::Author;
 use crate::entry::{Counted, Filed, Release, Share, file_action, node_name, own_action};
-use crate::library::Library;
+use crate::library::{GivenUp, Library};
 use crate::listed::Listings;
 use crate::peers::{AllTips, Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
 use crate::recovery::have_all_committed;
@@ -35,6 +35,8 @@ const REFUSAL_GAP: Duration = Duration::from_millis(200);
 const ROUTINE_COUNTS_EVERY: Duration = Duration::from_mins(15);
 const MAX_COUNTERS: usize = 100_000;
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A listing waits this long for a voter to record its gap.
+const GAP_LIMIT: Duration = Duration::from_secs(2);
 const STOP_LIMIT: Duration = Duration::from_millis(500);
 const CLOSE_LIMIT: Duration = Duration::from_secs(2);
 
@@ -70,7 +72,7 @@ impl Audit {
         audit.serve();
         audit.spawn(|audit| audit.0.author.clone().run());
         audit.spawn(async |audit| audit.0.library.keep_fetching().await);
-        audit.spawn(Self::record_loss);
+        audit.spawn(Self::record_gaps);
         audit.spawn(Self::keep_recording_refusals);
         audit.spawn(Self::keep_recording_counts);
         audit
@@ -160,13 +162,31 @@ impl Audit {
         }
     }
 
-    async fn record_loss(self) {
+    async fn record_gaps(self) {
         let mut given_up = self.0.library.given_up.subscribe();
-        _ = given_up.wait_for(|lost| !lost.is_empty()).await.map(drop);
-        let entry = self.own_action("audit-loss", given_up.borrow().clone());
-        while self.0.author.write(vec![entry.clone()]).is_err() {
-            sleep(REFUSAL_GAP).await;
+        while given_up.changed().await.is_ok() {
+            let Some(gap) = given_up.borrow_and_update().clone() else { continue };
+            while self.0.author.write(self.entries_on(&gap)).is_err() {
+                sleep(REFUSAL_GAP).await;
+            }
+            // Full disks must not keep the wait up, since the archive that frees them needs a listing.
+            _ = self.0.author.commit(Vec::new()).await;
+            self.0.library.note_gap_recorded();
         }
+    }
+
+    /// A tenant's listing has only its own entries, so each gets one.
+    fn entries_on(&self, GivenUp { lost, unheard }: &GivenUp) -> Vec<Filed> {
+        let view = self.0.library.member.view();
+        let names = Vec::from_iter(unheard.iter().map(|id| node_name(&view, *id))).join(", ");
+        let detail = match lost {
+            Some(_) => "earlier entries were lost".into(),
+            None => format!("earlier entries may be missing, if only {names} still had them"),
+        };
+        let (_, gap) = self.own_action(AUDIT_GAP, detail);
+        let listings = view.tenants.keys().copied().map(Some).chain([None]);
+        let loss = lost.clone().map(|lost| self.own_action("audit-loss", lost));
+        loss.into_iter().chain(listings.map(|tenant| (tenant, gap.clone()))).collect()
     }
 
     async fn keep_recording_refusals(self) {
@@ -214,7 +234,11 @@ impl Audit {
 
     async fn fetch_all_committed(&self) -> Answer<&Library> {
         let library = &self.0.library;
-        let level = library.fetch_missing().await;
+        let mut level = library.fetch_missing().await;
+        if library.given_up.borrow().is_some() {
+            _ = timeout(GAP_LIMIT, library.given_up.subscribe().wait_for(Option::is_none)).await;
+            level = library.fetch_missing().await;
+        }
         let view = library.member.view();
         if have_all_committed(&view, &level) {
             return Ok(library);

@@ -34,6 +34,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// By then, a chain that still lacks entries has been tried again.
 const FAILURE_LAPSES: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
+pub(crate) struct GivenUp {
+    /// The entries that this node is known to have lost, in words.
+    pub lost: Option<String>,
+    /// The nodes that it could not fetch from.
+    pub unheard: Vec<NodeId>,
+}
+
 pub(crate) struct Library {
     pub net: Net,
     pub member: Member,
@@ -48,8 +56,9 @@ pub(crate) struct Library {
     /// The nodes that this voter must fetch from before its copies count. It names itself if it has
     /// lost entries that no other has, and so waits for an operator.
     pub awaited: watch::Sender<BTreeSet<NodeId>>,
-    /// The entries that an operator's order has given up, in words.
-    pub given_up: watch::Sender<String>,
+    /// What an order or `trust_syncs` has given up. The copies count only once the audit says so.
+    pub given_up: watch::Sender<Option<GivenUp>>,
+    is_gap_recorded: AtomicBool,
     proof: Arc<Mutex<Proof>>,
     /// Locked while the proof is stored there.
     data_dir: Arc<Mutex<Arc<dyn Disk>>>,
@@ -99,6 +108,7 @@ impl Library {
             level_with: watch::Sender::default(),
             awaited: watch::Sender::default(),
             given_up: watch::Sender::default(),
+            is_gap_recorded: false.into(),
             proof: Arc::new(Mutex::new(proof)),
             data_dir: Arc::new(Mutex::new(data_dir)),
             is_proof_stored: false.into(),
@@ -158,6 +168,11 @@ impl Library {
         self.is_wait_skipped.store(waits, Ordering::Relaxed);
         self.gap_found.notify_one();
         waits
+    }
+
+    pub fn note_gap_recorded(&self) {
+        self.is_gap_recorded.store(self.given_up.borrow().is_some(), Ordering::Relaxed);
+        self.gap_found.notify_one();
     }
 
     pub fn tell_tips(&self, asked: &Tips) -> Answer<Holdings> {
@@ -394,10 +409,14 @@ impl Library {
             if awaited.is_empty() && needs_order {
                 awaited.push(self.net.me());
             }
-            if awaited.is_empty() && was_recovering {
-                if let Some(lost) = lost {
-                    self.given_up.send_replace(lost);
-                }
+            let unheard = recovery::unheard(&view, level);
+            let may_end = awaited.is_empty() && was_recovering;
+            let has_gap = lost.is_some() || !unheard.is_empty();
+            if may_end && has_gap && !self.is_gap_recorded.swap(false, Ordering::Relaxed) {
+                let new = GivenUp { lost, unheard };
+                self.given_up.send_if_modified(|it| it.is_none() && it.replace(new).is_none());
+            } else if may_end {
+                self.given_up.send_replace(None);
                 self.proof.lock().begin_again(self.tips());
                 self.store_proof().await;
                 own = Condition::Complete;

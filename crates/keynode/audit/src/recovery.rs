@@ -46,6 +46,13 @@ pub(crate) fn is_loss_accepted(
     is_skipped || Holders::of(view).nodes.iter().any(is_given_up)
 }
 
+/// The nodes that may have the only copies of committed entries, beside those in `fetched`.
+pub(crate) fn unheard(view: &ClusterView, fetched: &BTreeMap<NodeId, Condition>) -> Vec<NodeId> {
+    let may_have_more = |id: &NodeId| !fetched.contains_key(id) && view.nodes[id].start > Start(0);
+    let nodes = Holders::of(view).nodes.into_iter().filter(may_have_more);
+    if is_vouched_for(view, fetched) { Vec::new() } else { nodes.collect() }
+}
+
 /// The nodes that a voter must still fetch from before its copies are complete.
 ///
 /// It has all entries of those in `fetched`, which includes itself. `is_skipped` is an operator's order.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{AuditEntries, VerifyAudit};
-use keyfall_proto::audit::{AuditLine, AuditReport};
+use keyfall_proto::audit::{AUDIT_GAP, AuditLine, AuditReport};
 
 use super::audit_archive::Verified;
 use super::{Session, audit_archive};
@@ -52,19 +52,38 @@ pub async fn each_entry(
     Ok(())
 }
 
+/// What a listing with this entry may lack.
+pub fn gap_in(entry: &AuditLine) -> Option<String> {
+    (entry.action == AUDIT_GAP).then(|| {
+        format!(
+            "The audit may lack entries from before {}, when a key voter went on without all of \
+             its own. See the `{AUDIT_GAP}` entries.",
+            entry.time
+        )
+    })
+}
+
 pub async fn verify(api: &Api, repair: bool) -> Result<AuditReport> {
     api.post("/audit/verify", &VerifyAudit { repair }).await
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
-    let print = |entry: AuditLine| out.report(&entry, || line(&entry));
     match command {
         Command::Archive(args) => audit_archive::run(args, session).await,
-        Command::List { tenant, archive: Some(dir) } => {
-            audit_archive::each_entry(&dir, tenant.as_deref(), print)
+        Command::List { tenant, archive } => {
+            let mut gap = None;
+            let print = |entry: AuditLine| {
+                gap = gap_in(&entry).or(gap.take());
+                out.report(&entry, || line(&entry))
+            };
+            match archive {
+                Some(dir) => audit_archive::each_entry(&dir, tenant.as_deref(), print)?,
+                None => each_entry(&session.api()?, tenant.as_deref(), print).await?,
+            }
+            gap.inspect(|gap| eprintln!("{gap}"));
+            Ok(())
         }
-        Command::List { tenant, .. } => each_entry(&session.api()?, tenant.as_deref(), print).await,
         Command::Verify { archive: Some(dir), .. } => {
             let Verified { report, absent, is_only_short } =
                 audit_archive::verify(&dir, session).await?;

@@ -189,7 +189,13 @@ async fn export_tenant(
     lacks.extend(lists::export(api, tenant, &certificates, has_open_job, folder, since).await?);
 
     let mut lines = Lines::create(&folder.join("audit.jsonl"))?;
-    audit::each_entry(api, Some(tenant), |entry| lines.add(&entry)).await?;
+    let mut gap = None;
+    let add = |entry| {
+        gap = audit::gap_in(&entry).or(gap.take());
+        lines.add(&entry)
+    };
+    audit::each_entry(api, Some(tenant), add).await?;
+    lacks.extend(gap);
     lines.finish()?;
     let first: AuditEntries =
         api.get(&format!("/audit?limit=1&tenant={}", escaped(tenant))).await?;

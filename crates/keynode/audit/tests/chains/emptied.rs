@@ -101,7 +101,13 @@ impl Voters {
 
     async fn listed(&self, voter: usize) -> Option<usize> {
         let list = ListAudit { tenant: Some(TENANT), cursor: Default::default(), limit: 10 };
-        Some(self.ask(voter, list).await.ok()?.lines.len())
+        let lines = self.ask(voter, list).await.ok()?.lines;
+        Some(lines.iter().filter(|line| line.action != AUDIT_GAP).count())
+    }
+
+    async fn shows_gap(&self, voter: usize) -> bool {
+        let list = ListAudit { tenant: Some(TENANT), cursor: Default::default(), limit: 10 };
+        self.ask(voter, list).await.unwrap().lines.iter().any(|line| line.action == AUDIT_GAP)
     }
 
     async fn assert_second_waits(&self) {
@@ -297,4 +303,22 @@ async fn a_forgotten_acknowledgement_completes_no_majority() {
         voters.network.isolate(id(voter));
     }
     assert!(released.await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenants_listing_shows_a_gap_only_if_a_holder_was_given_up() {
+    for is_given_up in [false, true] {
+        let mut voters = Voters::three().await;
+        voters.empty_folder(1);
+        voters.start([1]).await;
+        match is_given_up {
+            true => voters.abandon(0),
+            false => voters.start([0]).await,
+        }
+        // The first listing that succeeds must show it.
+        while voters.listed(1).await.is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!([voters.shows_gap(1).await, voters.shows_gap(2).await], [is_given_up; 2]);
+    }
 }
