@@ -60,6 +60,6 @@ Both scripts were run once more as real power cuts: the restart proof was erased
 
 ## What is left
 
-- If every voter that holds an order crashes between the election and the order's commit, about one round trip, the order is not audited and the node is not marked. The operator's command fails then, and must be given again.
+- An order was lost if every voter that held it crashed before its commit. That is [fixed](bugs/crash-forgets-abandonment.md).
 - Without a leader, `status` cannot know which storage nodes are dead. So it may name a second command once there is one. A command that names both kinds at once does both.
 - The replay of a full log of a large cluster was not timed. The same replay follows any election after a restart.

@@ -32,7 +32,7 @@ When that file goes, so do its calls, and `TenantRecord::orders`, `State::obeyed
 ## What is not covered
 
 - A client that repeats a key after 65,536 later orders gives a new order. Nothing can tell it from one.
-- The leader refuses some orders before it logs them, such as one that names no known tenant, or a deletion while a version is held. Those leave no record, so a late copy is judged afresh, as before.
+- The leader refuses some orders before it logs them, such as a deletion while a version is held. Those leave no record, so a late copy is judged afresh, as before. One that names no known tenant [now leaves one](bugs/forgotten-order-applies-again.md).
 
 ## Tests
 

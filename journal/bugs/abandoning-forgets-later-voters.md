@@ -55,14 +55,34 @@ The nodes that answer have the same disks and get the same messages in both. The
 **Tests.** `test_voters_that_forgot_their_successors_lead_no_second_control` is unchanged but for its mark, and fails on the build before. The three parts have the rule removals `voter-roll-of-all`, `voter-roll-without-an-order` and `voter-has-a-witness`.
 The test of the warning became one of the refusal. The set-ups of `forgotten_keys.rs` and of `lose_the_end_of_controls_log` abandoned a voter with every storage node down, which is this very bug. They now name those nodes, and assert what they did before.
 
-## Two ways that are still open
+## Witnesses that an old log does not lead to
 
-A model-run review got a second leader in two ways, on control's test cluster. In both, the first three storage nodes are down while four voters are added. Two voters then go back to their old disks, those storage nodes start, and the later voters are stopped.
-`node abandon` names only the first voter, which is stopped too. It is accepted, and two of seven voters lead.
+A model-run review got a second leader in two more ways, on control's test cluster. In both, the first three storage nodes are down while four voters are added. Two voters then go back to their old disks, and those storage nodes start.
+`node abandon` names only the first voter. It was accepted, and two of seven voters led.
 
-| Way | Why the roll call misses it | Why it was left |
-|---|---|---|
-| The witness is a storage node that joined after the old disks' time, and still runs | The old logs do not name it, so it is not asked | The oldest storage node would have to be the witness, and one node that is down would then stop the replacement of voters |
-| Each new voter started again on an empty disk before it got its vote | It passes for a voter that returns, and needs no witness | Control does not store whether a key node has ever voted |
+| Way | Why the roll call missed it |
+|---|---|
+| The witness is a storage node that joined after the old disks' time | The old logs do not name it, so it was not asked |
+| Each new voter started again on an empty disk before it got its vote | It passed for a voter that returns, and needed no witness |
 
-Both need an abandoned voter and disks that have gone back, which the promises exclude. Both also need every older storage node to miss the new voters.
+**On processes,** both showed. The first try did not: once the two halves could reach each other, the later voters took the gap's higher term, and gave up their own logs. So the test pauses one half at a time, and sees each lead.
+
+**Fix.** From format 6 control stores the revision at which each node was added. Renewals already told it which view each storage node has stored (`state/nodes/witnesses.rs`).
+
+1. A key node gets its vote once a witness has stored a view that names it. Its disk no longer matters. A founder, or a voter that returns, passes at once, since the record outlasts the witness's lease.
+2. A storage node is a witness only once every older member has stored a view that names *it*. So the oldest always is one.
+3. A roll names the storage nodes of its view, and the roll call asks those too. One that is silent refuses the order.
+4. The roll call also needs founders that had not started in the old log. The voters may have been copied before any storage node ran.
+
+| Option | Verdict |
+|---|---|
+| Every storage node must store each new voter | One node that is down would stop the replacement of a voter, often on the same dead machine |
+| Only the oldest is a witness | The same, if that is the one |
+| Store whether a key node has ever voted | It mends the second way alone, and needs a command after each promotion |
+
+**Cost.** A new voter waits for one more renewal. It waits for an operator only if all the founders that remain are down, and each later storage node was missed by an older one. Starting or evicting those ends that.
+A storage node that never started must be named in an order without a leader.
+
+**Left.** Format 5 keeps the earlier check. The limit [above](#silent-storage-nodes) stays: each storage node that knew may be named as gone, or have lost its disk.
+
+**Tests.** The three cases of `test_old_disks_and_an_abandonment_give_control_no_second_leader` show two leaders on the build before. `forgotten_voters.rs` has one test for each of the first three parts.

@@ -26,11 +26,18 @@ Control learns of a forgotten key from the storage nodes, which moves it from th
 - Any file could hold up the erasure. But an order that failed leaves a file too, and a drained node would then keep every key for good. So only the keys of the node's own saved roster count.
 - The eviction could wait for the abandoned voter's keys. That voter is usually dead, and the eviction costs nothing once it can hand keys over afterwards.
 
-**Left.** A key that was committed in the moment before the power cut may have a file and no place in the saved roster. It is handed over if control has learned of it, and is otherwise not kept.
-A node that cannot open its files, as without its root key, keeps them but hands none over. Only the node's log says that it keeps a key which control does not know.
+**Left.** A node that cannot open its files, as without its root key, keeps them but hands none over. Nothing could, since only that root key opens them. Only the node's log says that it keeps a key which control does not know.
 
 **Tests.** `a_voter_that_has_left_keeps_a_forgotten_key_until_it_can_hand_it_over`, on real processes. The voter returns while every storage node is down, so nothing else knows the key.
 `a_voter_that_has_left_hands_over_a_key_that_the_others_have_lost` has the second case. Both failed on a binary from before this fix and
 [control's](control-goes-back-after-abandon.md): the first never saw the keys kept, and the second never saw them handed over and erased.
 
-**Expected failure.** `test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks` shows what is left. It puts back the roster from before the rotation in place of timing a power cut. The voter erases the key once every storage node is heard, and not while they are down.
+## A key that the roster lacks
+
+A key that was committed just before a power cut may have a file and no place in the saved roster. The voter took it for a failed order's, and erased it.
+
+**Fix.** The leaver asks control whether it has had a gap in its terms, or a restore, since that node last renewed. If so, every file that no voter has holds up the erasure. A drained node never meets that, so its failed orders' files still go.
+
+**Cost.** If such a file does come from a failed order, the node keeps its keys until that version is destroyed, and its log says so. Its disk stays outstanding until then, or until it is erased by hand.
+
+**Test.** `test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks` was expected to fail, and passes. It puts back the roster from before the rotation in place of timing a power cut.

@@ -18,8 +18,6 @@ Those who answer a recovery overlap every quorum, so no other call has to wait f
 
 **Cost.** A few small frames on each key voter for each start of one. Storage nodes write nothing.
 
-**What is left.** At format 4 nothing new may be stored, so the danger lasts until the upgrade has ended.
-
 **Tests.** All four are in `groups/copies.rs`. The first three failed on the code before the fix with "it commits in the place of b".
 
 | Test | It also fails without |
@@ -40,4 +38,7 @@ and `whoever_answers_a_recovery_must_store_the_starts` demands the loss without 
 - A copy whose disk went back seemed to need nobody's help. The others had stored the original's number in their own recoveries, so the original must start later than they do.
 - The fix hid the check that a restart proof keeps the others' starts, since the log has them too. The model's flaw now drops them from both, and `rule_11_a_proof_is_void_once_another_start_has_run` also runs key voters that may store nothing.
 
-**Expected failure.** `a_key_voters_copy_outranks_its_original_in_format_4` shows what is left. It has the same steps, with voters that may store nothing.
+## Format 4
+
+The earlier release cannot read such a record, but passes over other files in the log's folder. So until the format rises, a voter keeps the numbers in a small file there, at the same two moments. A full disk does not stop its recovery.
+`a_key_voters_copy_outranks_its_original_in_format_4` was expected to fail, and passes. A voter that still runs the release of format 4 stores nothing, and no later release can change that.

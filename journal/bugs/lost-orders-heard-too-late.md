@@ -55,3 +55,10 @@ On real processes `with_trusted_syncs_control_recalls_again_after_it_has_lost_it
 The scripts `u1_twice_follow_advice`, `s3_same_image_twice`, `v2_repeat` and `r1_one_down_follow_advice` hold, and in `v2_repeat` the two leaders had different terms.
 
 Two tests on control's test cluster are expected to fail. `an_order_outlasts_an_abandoned_voter_and_an_old_disk` loses a setting, and `a_dead_storage_node_holds_up_no_revocation_after_an_abandonment` shows the cost above.
+
+## Why those two stay
+
+**The lost setting.** In that test no storage node has the order, and neither voter that runs. Nothing can recall or detect it, [as with a range's write](traceless-rollback-undoes-writes.md). An order that any storage node has stored is recalled, or named as `order-lost`.
+
+**The wait.** The silent node may be the only one that stored a later key, or a revocation. Going on gives the first two rows of the table above, and [numbers that jump](forgotten-keys-number-is-reused.md) are worse.
+The order's roll call cannot stand in for the node's word: it reads the stored view, and a node with a full disk uses a view that it could not store. The wait needs a second failure beside the abandoned voter, and ends with `node abandon` or the node's eviction.

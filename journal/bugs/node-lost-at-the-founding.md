@@ -23,4 +23,9 @@ A founder that first starts after a million honest revisions recovers as it did 
 
 **Tests.** Both scenarios in `founding.rs` fail without the fix. Two tests in the catalog's `rollbacks.rs` found a range a second time beside a voter that lacks a write, and demand that the founder waits.
 
-**Left as it is.** A founder whose first start ends before it has made its replicas has no proof, and counts as one of the range's failed nodes until it has recovered. Control itself is still founded only once all its voters answer, since nobody numbers their starts.
+**A first start that ends early.** Such a founder had no proof, and counted as failed until it had recovered. Control's word is now passed on in memory, as that of a clean stop is, until a start opens the log.
+`a_founder_that_is_killed_as_it_first_starts_stops_no_range_beside_a_lost_one` covers that. A power cut in that moment, or a kill between opening the log and founding the ranges, still counts as a failure.
+
+**Control is founded only once all its voters answer, and no rule can change that.** Take two voters with empty disks, and a silent third. In one history nothing has run. In the other, the first and third founded control and took orders, the first lost its disk, and the second is late.
+That is one lost disk, which the promises cover, and the two would found a second cluster. Storage nodes cannot tell them apart either, since control takes orders before any has started. Nothing is stored yet, so the way out is a new `keyfall init` without that host.
+`test_two_voters_of_three_found_a_cluster` stays an expected failure.

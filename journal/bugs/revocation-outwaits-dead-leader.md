@@ -12,4 +12,12 @@ External script: `known-revocation_over_six_seconds`. Found by a model-run test 
 
 **Test.** `a_revocation_does_not_outwait_a_dead_leader_that_had_stored_the_fence` fails without the fix and passes with it. The script holds.
 
-**Expected failure.** `a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence` shows what is left. A leader that cannot store the fence goes on renewing, and dies after 3 s. The revocation takes 8 s.
+## A leader that dies before it has stored the fence
+
+It went on renewing, and its successor waited for the last of those leases. The revocation took 8 s.
+
+**Fix.** No lease that is granted after a fence can be used without it. So each replica notes when it applied each fence, and no wait lasts over a lease from then. A node whose later lease has not run out is not marked as down, since it may yet store the fence and use that.
+
+**Left.** If the leader dies *before* it has committed the revocation, it has a sound lease until then. The order takes that time and 5.1 s, which is over 6 s if the leader had worked on it for 0.9 s. Only a shorter lease could change that.
+
+**Test.** `a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence` was expected to fail, and passes.

@@ -10,8 +10,16 @@ Found by reading.
 
 **Cost.** With half of the storage nodes down, control waits for `node abandon` even under `trust_syncs`.
 
-**Left.** If the setting was turned off while most storage nodes were down, those that stored it may all be silent.
-
 **Test.** `a_majority_that_went_back_to_trusted_syncs_elects_no_leader_by_them` fails without the fix.
 
-**Expected failure.** `voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw` shows what is left, in the simulation.
+## An order that few storage nodes stored
+
+If the setting was turned off while most storage nodes were down, those that stored it could all be silent.
+
+The voters cannot mend that. Their disks, and those of the storage nodes that answer, are the same as if the order had never been given, and then they must go on. Hearing every storage node would end the setting's use, which is for a machine that has died.
+
+**Fix.** The order takes effect as before, but succeeds only once half of the storage nodes have stored it. That must hold for the members of each earlier time too, since an old log counts only those. Otherwise it exits 3, and names the nodes to start.
+
+**Cost.** Turning the setting off waits for a renewal.
+
+**Test.** The expected failure had the order succeed beside two dead nodes of three, which is the bug. `the_end_of_trusted_syncs_is_acknowledged_only_once_old_disks_cannot_undo_it` demands the refusal there, starts one node, repeats the order, and then asserts what it did before.

@@ -63,7 +63,6 @@ def test_a_forgotten_keys_number_is_not_used_again(lab: Lab) -> None:
     expect(keys.get(number, fingerprint) == fingerprint, "two keys have one number")
 
 
-@open_bug("an-abandoned-voter-erased-the-only-copy-of-a-key")
 def test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks(lab: Lab) -> None:
     bucket, keys = acme(lab), lab.data("key-1") / "keys"
     lab.settle()

@@ -137,7 +137,7 @@ async fn join(
     on_control(&control);
     ring.follow(control.view());
     let member = tokio::select! {
-        member = control.join_and_tell(|start| keyfall_audit::note_start(proof, start)) => member?,
+        member = control.join_and_tell(|start| keyfall_audit::note_start(proof.clone(), start)) => member?,
         // The join may wait for this very replica's vote.
         cause = control.failed() => anyhow::bail!(cause),
     };

@@ -73,9 +73,10 @@ async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
         if let Some(memory) = host.memory.as_deref() {
             keyfall_raft::note_start(memory, start);
             keyfall_raft::pass_on_clean_stop(memory, disk.incarnation, start, stopped_cleanly);
+            keyfall_raft::pass_on_first_start(memory, disk.incarnation, start);
         }
     };
-    let member = match applicant.join_and_tell(note_start).await {
+    let member = match applicant.join_and_tell(host.memory.clone(), note_start).await {
         // Only the bare error has the node start again.
         Err(JoinError::Disk(error)) if error.kind() == ErrorKind::Interrupted => {
             return Err(error.into());

@@ -415,14 +415,14 @@ fn resume_starts(me: NodeId, now: Timestamp, wal: &Wal) -> Starts {
     let keep = move |own, latest: &BTreeMap<_, _>| {
         kept_in.change(|lineage| (lineage.start, lineage.starts) = (own, latest.clone()));
     };
-    let starts = Starts::self_numbered(me, wal.synced_starts(), now, Box::new(keep));
+    let starts = Starts::self_numbered(me, wal.stored_starts(), now, Box::new(keep));
     if earlier.floors.is_empty() || !starts.resume(earlier.start, &earlier.starts) {
         proof.change(|lineage| lineage.floors.clear());
     }
     starts
 }
 
-/// The recoveries from before the format rose have stored nothing.
+/// The recoveries from before the format rose have stored nothing in the log.
 async fn store_starts_once_allowed(context: Arc<Context>) {
     while !context.stores_starts() {
         let pause = tokio::time::sleep(context.config.timing.ticks(2));

@@ -34,5 +34,5 @@ pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};
 pub use machine::{Applied, Entry, Factory, Machine, Position as LogPosition, SnapshotStream};
-pub use proof::{note_start, pass_on_clean_stop};
+pub use proof::{note_start, pass_on_clean_stop, pass_on_first_start, take_first_start};
 pub use replica::vouch::LogTail;

@@ -23,7 +23,8 @@ use crate::wal::Written;
 const END: &str = "log-end";
 const LINEAGE: &str = "lineage";
 const DRAFT: &str = "lineage.draft";
-const UNOPENED: &str = "log-unopened";
+const UNOPENED_SINCE_STOP: &str = "log-unopened";
+const NEVER_OPENED: &str = "log-never-opened";
 /// In the log's folder.
 const STOP_RECORD: &str = "clean-stop";
 
@@ -55,8 +56,8 @@ pub fn note_start(memory: &dyn Disk, start: Start) {
     }
 }
 
-/// In memory. Every start since a clean stop that control recorded, up to this one, ran on this machine
-/// and disk, and none has opened the log.
+/// In memory. Every start since a clean stop that control recorded, or since the very first, up to this
+/// one, ran on this machine and disk, and none has opened the log.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Unopened(Incarnation, Start);
 
@@ -68,20 +69,38 @@ impl Format for Unopened {
 /// Control tells only one start of a clean stop. This passes its word on to the next, in case this one
 /// ends before it opens the log, as when it waits for a mount.
 pub fn pass_on_clean_stop(memory: &dyn Disk, disk: Incarnation, start: Start, is_told: bool) {
-    let noted = memory.load(UNOPENED).ok().flatten();
+    pass_on(memory, UNOPENED_SINCE_STOP, disk, start, is_told);
+}
+
+/// The same for control's word that a start is the node's first.
+pub fn pass_on_first_start(memory: &dyn Disk, disk: Incarnation, start: Start) {
+    pass_on(memory, NEVER_OPENED, disk, start, start == Start(1));
+}
+
+fn pass_on(memory: &dyn Disk, name: &str, disk: Incarnation, start: Start, is_told: bool) {
+    let noted = memory.load(name).ok().flatten();
     let follows = noted.is_some_and(|Unopened(same, last)| (same, last.next()) == (disk, start));
     if (is_told || follows)
-        && let Err(error) = memory.save(UNOPENED, &Unopened(disk, start))
+        && let Err(error) = memory.save(name, &Unopened(disk, start))
     {
-        tracing::warn!(%error, "cannot note the clean stop in the restart proof");
+        tracing::warn!(%error, "cannot note this start in the restart proof");
     }
 }
 
 /// Whether a clean stop was passed on to this start. Call it before the log acknowledges anything.
 pub fn take_clean_stop(memory: &dyn Disk, disk: Incarnation, start: Start) -> io::Result<bool> {
-    let noted = memory.load::<Unopened>(UNOPENED);
+    take(memory, UNOPENED_SINCE_STOP, disk, start)
+}
+
+/// Whether no start before this one has had a log. Call it before the log acknowledges anything.
+pub fn take_first_start(memory: &dyn Disk, disk: Incarnation, start: Start) -> io::Result<bool> {
+    take(memory, NEVER_OPENED, disk, start)
+}
+
+fn take(memory: &dyn Disk, name: &str, disk: Incarnation, start: Start) -> io::Result<bool> {
+    let noted = memory.load::<Unopened>(name);
     if !matches!(noted, Ok(None)) {
-        let removed = memory.remove(UNOPENED);
+        let removed = memory.remove(name);
         // Memory that can be neither read nor changed gives no start a proof, and must stop none.
         if noted.is_ok() {
             removed?;

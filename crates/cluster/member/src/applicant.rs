@@ -18,6 +18,7 @@ use crate::boot::{BootTime, Clocks, SkippedDates};
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
+use crate::unanswered::UnansweredNote;
 use crate::volumes::{VolumeKind, Volumes, check_cluster};
 use crate::voters::{Addresses, KnownVoters};
 
@@ -167,21 +168,36 @@ impl Applicant {
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
     /// before any lease. A storage node also waits for its sealing key.
     pub async fn join(&self) -> Result<Member, JoinError> {
-        self.join_and_tell(drop).await
+        self.join_and_tell(None, drop).await
     }
 
     /// As [`Self::join`], and tells `on_start` of this start as soon as control has numbered it.
+    /// Before that it tells of the start before, if `memory` shows that one to have died unanswered.
     pub async fn join_and_tell(
         &self,
-        on_start: impl FnOnce(Registered),
+        memory: Option<Arc<dyn Disk>>,
+        on_start: impl Fn(Registered),
     ) -> Result<Member, JoinError> {
         let found = self.mark();
+        let note = UnansweredNote::new(memory, self.finder.net().me());
+        let register = async {
+            if let Some(nonce) = note.read() {
+                // Control repeats its answer to its latest start, and refuses any other that follows none.
+                self.register(nonce, found, Some(Start(u64::MAX)))
+                    .await
+                    .into_iter()
+                    .for_each(&on_start);
+            }
+            note.write(self.nonce);
+            self.register_disk().await
+        };
         let registered = tokio::select! {
             biased;
-            registered = self.register_disk() => registered?,
+            registered = register => registered?,
             never = self.addresses.keep_asking_for_voters() => never,
         };
         on_start(registered);
+        note.remove()?;
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
         if incarnation != found.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
@@ -230,9 +246,9 @@ impl Applicant {
             && let Some(earlier) =
                 self.volumes().run(move |it| it.recall_or_store_nonce(nonce)).await?
         {
-            self.store_mark(self.register(earlier, None).await?.disk).await?;
+            self.store_mark(self.register(earlier, None, None).await?.disk).await?;
         }
-        self.register(nonce, self.mark()).await
+        self.register(nonce, self.mark(), None).await
     }
 
     async fn store_mark(&self, mark: DiskMark) -> io::Result<()> {
@@ -240,9 +256,15 @@ impl Applicant {
         self.volumes().run(move |volumes| volumes.register(me, mark)).await
     }
 
-    async fn register(&self, nonce: u64, disk: Option<DiskMark>) -> Result<Registered, JoinError> {
+    /// With `only_after`, it fails unless that is the node's latest start.
+    async fn register(
+        &self,
+        nonce: u64,
+        disk: Option<DiskMark>,
+        only_after: Option<Start>,
+    ) -> Result<Registered, JoinError> {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
-        let (reads, follows) = (FormatVersion::NEWEST, Some(Start(0)));
+        let (reads, follows) = (FormatVersion::NEWEST, only_after.or(Some(Start(0))));
         let (identity, token, host_proof) = crate::host::show(self.finder.net(), nonce);
         let steady = self.volumes().clocks().map(|clocks| clocks.steady);
         let steady = steady.filter(|reading| *reading > Timestamp(0));
@@ -265,7 +287,9 @@ impl Applicant {
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {
                 Ok(registered) => return Ok(registered),
-                Err(ControlError::StartedSince(start)) => request.follows = Some(start),
+                Err(ControlError::StartedSince(start)) if only_after.is_none() => {
+                    request.follows = Some(start)
+                }
                 Err(ControlError::Unavailable(why)) => {
                     tracing::warn!(why, "waiting for the key nodes");
                 }

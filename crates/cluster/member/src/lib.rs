@@ -27,6 +27,7 @@ mod sealing;
 mod square;
 mod standing;
 mod steady;
+mod unanswered;
 mod volumes;
 mod voter_roll;
 mod voters;
@@ -47,4 +48,4 @@ pub use volumes::{
     KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
     claim_file, is_about_a_stranger, read_disk_mark,
 };
-pub use voter_roll::{GetVoterRoll, RolledVoter, VoterRoll};
+pub use voter_roll::{GetVoterRoll, RolledNode, VoterRoll, witnesses};

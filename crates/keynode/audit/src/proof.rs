@@ -86,14 +86,14 @@ struct Slots {
     places: BTreeMap<String, usize>,
 }
 
-/// Passes the proof in memory on to a start that control has just numbered. If that were killed
-/// before it opens its audit, it would otherwise leave the same gap as a copy.
+/// Passes the proof on to a start that control has just numbered. If that were killed before it opens
+/// its audit, it would otherwise leave the same gap as a copy. After a reboot the proof is on the disk.
 pub fn note_start(memory: Option<Arc<dyn Disk>>, start: Start) {
     let Some(memory) = memory else { return };
-    let record = recall(&*memory).filter(|it| it.is_followed_by(start, Some(&*memory)));
-    if let Some(Err(error)) =
-        record.map(|it| memory.save(IDLE_FILE, &Idle { after: it.start, last: start }))
-    {
+    let row = memory.load(IDLE_FILE).ok().flatten();
+    let row = row.filter(|Idle { last, .. }| [*last, last.next()].contains(&start));
+    let after = row.map_or(Start(start.0.saturating_sub(1)), |it| it.after);
+    if let Err(error) = memory.save(IDLE_FILE, &Idle { after, last: start }) {
         tracing::warn!(%error, "cannot note this start in the audit's restart proof");
     }
 }
@@ -249,6 +249,19 @@ mod tests {
         };
         assert!(holds_after(&[2]) && holds_after(&[2, 3, 4]));
         assert!(!holds_after(&[3]) && !holds_after(&[2, 4]) && !holds_after(&[2, 4, 5]));
+    }
+
+    #[test]
+    fn rule_11_a_stored_proof_outlasts_the_idle_starts_after_a_reboot() {
+        let mut first = Proof::open(None, None, Start(1));
+        first.begin_again(BTreeMap::new());
+        first.close();
+        let holds_after = |starts: [u64; 2]| {
+            let memory: Option<Arc<dyn Disk>> = Some(Arc::new(MemoryDisk::new(1 << 20)));
+            starts.iter().for_each(|start| note_start(memory.clone(), Start(*start)));
+            Proof::open(memory, first.to_store(), Start(starts[1])).record.is_some()
+        };
+        assert!(holds_after([2, 3]) && !holds_after([3, 4]) && !holds_after([2, 4]));
     }
 
     #[test]

@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_member::VoterRoll;
+use keyfall_member::{VoterRoll, witnesses};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
     Abandon, AbandonedNodes, Abandonment, Administer, Administration, Blocker, Order,
     OverrideError, abandon_command,
 };
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, NodeId, Start};
+use keyfall_types::{FormatVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::losses;
@@ -124,11 +124,14 @@ pub fn check_no_voter_is_forgotten(
     if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
 }
 
-/// The storage nodes that may have stored a view which the key voters have forgotten.
-pub fn witnesses(view: &ClusterView) -> BTreeSet<NodeId> {
-    let started = view.nodes.iter().filter(|(_, node)| node.start > Start(0)).map(|(id, _)| *id);
-    let is_gone = |id| view.is_evicted(id) || view.is_abandoned(id);
-    started.filter(|id| view.is_storage(*id) && !is_gone(*id)).collect()
+/// The storage nodes that `view` or a later one names, and that have not been `heard`.
+pub fn unheard_witnesses(
+    view: &ClusterView,
+    roll: &VoterRoll,
+    heard: &BTreeSet<NodeId>,
+) -> BTreeSet<NodeId> {
+    let all = witnesses(view).into_iter().chain(roll.witnesses.keys().copied());
+    all.filter(|id| !heard.contains(id)).collect()
 }
 
 /// Any one storage node may be the only one that knows of later voters, and may be serving under them.
@@ -136,14 +139,24 @@ pub fn witnesses(view: &ClusterView) -> BTreeSet<NodeId> {
 pub fn check_witnesses(
     logged: &State,
     request: &Abandon,
+    roll: &VoterRoll,
     heard: &BTreeSet<NodeId>,
 ) -> ControlResult<()> {
-    let advice = "This storage node does not answer, and may know of voting key nodes that the running \
-                  ones have forgotten. Start it, or mend its network. If it is gone for good, name it \
-                  in this order too.";
+    let advice = |way_out| {
+        format!(
+            "This storage node does not answer, and may know of voting key nodes that the running \
+             ones have forgotten. Start it, or mend its network. If it is gone for good, {way_out}."
+        )
+    };
     let meant = logged.nodes_meant(&request.nodes, &request.zones)?;
-    let blocker = |id| Blocker::new("node-down", advice).on(&logged.view.nodes[id].name);
-    let unheard = &witnesses(&logged.view) - heard;
+    let blocker = |id| match logged.view.nodes.get(id) {
+        Some(node) => Blocker::new("node-down", advice("name it in this order too")).on(&node.name),
+        None => {
+            let skip = "run `keyfall node skip-recovery` for each voter that waits";
+            Blocker::new("node-down", advice(skip)).on(&roll.witnesses[id].name)
+        }
+    };
+    let unheard = unheard_witnesses(&logged.view, roll, heard);
     let blockers = Vec::from_iter(unheard.difference(&meant).map(blocker));
     if blockers.is_empty() { Ok(()) } else { Err(ControlError::Blocked(blockers)) }
 }

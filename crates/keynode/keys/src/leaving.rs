@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_disk::Disk;
 use keyfall_member::Volumes;
-use keyfall_net::Net;
+use keyfall_net::{Net, RpcError};
 use keyfall_proto::control::ControlError;
-use keyfall_proto::keys::MustEraseKeys;
+use keyfall_proto::keys::{MayHaveForgottenKeys, MustEraseKeys};
 use keyfall_proto::lease::DiskMark;
 use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
@@ -139,7 +139,10 @@ impl<'a> Voters<'a> {
                 Some(Ok(false)) => return false,
                 Some(answer) => {
                     let mut only_here = offer_keys(self.net, &self.ids, &names, ring).await;
-                    only_here.retain(|name| keys[name]);
+                    // A power cut can keep a committed key out of the roster.
+                    if only_here.iter().any(|name| !keys[name]) && self.has_forgotten_none().await {
+                        only_here.retain(|name| keys[name]);
+                    }
                     match only_here.first() {
                         None if answer.is_ok() => return true,
                         None => tracing::warn!("keeping the keys until the voters have them all"),
@@ -154,6 +157,18 @@ impl<'a> Voters<'a> {
                 None => return false,
             }
             sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// Whether control knows every key that it has committed. An earlier release cannot say.
+    async fn has_forgotten_none(&self) -> bool {
+        let ask = |voter: &_| self.net.call(*voter, MayHaveForgottenKeys, ASK_TIMEOUT);
+        let answers = join_all(Vec::from_iter(self.ids.iter().map(ask))).await;
+        match answers.iter().flatten().flatten().next() {
+            Some(may_have) => !may_have,
+            None => {
+                answers.iter().all(Result::is_err) && answers.contains(&Err(RpcError::NotServed))
+            }
         }
     }
 

@@ -55,10 +55,12 @@ impl Context {
         if self.stopped.is_cancelled() {
             // The mark of a clean stop must end the log.
             return Err(std::io::Error::other("the host has stopped"));
-        } else if !self.stores_starts() {
-            return Ok(());
         }
-        self.wal.store_starts(self.queues.starts.for_recovery().into_iter().collect()).await
+        let starts = self.queues.starts.for_recovery().into_iter().collect();
+        match self.stores_starts() {
+            true => self.wal.store_starts(starts).await,
+            false => self.wal.store_starts_aside(starts).await,
+        }
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Wal {
     is_rotten: AtomicBool,
     does_copy_wait: AtomicBool,
     synced_starts: Arc<Mutex<BTreeMap<NodeId, Start>>>,
+    /// Locked while it is written.
+    starts_aside: Mutex<starts::StartsAside>,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -107,6 +109,8 @@ impl Wal {
             Files::open(same_disk, log_must_exist, log_key).map(|opened| (opened, space))
         };
         let ((files, mut replayed), space) = disk.run(WRITES, open).await?;
+        let same_disk = disk.clone();
+        let starts_aside = disk.run(WRITES, move || starts::StartsAside::load(&*same_disk)).await;
         let (same_disk, ends) = (disk.clone(), std::mem::take(&mut replayed.ends));
         let check = move || {
             let proof = Proof::open(memory, &*same_disk, &ends);
@@ -140,6 +144,7 @@ impl Wal {
             is_rotten: AtomicBool::new(false),
             does_copy_wait: AtomicBool::new(false),
             synced_starts: Arc::new(Mutex::new(replayed.starts.clone())),
+            starts_aside: Mutex::new(starts_aside),
             groups: Mutex::new(Groups {
                 live: live.collect(),
                 destroyed: replayed.destroyed,

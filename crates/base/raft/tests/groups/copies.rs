@@ -246,9 +246,7 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
     assert!(suffices(&copy) && !suffices(&original));
 }
 
-/// This shows an open bug: key-voters-start-numbers-can-fall.
 #[tokio::test(start_paused = true)]
-#[should_panic = "it commits in the place of b"]
 async fn a_key_voters_copy_outranks_its_original_in_format_4() {
     cut_power_beside_an_original(Meanwhile::FormatStaysAt4).await;
 }

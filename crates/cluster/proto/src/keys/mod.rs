@@ -327,7 +327,13 @@ pub struct RootKeyRotated {
     pub old_key_remains: bool,
 }
 
+/// From a key node that has left. The answer is yes if control has gone on from an earlier state since
+/// it last heard from that node, which may then have keys that control has forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MayHaveForgottenKeys;
+
 requests! {
+    MayHaveForgottenKeys => ControlResult<bool>, "control.may-have-forgotten-keys", Consensus, [Key], OPEN_TO_EVICTED;
     MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
     OtherKeysFolder => ControlResult<()>, "control.other-keys-folder", Foreground, [Key];
     NodeSealingKey => Result<KeyMaterial, KeyError>, "keys.sealing-key", Foreground, [Storage], OPEN_TO_EVICTED;

@@ -8,7 +8,7 @@ use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{
-    KeyHolder, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
+    KeyHolder, MayHaveForgottenKeys, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
 };
 use keyfall_proto::operator::{
     ArchiveAudit, Changes, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState,
@@ -49,6 +49,9 @@ impl Service {
         self.handle(Self::read_state);
         self.handle(Self::learn_keys);
         self.handle(Self::must_erase_keys);
+        self.handle(|service, peer, MayHaveForgottenKeys| async move {
+            Ok(service.read().await?.has_gone_back_without(peer.node))
+        });
         self.handle_relayed(|service, peer, OtherKeysFolder| async move {
             service.commit(Command::Keys(KeyCommand::OtherKeysFolder(peer.node))).await
         });

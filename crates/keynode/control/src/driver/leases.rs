@@ -299,6 +299,8 @@ impl Service {
         let (state, renewals) = self.replica.state_and_renewals();
         let mut stored = self.fences_stored.subscribe();
         let mut outwaited = Vec::new();
+        // A new leader, or a repeated order, need not outwait the renewals since.
+        let all_ended = renewals.last_without(revision) + state.longest_lease();
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
             // A later start says nothing for this one, which may run on, cut off.
             let suffices =
@@ -307,13 +309,14 @@ impl Service {
             let is_logged = suffices(&state.nodes[id].fenced);
             let acknowledged =
                 stored.wait_for(|stored| is_logged || stored.get(id).is_some_and(suffices));
-            if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
+            let end = lease_end(&state, &renewals, *id);
+            if timeout_at(end.min(all_ended), acknowledged).await.is_err() && end <= all_ended {
                 outwaited.push((*id, state.nodes[id].renewals));
             }
         }
         // A process that was replaced may run on, cut off.
         if let Some(asked) = renewals.last_of_earlier_starts {
-            sleep_until(asked + state.longest_lease()).await;
+            sleep_until(all_ended.min(asked + state.longest_lease())).await;
         }
         if !outwaited.is_empty() {
             // So that the operator's next command already finds those nodes down.

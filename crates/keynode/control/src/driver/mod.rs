@@ -30,6 +30,7 @@ mod questions;
 mod quotas;
 mod rebuild;
 mod recall;
+mod refusals;
 mod relay;
 mod replica;
 mod restore;
@@ -168,7 +169,7 @@ impl Control {
     /// See [`Applicant::join_and_tell`].
     pub async fn join_and_tell(
         &self,
-        on_start: impl FnOnce(keyfall_types::Start),
+        on_start: impl Fn(keyfall_types::Start),
     ) -> Result<Member, StartError> {
         let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
         let join = async {
@@ -176,7 +177,10 @@ impl Control {
                 let configured = &shared.config.member.key_nodes;
                 service.found_if_new(genesis, configured, shared.staged.as_deref()).await?;
             }
-            Ok::<_, StartError>(shared.applicant.join_and_tell(|it| on_start(it.start)).await?)
+            let memory = shared.config.memory.clone();
+            Ok::<_, StartError>(
+                shared.applicant.join_and_tell(memory, |it| on_start(it.start)).await?,
+            )
         };
         let member = tokio::select! {
             member = join => member?,

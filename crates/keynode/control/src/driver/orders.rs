@@ -88,9 +88,9 @@ fn name_bucket(created: Timestamp, request_id: Option<String>) -> String {
 impl Service {
     pub fn serve_orders(self: &Arc<Self>) {
         self.handle(Self::create_tenants);
-        self.handle(Self::add_access_key);
-        self.handle(Self::destroy_keys);
-        self.handle(Self::change_node);
+        self.handle_order(Self::add_access_key);
+        self.handle_order(Self::destroy_keys);
+        self.handle_order(Self::change_node);
         self.handle(Self::override_recovery);
         self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
@@ -98,31 +98,31 @@ impl Service {
         self.handle_relayed(Self::record_lock_change);
         self.handle(Self::note_key_uses);
         self.handle_relayed(Self::record_lifecycle_change);
-        self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
+        self.handle_order(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
             let tenant = service.read().await?.tenant_meant(&order, &tenant)?;
             service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
             tokio::join!(service.fence(), service.await_audit());
             Ok(())
         });
-        self.handle(|service, _, RotateKeys { order, tenants }| async move {
+        self.handle_order(|service, _, RotateKeys { order, tenants }| async move {
             service.change_keys(order, &tenants, KeyOrder::Rotate).await
         });
-        self.handle(|service, _, RevokeKeys { order, tenants, versions }| async move {
+        self.handle_order(|service, _, RevokeKeys { order, tenants, versions }| async move {
             service.change_keys(order, &tenants, KeyOrder::Revoke(versions)).await
         });
-        self.handle(|service, _, Reprotect { order, tenants, again }| async move {
+        self.handle_order(|service, _, Reprotect { order, tenants, again }| async move {
             service.change_keys(order, &tenants, KeyOrder::Reprotect { again }).await
         });
-        self.handle(|service, _, PruneKeys { order, tenant, versions }| async move {
+        self.handle_order(|service, _, PruneKeys { order, tenant, versions }| async move {
             service.change_keys(order, &Tenants::one(tenant), KeyOrder::Prune(versions)).await
         });
-        self.handle(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
+        self.handle_order(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
             let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::ScheduleRotation { order, tenants, every_s }).await?;
             service.await_audit().await;
             Ok(())
         });
-        self.handle(|service, _, SteerSweep { order, tenants, steer }| async move {
+        self.handle_order(|service, _, SteerSweep { order, tenants, steer }| async move {
             let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::Steer { order, tenants, steer }).await?;
             service.await_spread().await;
@@ -134,13 +134,28 @@ impl Service {
         // A key node that has a lease and has not heard of a new token would call it unknown.
         let changes_tokens = matches!(request.change, Administration::SetAdmin { .. });
         let only_records = matches!(request.change, Administration::AdoptAdmin { .. });
+        let ends_trust = matches!(&request.change, Administration::Settings(it) if it.trust_syncs == Some(false));
         self.commit(Command::Administer(request)).await?;
+        if ends_trust {
+            self.await_end_of_trust().await?;
+        }
         if changes_tokens {
             tokio::join!(self.fence(), self.await_audit());
         } else if !only_records {
             self.await_spread().await;
         }
         Ok(())
+    }
+
+    /// Key voters on old disks go by most storage nodes, which report their views as they renew.
+    async fn await_end_of_trust(&self) -> ControlResult<()> {
+        let (revision, lease) = self.replica.with(|it| (it.fence_revision, it.longest_lease()));
+        let blockers = |state: &State| state.nodes_that_could_confirm_trust(revision);
+        let stored = self.replica.wait_until(|state| blockers(state).is_empty());
+        timeout(lease, stored).await.or_else(|_| match self.replica.with(blockers) {
+            blockers if blockers.is_empty() => Ok(()),
+            blockers => Err(ControlError::Blocked(blockers)),
+        })
     }
 
     async fn record_lock_release(

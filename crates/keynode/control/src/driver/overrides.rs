@@ -1,7 +1,8 @@
 //! Ending a restarted key voter's wait (rule 11), which takes place while control has no leader.
 //!
 //! An order that is obeyed so cannot be committed first. Every voter that answers holds it in memory
-//! instead, and hands it to the next leader.
+//! instead, and hands it to the next leader. The restart proof has it too, since a voter that crashes
+//! goes on without the order.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,28 +10,32 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, ready};
+use keyfall_disk::{Disk, Format};
 use keyfall_member::{GetVoterRoll, VoterRoll};
 use keyfall_net::{Net, Peer, Request, RpcError, requests};
 use keyfall_proto::audit::SkipAuditWait;
 use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::{
     Abandon, AbandonWithoutLeader, AbandonedNodes, AbandonedWithoutLeader, Abandonment, Administer,
     Administration, NoVote, Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
 };
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::Absence;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{FormatVersion, Incarnation, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::Shared;
 use super::service::Service;
 use super::voter_roll::RollCall;
 use crate::losses;
 use crate::overrides::{self, Poll, VoterState, skip_record, too_few_voters};
 use crate::state::{CLUSTER_ACTOR, Command, State};
 
+const HELD_ORDERS: &str = "held-orders";
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The voters have asked each other for their logs all along, so their links are open.
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -75,6 +80,17 @@ impl From<Administer> for Hold {
     }
 }
 
+/// A machine's memory may outlast its cluster or its disk, and an order is for those alone.
+type Addressee = (Option<ClusterId>, Incarnation);
+
+#[derive(Serialize, Deserialize)]
+struct HeldOrders(Addressee, Vec<Hold>);
+
+impl Format for HeldOrders {
+    const MAGIC: [u8; 4] = *b"KFHO";
+    const VERSION: u16 = 6;
+}
+
 /// A voter of the release before has skipped its recovery.
 #[derive(Serialize, Deserialize)]
 struct RecordOverride(Order);
@@ -97,6 +113,8 @@ pub(super) struct Overrides {
     views: watch::Receiver<Arc<ClusterView>>,
     /// Obeyed, and not yet known to be committed.
     held: Mutex<Vec<Hold>>,
+    /// Outlives the process.
+    memory: Option<(Arc<dyn Disk>, Addressee)>,
     /// The storage nodes confirm `trust_syncs`, and this voter has waited for a lease's length.
     excuses_absences: AtomicBool,
     /// The state at the end of the log, with that place.
@@ -106,9 +124,30 @@ pub(super) struct Overrides {
 }
 
 impl Overrides {
-    pub fn new(configured: Vec<NodeId>, views: watch::Receiver<Arc<ClusterView>>) -> Self {
-        let (roll, held, excuses_absences, logged, turn) = Default::default();
-        Self { configured, roll, views, held, excuses_absences, logged, turn }
+    pub fn new(shared: &Shared, incarnation: Incarnation) -> Self {
+        let configured = shared.config.member.key_nodes.iter().map(|(id, _)| *id).collect();
+        let (views, cluster) = (shared.views.subscribe(), shared.applicant.volumes().cluster());
+        let memory = shared.config.memory.clone().map(|it| (it, (cluster, incarnation)));
+        let held = memory.as_ref().and_then(|(memory, mine)| {
+            let HeldOrders(whose, held) = memory.load(HELD_ORDERS).ok()??;
+            (whose == *mine).then_some(held)
+        });
+        let held = Mutex::new(held.unwrap_or_default());
+        let (roll, excuses_absences, logged, turn) = Default::default();
+        Self { configured, roll, views, held, memory, excuses_absences, logged, turn }
+    }
+
+    fn remember(&self, held: &[Hold]) {
+        let Some((memory, mine)) = &self.memory else { return };
+        if let Err(error) = memory.save(HELD_ORDERS, &HeldOrders(*mine, held.to_vec())) {
+            tracing::warn!(%error, "cannot note the orders that control has yet to commit");
+        }
+    }
+
+    fn release(&self, order: &Hold) {
+        let mut held = self.held.lock();
+        held.retain(|it| it.id() != order.id());
+        self.remember(&held);
     }
 
     pub fn possible_holders(&self) -> Option<Vec<NodeId>> {
@@ -164,6 +203,9 @@ impl Service {
             service.commit(Command::Administer(record)).await
         });
         self.spawn(self.clone().follow_log_while_waiting());
+        for held in self.overrides.held.lock().clone() {
+            self.spawn(self.clone().have_committed(held));
+        }
     }
 
     fn awaited_voters(&self) -> BTreeSet<NodeId> {
@@ -255,8 +297,10 @@ impl Service {
             self.overrides.excuses_absences.store(excuses, Ordering::Relaxed);
             if searches {
                 // An abandonment that is only in the log may be as old as the disk.
-                let witnesses = overrides::witnesses(&logged.view);
-                let call = call.filter(|it| ordered.is_some() || witnesses.is_subset(&it.heard));
+                let has_heard_all = |call: &RollCall| {
+                    overrides::unheard_witnesses(&logged.view, &call.roll, &call.heard).is_empty()
+                };
+                let call = call.filter(|it| ordered.is_some() || has_heard_all(it));
                 *self.overrides.roll.lock() = call.map(|it| it.roll);
             }
         }
@@ -328,14 +372,14 @@ impl Service {
         let JudgeAbandonment { request, running, silent_voters, mut roll, mut heard } = question;
         let logged = self.logged_state().await?;
         // This log may name more storage nodes than the asker's, and a slow one gets a second chance.
-        if overrides::check_witnesses(&logged, &request, &heard).is_err() {
+        if overrides::check_witnesses(&logged, &request, &roll, &heard).is_err() {
             let call = self.gather_voter_roll(roll).await?;
             (roll, heard) = (call.roll, &heard | &call.heard);
         }
         overrides::check_no_voter_is_forgotten(&logged, &roll, &running)?;
         let (order, mut report) =
             overrides::judge_abandonment(&logged, &request, &running, &silent_voters)?;
-        overrides::check_witnesses(&logged, &request, &heard)?;
+        overrides::check_witnesses(&logged, &request, &roll, &heard)?;
         report.may_be_lost.push(losses::SECOND_CONTROL_RISK.into());
         Ok((order.map(|order| Hold { order, roll: Some(roll) }), report))
     }
@@ -392,6 +436,7 @@ impl Service {
             let (actor, change) = (&new.order.order.actor, &new.order.change);
             tracing::warn!(actor, ?change, "obeying an order that control has yet to commit");
             held.push(new.clone());
+            self.overrides.remember(&held);
             self.spawn(self.clone().have_committed(new));
         }
     }
@@ -419,7 +464,7 @@ impl Service {
         if let Ok(group) = self.group() {
             _ = group.read_barrier().await;
         }
-        self.overrides.held.lock().retain(|it| it.id() != held.id());
+        self.overrides.release(&held);
         self.tell_own_keys().await;
     }
 

@@ -34,7 +34,7 @@ impl Service {
         self.handle(Self::dry_run);
         self.handle(Self::usage);
         self.handle(Self::write_off);
-        self.handle(Self::delete_tenant);
+        self.handle_order(Self::delete_tenant);
         self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
         self.handle(Self::await_recorded);

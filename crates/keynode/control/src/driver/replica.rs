@@ -27,6 +27,8 @@ const VIEW_BYTES_KEPT: usize = 16 << 20;
 const BYTES_PER_TENANT: usize = 512;
 const BYTES_PER_KEY_VERSION: usize = 32;
 const CHECKPOINT: &str = "state";
+/// For an earlier one, the time of a later one only makes the wait longer.
+const FENCES_KEPT: usize = 256;
 const UPDATES_KEPT: usize = 8;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 
@@ -70,11 +72,25 @@ pub(super) struct Renewals {
     applied: BTreeMap<NodeId, Instant>,
     /// The same for all starts together that were replaced without a clean stop.
     pub last_of_earlier_starts: Option<Instant>,
+    /// When the latest fences were applied. No later grant is of use without them (rule 1).
+    fences: imbl::OrdMap<Revision, Instant>,
 }
 
 impl Renewals {
     pub fn last(&self, node: NodeId) -> Instant {
         self.applied.get(&node).copied().unwrap_or(self.state_loaded)
+    }
+
+    /// A time since which no node has asked for a lease that it can use without the fences of `revision`.
+    pub fn last_without(&self, revision: Revision) -> Instant {
+        self.fences.range(revision..).next().map_or_else(Instant::now, |(_, applied)| *applied)
+    }
+
+    fn note_fence(&mut self, revision: Revision) {
+        self.fences.insert(revision, Instant::now());
+        if self.fences.len() > FENCES_KEPT {
+            self.fences = self.fences.without_min().1;
+        }
     }
 }
 
@@ -98,7 +114,8 @@ impl Inner {
     fn new(checkpoint: Checkpoint) -> Self {
         let state_loaded = Instant::now();
         let last_of_earlier_starts = checkpoint.state.cluster.map(|_| state_loaded);
-        let renewals = Renewals { state_loaded, applied: BTreeMap::new(), last_of_earlier_starts };
+        let (applied, fences) = Default::default();
+        let renewals = Renewals { state_loaded, applied, last_of_earlier_starts, fences };
         let views = [checkpoint.state.view.clone()].into();
         let steady = SteadyClock::from(checkpoint.steady);
         Self {
@@ -144,11 +161,14 @@ impl Inner {
         self.renewals.last_of_earlier_starts = self.renewals.last_of_earlier_starts.max(replaced);
         self.note_senders(&command, starts);
         let state = &mut self.checkpoint.state;
-        let before = state.view.revision;
+        let (before, fence) = (state.view.revision, state.fence_revision);
         state.enter_term(term, time);
         let outcome = state.apply(time, command);
         if state.format() >= FormatVersion::V4 {
             state.term = term;
+        }
+        if state.fence_revision != fence {
+            self.renewals.note_fence(state.fence_revision);
         }
         if state.view.revision != before {
             self.keep_view();

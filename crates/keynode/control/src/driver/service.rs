@@ -153,8 +153,7 @@ impl Service {
         let mut host_config = HostConfig::new(log, incarnation, Role::Key);
         host_config.memory = config.memory.clone();
         host_config.log_must_exist = !replica.applied().is_empty();
-        let configured = config.member.key_nodes.iter().map(|(id, _)| *id).collect();
-        let overrides = Arc::new(Overrides::new(configured, views.subscribe()));
+        let overrides = Arc::new(Overrides::new(shared, incarnation));
         let absences = overrides.clone();
         host_config.absence = Arc::new(move |id| absences.absence(id));
         let holders = overrides.clone();

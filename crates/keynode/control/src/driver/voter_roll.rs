@@ -6,13 +6,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
-use keyfall_member::{GetVoterRoll, VoterRoll};
+use keyfall_member::{GetVoterRoll, VoterRoll, witnesses};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{FormatVersion, Incarnation, NodeId};
 
 use super::service::Service;
-use crate::overrides::witnesses;
 use crate::state::State;
 
 /// A machine that is off gives no answer at all, and the waiting voters serve only after this.
@@ -34,11 +33,15 @@ impl Service {
 
     /// Whether a roll call would miss this new key node, which must then get no vote yet.
     pub(super) async fn lacks_witness(&self, state: &State, node: NodeId) -> bool {
+        // A voter that returns from a backup must not wait for the storage nodes.
+        if state.awaits_disks() || state.format() < FormatVersion::V5 {
+            return false;
+        } else if state.format() >= FormatVersion::V6 {
+            return !state.has_witness(node);
+        }
+        // Format 5 does not store when a node was added, so one on another disk passes for a former voter.
         let witnesses = witnesses(&state.view);
-        // A voter that returns on another disk or from a backup must not wait for the storage nodes.
-        let is_new =
-            state.view.nodes[&node].incarnation == Incarnation::FIRST && !state.awaits_disks();
-        if !is_new || witnesses.is_empty() || state.format() < FormatVersion::V5 {
+        if state.view.nodes[&node].incarnation != Incarnation::FIRST || witnesses.is_empty() {
             return false;
         }
         let running = witnesses.into_iter().filter(|id| state.is_up(*id));
@@ -50,23 +53,30 @@ impl Service {
     /// `roll` is what has been heard before.
     pub(super) async fn gather_voter_roll(&self, mut roll: VoterRoll) -> ControlResult<RollCall> {
         let view = self.logged_state().await?.view;
-        let mut asked = BTreeSet::from_iter(self.overrides.configured.iter().copied());
+        let mut next = BTreeSet::from_iter(self.overrides.configured.iter().copied());
         for (id, node) in view.nodes.iter().filter(|(id, _)| !view.is_evicted(**id)) {
-            asked.insert(*id);
+            next.insert(*id);
             if node.kind == NodeKind::Storage {
                 self.net.set_address(*id, &node.address);
             }
         }
         let ask = async |id: &NodeId| Some((*id, self.roll_of(*id).await?));
-        let answers = join_all(asked.iter().map(ask)).await;
-        let (mut heard, mut without_roll) = (BTreeSet::new(), witnesses(&view));
+        let (mut asked, mut heard) = (BTreeSet::new(), BTreeSet::new());
+        let mut without_roll = witnesses(&view);
         let storage_nodes = without_roll.len();
         roll.merge(VoterRoll::of(&view));
-        for (id, other) in answers.into_iter().flatten() {
-            heard.insert(id);
-            if other.trusts_syncs().is_some() {
-                roll.merge(other);
-                without_roll.remove(&id);
+        while !next.is_empty() {
+            for (id, other) in join_all(next.iter().map(ask)).await.into_iter().flatten() {
+                heard.insert(id);
+                if other.trusts_syncs().is_some() {
+                    roll.merge(other);
+                    without_roll.remove(&id);
+                }
+            }
+            asked.append(&mut next);
+            for (id, later) in roll.witnesses.iter().filter(|(id, _)| !asked.contains(*id)) {
+                self.net.set_address(*id, &later.address);
+                next.insert(*id);
             }
         }
         for (id, voter) in roll.voters.iter().filter(|(id, _)| !asked.contains(id)) {

@@ -141,6 +141,9 @@ pub enum Command {
     ClockLag(std::time::Duration),
     #[serde(with = "keyfall_types::only_v6")]
     ClockStep(keyfall_proto::view::ClockStep),
+    /// The order of this id named something that did not exist, and was refused with these words.
+    #[serde(with = "keyfall_types::only_v6")]
+    Refuse((u64, String)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -287,6 +287,7 @@ impl State {
             Command::KeysUsed(ids) => self.note_key_uses(ids),
             Command::Samples(samples) => self.add_samples(samples),
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
+            Command::Refuse((order, why)) => self.log_refusal(order, why)?,
             Command::ClockLag(lag) => self.clock_lag = Some(lag),
             Command::ClockStep(step) => self.view.clocks.note_step(step),
             Command::ClockLead(lead) => self.note_clock_lead(lead),

@@ -1,5 +1,7 @@
 //! Starts, incarnations and leases (rule 11).
 
+mod witnesses;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -100,6 +102,9 @@ pub struct NodeRecord {
     /// It has had its root key wrapped, and has not been told to leave the KMS since.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub needs_kms: bool,
+    /// The first revision that names it. Zero for a founder, and for a node from before format 6.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub added_at: Revision,
 }
 
 impl State {
@@ -140,7 +145,9 @@ impl State {
         let (incarnation, start, membership) = (Incarnation::FIRST, Start(0), Membership::Member);
         let node = Node { name, kind, address, zone, incarnation, start, membership, up: false };
         self.view.nodes.insert(id, node);
-        self.nodes.insert(id, NodeRecord::default());
+        let is_noted = self.format() >= FormatVersion::V6 && self.view.revision > Revision(0);
+        let added_at = if is_noted { self.next_revision() } else { Revision(0) };
+        self.nodes.insert(id, NodeRecord { added_at, ..NodeRecord::default() });
         self.name_first_disk(id);
     }
 

@@ -64,6 +64,9 @@ pub(super) enum Subject {
     Node(NodeId),
     Cluster,
     Backups,
+    /// What the order named did not exist.
+    #[serde(with = "keyfall_types::only_v6")]
+    Nothing(()),
 }
 
 impl Subject {
@@ -157,7 +160,28 @@ fn numbered(command: &Command) -> Option<&Order> {
     }
 }
 
+impl Command {
+    pub fn refusal(order: &Order, why: &str) -> Self {
+        Self::Refuse((order.id, shortened(why)))
+    }
+}
+
 impl State {
+    pub fn would_log_refusal_of(&self, order: &Order) -> bool {
+        self.format() >= FormatVersion::V6 && self.orders.get(order).is_none()
+    }
+
+    pub(super) fn log_refusal(&mut self, id: u64, why: String) -> ControlResult<()> {
+        if self.orders.numbers.contains_key(&id) {
+            // Another copy was logged meanwhile. The caller asks again, and hears what became of that.
+            return Err(ControlError::NotLeader(None));
+        }
+        let (revision, refusal) = (self.view.revision, Some(Refusal::NotFound(why)));
+        let subject = Subject::Nothing(());
+        self.orders.log(OrderRecord { id, key: None, revision, subject, next_part: 0, refusal });
+        Ok(())
+    }
+
     /// Whether this part of the order has been carried out in format 5 or later.
     pub fn is_done(&self, order: &Order) -> bool {
         self.orders.get(order).is_some_and(|(_, record)| order.part < record.next_part)

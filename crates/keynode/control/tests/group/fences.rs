@@ -245,3 +245,19 @@ async fn a_revocation_does_not_outwait_a_dead_leader_that_had_stored_the_fence()
     assert!(began.elapsed() < LEASE + Duration::from_secs(1), "{:?}", began.elapsed());
     assert_fence_holds(&cluster, KeyVersion(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence() {
+    let mut cluster = Cluster::new().await;
+    let leader = cluster.leader().await;
+    let admin = cluster.member(leader % 3 + 1).await;
+    cluster.nodes[&leader].fences.jammed.store(true, Ordering::Relaxed);
+    let revoke = RevokeKeys { order: order(), tenants: Tenants::All, versions: Vec::new() };
+    let began = Instant::now();
+    let revoking = tokio::spawn(async move { admin.call_control(revoke).await });
+    sleep(LEASE * 3 / 5).await;
+    cluster.crash(leader).await;
+    revoking.await.unwrap().unwrap();
+    let took = began.elapsed();
+    assert!(took < Duration::from_secs(6), "{took:?}");
+}

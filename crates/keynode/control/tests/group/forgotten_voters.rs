@@ -135,3 +135,61 @@ async fn a_new_key_node_gets_no_vote_until_a_storage_node_remembers_it() {
     cluster.start(11);
     eventually(async || cluster.is_settled(4).await).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_key_node_on_its_second_disk_needs_a_witness_too() {
+    let mut cluster = Cluster::new().await;
+    for id in STORAGE {
+        cluster.crash(id).await;
+    }
+    cluster.start(4);
+    sleep(LEASE).await;
+    cluster.crash(4).await;
+    cluster.disks.remove(&4);
+    cluster.start(4);
+    sleep(LEASE * 4).await;
+    assert!(!cluster.is_settled(4).await, "only key nodes know of this voter");
+
+    cluster.start(11);
+    eventually(async || cluster.is_settled(4).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storage_node_that_the_older_ones_have_missed_is_no_witness() {
+    let mut cluster = Cluster::new().await;
+    for id in STORAGE {
+        cluster.crash(id).await;
+    }
+    [14, 4].into_iter().for_each(|id| cluster.start(id));
+    sleep(LEASE * 4).await;
+    assert!(!cluster.is_settled(4).await, "an old log leads to no node that knows this voter");
+
+    cluster.start(11);
+    eventually(async || cluster.is_settled(4).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storage_node_that_joined_after_the_old_disks_is_asked_for_later_voters() {
+    let mut cluster = Cluster::new().await;
+    sleep(LEASE).await;
+    let old_disks = [2, 3].map(|id| (id, cluster.disks[&id].image()));
+    cluster.start(14);
+    sleep(LEASE * 2).await;
+    for id in STORAGE {
+        cluster.crash(id).await;
+    }
+    for id in 4..=7 {
+        cluster.start(id);
+        eventually(async || cluster.is_settled(id).await).await;
+    }
+    for id in (1..=7).chain([14]) {
+        cluster.crash(id).await;
+    }
+    cluster.disks.extend(old_disks);
+    [2, 3].into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+    sleep(LEASE * 2).await;
+    assert_eq!(assert_refused(&cluster, &[1]).await, ["node-14"]);
+    cluster.start(14);
+    sleep(LEASE).await;
+    assert_eq!(assert_refused(&cluster, &[1]).await, ["node-4", "node-5", "node-6", "node-7"]);
+}

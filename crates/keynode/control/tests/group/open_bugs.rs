@@ -1,12 +1,11 @@
 //! Known issues of control. Each test states the right behaviour, and is expected to fail.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_proto::operator::*;
 use keyfall_proto::settings::SettingsChange;
 use keyfall_types::NodeId;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, LEASE, STORAGE, eventually, order};
 
@@ -76,21 +75,4 @@ async fn a_node_that_is_cut_off_is_not_called_settled() {
     cluster.network.isolate(NodeId(13));
     sleep(LEASE / 5).await;
     assert!(!cluster.is_settled(13).await);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: revocation-outwaits-dead-leader"]
-async fn a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence() {
-    let mut cluster = Cluster::new().await;
-    let leader = cluster.leader().await;
-    let admin = cluster.member(leader % 3 + 1).await;
-    cluster.nodes[&leader].fences.jammed.store(true, Ordering::Relaxed);
-    let revoke = RevokeKeys { order: order(), tenants: Tenants::All, versions: Vec::new() };
-    let began = Instant::now();
-    let revoking = tokio::spawn(async move { admin.call_control(revoke).await });
-    sleep(LEASE * 3 / 5).await;
-    cluster.crash(leader).await;
-    revoking.await.unwrap().unwrap();
-    let took = began.elapsed();
-    assert!(took < Duration::from_secs(6), "open bug: revocation-outwaits-dead-leader: {took:?}");
 }

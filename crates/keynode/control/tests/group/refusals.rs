@@ -74,3 +74,20 @@ async fn a_proof_that_an_abandonment_voids_is_made_again() {
     cluster.call(DestroyKeys { order: order(), tenant, versions: Vec::new(), when }).await.unwrap();
     cluster.finish_job().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_an_order_for_an_unknown_tenant_does_not_meet_a_later_one() {
+    let cluster = Cluster::new().await;
+    let (tenants, tenant) = (Tenants::one("later"), String::from("later"));
+    let revoke = RevokeKeys { order: order(), tenants, versions: Vec::new() };
+    let rights = Default::default();
+    let add = AddAccessKey { order: order(), tenant: tenant.clone(), rights };
+    assert!(cluster.call(revoke.clone()).await.is_err());
+    assert!(cluster.call(add.clone()).await.is_err());
+    cluster.call(CreateTenants { order: order(), names: vec![tenant] }).await.unwrap();
+    let refusals =
+        [cluster.call(revoke.clone()).await.unwrap_err(), cluster.call(add).await.unwrap_err()];
+    assert!(refusals.iter().all(|it| it.to_string().contains("first came")), "{refusals:?}");
+    let anew = cluster.call(RevokeKeys { order: order(), ..revoke }).await.unwrap();
+    assert_eq!(anew[0].active_version.0, 2);
+}

@@ -1,9 +1,12 @@
 //! Whom a restarted replica waits for (rule 11).
 
 use std::collections::BTreeSet;
+use std::io;
 
+use keyfall_disk::Disk;
+use keyfall_member::Member;
 use keyfall_proto::view::{ClusterView, UNSTORED_REVISIONS};
-use keyfall_raft::Absence;
+use keyfall_raft::{Absence, take_first_start};
 use keyfall_types::{NodeId, RangeId, Start};
 
 use super::Server;
@@ -19,10 +22,14 @@ pub fn absence(view: &ClusterView, node: NodeId) -> Absence {
     }
 }
 
+/// Whether no earlier start of this node has had a log.
+///
 /// A control that was restored, or may have lost the end of its log, could number two starts alike.
 /// Its revisions have then jumped.
-pub fn is_first_start(view: &ClusterView, start: Start) -> bool {
-    start == Start(1) && view.revision.0 < UNSTORED_REVISIONS
+pub fn is_first_start(member: &Member, memory: Option<&dyn Disk>) -> io::Result<bool> {
+    let (disk, start) = (member.incarnation(), member.start());
+    let is_passed_on = memory.map_or(Ok(false), |it| take_first_start(it, disk, start))?;
+    Ok((start == Start(1) || is_passed_on) && member.view().revision.0 < UNSTORED_REVISIONS)
 }
 
 /// An evicted node has no replica that any range still counts, and one that has never started has none.

@@ -136,7 +136,7 @@ impl Ranges {
         let viewer = member.clone();
         config.is_fit_to_lead = Arc::new(move |id| leader::is_fit_to_lead(&viewer, id));
         config.clean_stop = member.stopped_cleanly();
-        config.is_first_start = absences::is_first_start(&member.view(), member.start());
+        config.is_first_start = absences::is_first_start(&member, config.memory.as_deref())?;
         config.log_must_exist = !replicas.is_empty();
         config.log_key = Some(log_key::log_key(member.sealing_key().clone()));
         let spaces = space::Spaces::default();

@@ -459,8 +459,7 @@ fn a_job_ends_after_one_order_though_a_zone_and_another_node_are_lost() {
 }
 
 #[test]
-#[should_panic = "open bug: voters-go-back-to-trusted-syncs"]
-fn voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw() {
+fn the_end_of_trusted_syncs_is_acknowledged_only_once_old_disks_cannot_undo_it() {
     simulate(async {
         let scene = Scene::with_an_object(3, 3).await;
         let voters = [2, 3].map(|id| scene.cluster.node(NodeId(id)));
@@ -468,6 +467,14 @@ fn voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw() {
         scene.come_to_rest().await;
         let images = voters.each_ref().map(|voter| voter.drive.lock().image());
         scene.nodes[1..].iter().for_each(|node| node.crash(&scene.cluster, Crash::PowerLoss));
+        let change = SettingsChange { trust_syncs: Some(false), ..Default::default() };
+        let order =
+            Administer { order: Order::by("sim"), change: Administration::Settings(change) };
+        let answer = operator::ask(&scene.cluster, order).await;
+        assert!(matches!(&answer, Err(ControlError::Blocked(it)) if it.len() == 2), "{answer:?}");
+        assert!(!scene.cluster.state().view.settings.trust_syncs);
+        scene.nodes[1].start(&scene.cluster);
+        eventually("its start", || scene.nodes[1].has_lease()).await;
         scene.trust_syncs(false).await;
         for (voter, image) in voters.iter().zip(images) {
             voter.swap_drive(&scene.cluster, image.repaired());
@@ -475,7 +482,7 @@ fn voters_do_not_go_back_to_trusted_syncs_that_most_storage_nodes_last_saw() {
         scene.cut_power(&[NodeId(1), scene.nodes[0].id]);
         sleep(A_WHILE).await;
         let why = ask_itself(&voters[0], WhyNoVote).await.unwrap();
-        assert!(why.is_some(), "open bug: voters-go-back-to-trusted-syncs");
+        assert!(why.is_some());
     });
 }
 
@@ -497,19 +504,17 @@ async fn crash_while_registering(scene: &Scene, node: &Arc<Node>) {
 }
 
 #[test]
-#[should_panic = "open bug: crash-at-registration-voids-proof"]
 fn a_crash_during_a_registration_beside_a_dead_node_stops_no_range() {
     simulate(async {
         let scene = Scene::with_an_object(3, 3).await;
         scene.nodes[2].crash(&scene.cluster, Crash::PowerLoss);
         crash_while_registering(&scene, &scene.nodes[1]).await;
         eventually("its start", || scene.nodes[1].has_lease()).await;
-        assert!(scene.serves_within(LONG).await, "open bug: crash-at-registration-voids-proof");
+        assert!(scene.serves_within(LONG).await);
     });
 }
 
 #[test]
-#[should_panic = "open bug: killed-start-voids-audit-proof"]
 fn a_crash_during_a_registration_beside_a_dead_voter_does_not_make_the_audit_wait() {
     simulate(async {
         let scene = Scene::with_an_object(3, 3).await;
@@ -522,6 +527,29 @@ fn a_crash_during_a_registration_beside_a_dead_voter_does_not_make_the_audit_wai
         crash_while_registering(&scene, &follower).await;
         sleep(LONG).await;
         let waits = status().await.unwrap().problems.iter().any(|it| it.kind == "audit-waits");
-        assert!(!waits, "open bug: killed-start-voids-audit-proof");
+        assert!(!waits);
+    });
+}
+
+#[test]
+fn an_abandonment_is_committed_though_every_voter_that_obeyed_it_crashes_first() {
+    simulate(async {
+        let scene = Scene::with_an_object(3, 3).await;
+        let (cluster, dead) = (&scene.cluster, NodeId(1));
+        let voters = [2, 3].map(|id| cluster.node(NodeId(id)));
+        scene.cut_power(&[dead]);
+        sleep(A_WHILE).await;
+        let order = AbandonWithoutLeader(order_to_abandon(cluster, &[dead]));
+        ask_itself(&voters[0], order).await.unwrap().unwrap();
+        for voter in &voters {
+            while ask_itself(voter, WhyNoVote).await.unwrap().is_some() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        assert!(!cluster.control.view().is_abandoned(dead), "it is committed already");
+        voters.iter().for_each(|voter| voter.crash(cluster, Crash::Kill));
+        voters.iter().for_each(|voter| voter.start(cluster));
+        assert!(scene.serves_within(LONG).await);
+        eventually("its eviction", || cluster.control.view().is_evicted(dead)).await;
     });
 }

@@ -48,3 +48,20 @@ fn two_founders_may_first_start_after_the_ranges_have_gone_on_without_them() {
         scene.come_to_rest().await;
     });
 }
+
+#[test]
+fn a_founder_that_is_killed_as_it_first_starts_stops_no_range_beside_a_lost_one() {
+    simulate(async {
+        keyfall_sim::world::kill_all();
+        let cluster = Cluster::launch(Shape::of(3));
+        let [lost, killed, _] = &cluster.storage_nodes()[..] else { unreachable!() };
+        lost.crash(&cluster, Crash::PowerLoss);
+        while cluster.control.view().nodes.get(&killed.id).is_none_or(|it| it.start == Start(0)) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        killed.crash(&cluster, Crash::Kill);
+        killed.start(&cluster);
+        cluster.finish_founding().await;
+        Scene::on(cluster).await.put(&name(PLAIN_BUCKET, "0")).await;
+    });
+}

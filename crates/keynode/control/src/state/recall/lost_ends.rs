@@ -85,6 +85,13 @@ impl State {
         self.end_unknown_to(node).or(recalled).map(|end| end.last)
     }
 
+    /// Whether control may have lost orders, by a gap or a restore, since the node last renewed.
+    pub fn has_gone_back_without(&self, node: NodeId) -> bool {
+        let gap = self.lost_ends.last().map(|end| end.next).unwrap_or_default();
+        let fenced = self.nodes.get(&node).map(|record| record.fenced.1).unwrap_or_default();
+        fenced < gap.max(Revision(self.least_start.0))
+    }
+
     fn end_unknown_to(&self, node: NodeId) -> Option<&LostEnd> {
         let stored = self.nodes.get(&node).map(|record| record.stored_view);
         self.lost_ends.iter().find(|end| stored < Some(end.next))
