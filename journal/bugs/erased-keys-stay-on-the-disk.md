@@ -10,8 +10,7 @@ External scripts: `repro/open/assume-erased_keys_stay_on_the_disk`. Found by a m
 
 **Not chosen.** `FS_NOCOW_FL`. Small files lie in btrfs's metadata, and a snapshot or a balance copies the others.
 
-**What is left.** A crash between a rotation's rename and its overwrite leaves the old root key in a free block. The key files that it sealed are overwritten all the same.
-
 **Test.** The three tests in `test_erasure_on_devices.py` failed before the fix. The first searches the device. The script demands that the certificate call the key erased on btrfs, so it can no longer be set up; a copy that demands either the erasure or the listing holds.
 
-**Expected failure.** `test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device` shows what is left. On ext4, the old key is still on the device after a second, whole rotation.
+**The second fix.** A crash between the rename and the overwrite freed the old file with its key. A rotation now exchanges the two names, so the old file keeps the draft's name until it is overwritten, and a start erases a draft. It first syncs the folder, or a power cut could make the zeroes the root key. A hard link would also keep the file, but after a crash it could be a second name of the live key. A file system that cannot exchange names, such as NFS, gets the rename as before.
+`test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device` and `a_start_erases_the_file_that_a_cut_rotation_had_replaced` show it.

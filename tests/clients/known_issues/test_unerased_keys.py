@@ -25,7 +25,6 @@ def has_addendum(lab: Lab) -> bool:
     return bool(lab.admin("certificate", "list")[0]["disks_accounted_for"])
 
 
-@open_bug("erased-keys-stay-on-the-disk")
 def test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device(lab: Lab) -> None:
     lab.plan()
     device, root = mount_device(lab, "key-3", "ext4"), lab.home("key-3") / "root.key"
@@ -41,6 +40,24 @@ def test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device(lab: Lab) 
     lab.up()
     lab.order("root-key", "rotate")
     expect(old not in device.read_bytes(), "the old root key is in a free block")
+
+
+def test_a_key_node_rotates_a_root_key_file_that_it_took_over(lab: Lab) -> None:
+    lab.found()
+    lab.kill("key-3")
+    lab.order("node", "add", "key-4=127.0.0.1", "--role", "key", "--dir", lab.directory)
+    for file in lab.home("key-3").glob("root.key*"):
+        shutil.move(file, lab.home("key-4") / file.name)
+    lab.start("key-4")
+    require(within(45, lambda: lab.member("key-4")["settled"]), "it did not settle")
+    require("used-by" in lab.attempt("root-key", "rotate").stdout, "the dead node has no claim")
+    old = (lab.home("key-4") / "root.key").read_text()
+
+    evict(lab, "key-3")
+
+    is_rotated = within(20, lambda: not lab.attempt("root-key", "rotate").returncode)
+    expect(is_rotated, "the marker of the evicted node prevents the rotation")
+    expect(old not in (lab.home("key-4") / "root.key").read_text(), "it keeps the old key")
 
 
 @open_bug("full-backup-keeps-destroyed-key")

@@ -72,6 +72,10 @@ pub trait Disk: Send + Sync + 'static {
     }
     /// Moves a file or a folder. Either name may be a path below this folder.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// The same for a file, but one that has the name `to` takes the name `from`, if the file system can.
+    fn exchange(&self, from: &str, to: &str) -> io::Result<()> {
+        self.rename(from, to)
+    }
     /// The files, in order of name.
     fn list(&self) -> io::Result<Vec<String>>;
     /// The folders, in order of name, even those that `folders` leaves out.
@@ -185,12 +189,26 @@ impl dyn Disk {
         name: &str,
         write: impl FnOnce(&Arc<dyn File>) -> io::Result<T>,
     ) -> io::Result<T> {
+        self.replace_file_by(name, write, Self::rename)
+    }
+
+    /// The same, but the old file may be left as the draft, so that no crash frees its blocks unerased.
+    pub fn exchange_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_file_by(name, |file| file.write_at(bytes, 0), Self::exchange)
+    }
+
+    fn replace_file_by<T>(
+        &self,
+        name: &str,
+        write: impl FnOnce(&Arc<dyn File>) -> io::Result<T>,
+        put_in_place: fn(&Self, &str, &str) -> io::Result<()>,
+    ) -> io::Result<T> {
         let draft = format!("{name}.draft");
         self.remove(&draft)?;
         let file = self.create(&draft, Access::Cached)?;
         let written = write(&file)?;
         file.sync()?;
-        self.rename(&draft, name)?;
+        put_in_place(self, &draft, name)?;
         self.sync_dir()?;
         Ok(written)
     }

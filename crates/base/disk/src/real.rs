@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, RenameFlags, StatVfs, StatxAttributes, StatxFlags,
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
@@ -286,6 +286,17 @@ impl Disk for RealDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let renamed = self.call_on("rename", from, |from| fs::rename(from, self.dir.join(to)));
         renamed.map_err(|error| self.as_full(error))
+    }
+
+    fn exchange(&self, from: &str, to: &str) -> io::Result<()> {
+        let exchanged = self.call_on("rename", from, |from| {
+            let to = self.dir.join(to);
+            match rustix::fs::renameat_with(CWD, from, CWD, &to, RenameFlags::EXCHANGE) {
+                Err(Errno::INVAL | Errno::NOSYS | Errno::NOENT) => fs::rename(from, to),
+                exchanged => Ok(exchanged?),
+            }
+        });
+        exchanged.map_err(|error| self.as_full(error))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

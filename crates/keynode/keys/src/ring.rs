@@ -132,6 +132,7 @@ impl KeyRing {
         let kms_use = root_key.kms_use();
         let roots = root_key.open().await?;
         let (roster, root_at_upgrade) = adopt_volume(&volumes, &files, &roots).await?;
+        root_key.erase_leftover().await;
         let (roots, roster) = (Arc::new(roots.match_kms().await?), Arc::new(roster));
         let mut state = State { roster: roster.clone(), ..State::default() };
         if let Ok(found) =

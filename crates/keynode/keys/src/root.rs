@@ -155,6 +155,14 @@ impl RootKeyFile {
         self.run(move || _ = marker.map(|name| writer.create(&name, Access::Cached))).await;
     }
 
+    /// For nodes that have left the cluster, as when this one has taken over a dead one's file.
+    pub(crate) fn remove_markers_of(&self, nodes: &[NodeId]) -> io::Result<()> {
+        let file = self.present()?;
+        nodes
+            .iter()
+            .try_for_each(|node| file.writer.remove(&format!("{}{node}", file.marker_prefix())))
+    }
+
     /// The key may be all that opens another node's files.
     fn refuse_if_shared(&self) -> io::Result<()> {
         let (prefix, own) = (self.marker_prefix(), self.own_marker());
@@ -263,7 +271,7 @@ impl RootKeyFile {
     /// An operator, or a process that was killed, may have left the key in the page cache alone.
     fn sync(&self) -> io::Result<()> {
         let file = self.reader.open(&self.name, Access::Cached);
-        match file.and_then(|file| file.sync()).and_then(|()| self.reader.sync_dir()) {
+        match file.and_then(|file| file.sync()).and_then(|()| self.sync_names()) {
             // File systems that cannot be written have nothing to sync, and some say so.
             Err(error)
                 if matches!(
@@ -310,12 +318,28 @@ impl RootKeyFile {
         format!("{}.draft", self.name)
     }
 
-    /// A rotation that was cut short leaves a draft, which has the present key too.
+    /// A rotation that was cut short leaves a draft, which has the present key or an old one.
     fn erase_draft(&self) -> io::Result<()> {
-        match erase_file(&*self.writer, &self.draft()) {
+        match self.writer.open(&self.draft(), Access::Cached) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            erased => erased,
+            // Until then, a power cut could make it the root key file again.
+            _ => self.sync_names().and_then(|()| erase_file(&*self.writer, &self.draft())),
         }
+    }
+
+    /// Call this at a start. A rotation may have had nothing else left to do.
+    pub(crate) async fn erase_leftover(&self) {
+        let file = self.clone();
+        let erased =
+            self.run(move || file.refuse_if_shared().map_or(Ok(()), |()| file.erase_draft()));
+        if let Err(error) = erased.await.map_err(|error| self.explain("erase the draft of", error))
+        {
+            tracing::warn!(%error, "an old root key may be left");
+        }
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.reader.sync_dir()
     }
 
     fn read_text(&self) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
@@ -329,10 +353,13 @@ impl RootKeyFile {
         let text = Zeroizing::new(Vec::from_iter(lines.iter().map(|it| it.as_str())).concat());
         let save = || {
             self.erase_draft()?;
-            let old = self.open_to_overwrite()?;
-            self.writer.replace_file(&self.name, text.as_bytes())?;
+            let Some(old) = self.open_to_overwrite()? else {
+                return self.writer.replace_file(&self.name, text.as_bytes());
+            };
+            self.writer.exchange_file(&self.name, text.as_bytes())?;
             // Otherwise the old file's blocks would be freed with its keys in them.
-            old.map_or(Ok(()), |old| write_zeroes(&*old))
+            write_zeroes(&*old)?;
+            self.writer.remove(&self.draft())
         };
         save().map_err(|error| self.explain("write", error))
     }
@@ -505,6 +532,20 @@ mod tests {
         for file in replaced {
             assert_eq!(io::read_to_string(file).unwrap().trim_matches('\0'), "");
         }
+    }
+
+    #[tokio::test]
+    async fn a_start_erases_the_file_that_a_cut_rotation_had_replaced() {
+        let volume = tempfile::tempdir().unwrap();
+        let path = volume.path().join("root.key");
+        create_root_key(&path).unwrap();
+        let (file, old) = (RootKeyFile::at(&path).unwrap(), fs::File::open(&path).unwrap());
+        let new = Line::Plain(random_material()).text();
+        file.writer.exchange_file(&file.name, new.as_bytes()).unwrap();
+        file.erase_leftover().await;
+        assert_eq!(io::read_to_string(old).unwrap().trim_matches('\0'), "");
+        assert_eq!(fs::read_to_string(path).unwrap(), *new);
+        assert_eq!(fs::read_dir(volume.path()).unwrap().count(), 1);
     }
 
     #[tokio::test]

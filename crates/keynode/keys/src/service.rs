@@ -81,6 +81,7 @@ impl KeyService {
         }
         ring.follow(member.watch());
         ring.take_new_keys();
+        ring.spawn(ring.clone().drop_former_users(member.clone()));
         let (checked, reports) = watch::channel(Checked::default());
         ring.spawn(check_folder(ring.clone(), member.clone(), checked));
         ring.spawn(forward_reports(ring.clone(), reports, audit.clone(), member.clone()));

@@ -7,7 +7,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_member::Member;
 use keyfall_proto::keys::RootKeyRotated;
+use keyfall_proto::view::ClusterView;
 use keyfall_types::Backoff;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
@@ -39,6 +41,27 @@ impl KeyRing {
             key_files: self.0.state.read().filed.len() as u64,
             old_key_remains,
         })
+    }
+
+    /// A node that has left needs the root key file no more, so it must not hold up a rotation.
+    pub(crate) async fn drop_former_users(self, member: Member) {
+        let (mut views, mut dropped) = (member.watch(), Vec::new());
+        let former = |view: &ClusterView| {
+            Vec::from_iter(view.nodes.keys().copied().filter(|id| view.is_former_key_node(*id)))
+        };
+        let mut nodes = Default::default();
+        while let Ok(view) =
+            views.wait_for(|view| !view.nodes.ptr_eq(&nodes)).await.map(|it| it.clone())
+        {
+            nodes = view.nodes.clone();
+            let gone = former(&view);
+            if gone != dropped && !gone.contains(&member.me()) {
+                dropped.clone_from(&gone);
+                let file = self.0.roots.read().await.file().clone();
+                // In a folder that cannot be written, the key cannot be replaced either.
+                _ = file.clone().run(move || file.remove_markers_of(&gone)).await;
+            }
+        }
     }
 
     pub(crate) async fn keep_files_sound(self, alone: OwnedMutexGuard<()>) {
