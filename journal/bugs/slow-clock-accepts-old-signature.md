@@ -1,9 +1,15 @@
-# A slow clock accepts an old signature
+# A slow clock accepted an old signature
 
-**Open.** A model found it by reading the code, and it was a stated limit before a test showed it.
+A model found it by reading the code, and it was a stated limit before a test showed it. It has no script.
 
-**How it shows.** A request that was signed 20 minutes ago is refused by one node, and served by another whose clock is ten minutes behind.
+**How it showed.** A request that was signed 20 minutes ago was refused by one node, and served by another whose clock was ten minutes behind.
 
-**Cause.** A signed header's 15 minutes go by the node's own clock.
+**Cause.** A signed header's 15 minutes went by the node's own clock.
 
-**Test.** `test_a_node_whose_clock_is_behind_refuses_an_old_signature` is expected to fail.
+**Fix.** A node whose clock stays behind also judges the age by the time that most storage nodes agree on, as far as control's clock or the least time bears it out.
+
+**Not chosen.** The clock that ends presigned URLs. It never goes back, so after a correction of clocks that were far ahead it would refuse every request. For the same reason a node waits 30 s after its own clock has gone back: the common time is a few seconds old, and all clocks may have been corrected.
+
+**Cost.** One lock for each request. For those 30 s, and while most clocks are behind, a repeat is accepted as before.
+
+**Test.** `test_a_node_whose_clock_is_behind_refuses_an_old_signature`.

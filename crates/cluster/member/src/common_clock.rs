@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use keyfall_proto::access_log::TOLERATED_LEAD;
 use keyfall_types::Timestamp;
+use tokio::time::Instant;
 
 use crate::Member;
+use crate::member::Shared;
 
 /// The common time is old when it arrives, and usually by less than this.
 const USUAL_LAG: Duration = Duration::from_secs(1);
@@ -14,7 +16,25 @@ const MOST_LAG: Duration = Duration::from_secs(30);
 /// A new leader of control knows no common time at first, so the last one bridges that.
 const READING_LASTS: Duration = Duration::from_secs(15);
 
+impl Shared {
+    pub fn take_common_time(&self, time: Timestamp) {
+        *self.common_time.lock() = Some((time, Instant::now()));
+        if time.since(Timestamp::now()) <= MOST_LAG {
+            *self.clock_kept_up_at.lock() = Some(Instant::now());
+        }
+    }
+}
+
 impl Member {
+    /// What a signature's age goes by, if this node's clock has stayed behind both those of most
+    /// storage nodes and control's. If it has only just gone back, all clocks may have been corrected.
+    pub fn time_ahead_of_own_clock(&self) -> Option<Timestamp> {
+        if self.shared.clock_kept_up_at.lock().is_some_and(|at| at.elapsed() < MOST_LAG) {
+            return None;
+        }
+        self.common_time().min(self.control_clock().max(self.least_time()))
+    }
+
     /// This node's wall clock, unless most storage nodes or control contradict it. In doubt it errs
     /// towards later, since an early date would hide a read from a search since a leak.
     pub fn common_clock(&self) -> Timestamp {

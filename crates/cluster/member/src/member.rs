@@ -70,6 +70,8 @@ pub(crate) struct Shared {
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
     /// The time on which most storage nodes last agreed, and when that arrived.
     pub common_time: Mutex<Option<(Timestamp, Instant)>>,
+    /// When it last showed that this node's clock was not behind.
+    pub clock_kept_up_at: Mutex<Option<Instant>>,
     pub steady_clock: Mutex<SteadyClock>,
     pub known_downtime: Mutex<Duration>,
     pub boot_time: Mutex<Option<BootTime>>,
@@ -113,6 +115,7 @@ impl Shared {
             load: Mutex::default(),
             control_clock: Mutex::default(),
             common_time: Mutex::default(),
+            clock_kept_up_at: Mutex::default(),
             steady_clock: Mutex::default(),
             known_downtime: Mutex::default(),
             boot_time: Mutex::default(),

@@ -154,7 +154,7 @@ impl Shared {
                 self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
                 if let Some(time) = common_time {
-                    *self.common_time.lock() = Some((time, Instant::now()));
+                    self.take_common_time(time);
                 }
                 let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
                 let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));

@@ -22,7 +22,7 @@ use super::write_headers;
 use crate::api::{self, Caller};
 use crate::budget::Share;
 use crate::checksum::Claims;
-use crate::config::MAX_XML_BYTES;
+use crate::config::{MAX_CLOCK_SKEW, MAX_XML_BYTES};
 use crate::data::Backend;
 use crate::error::{lacking, unavailable, unknown_key};
 use crate::panics::uncontained;
@@ -45,6 +45,12 @@ pub(super) async fn authenticate(
     let (member, id) = (&backend.member, claim.access_key);
     if let Some(end) = claim.expires_at.filter(|end| *end < member.url_clock(claim.signed_at)) {
         return Err(s3_error!(AccessDenied, "The URL expired at {end}, by the cluster's clocks."));
+    }
+    if claim.expires_at.is_none()
+        && let Some(now) = member.time_ahead_of_own_clock()
+        && now.since(claim.signed_at) > MAX_CLOCK_SKEW
+    {
+        return Err(s3_error!(RequestTimeTooSkewed, "The cluster's clocks say {now}."));
     }
     let key =
         view_for_key(member, id).await?.usable_access_key(id).cloned().ok_or_else(unknown_key)?;
