@@ -14,4 +14,6 @@ went by the certificate alone. Whoever had seen a storage node's token could rea
 The second failed once, since it stopped a node within half a second of a delivery, before the node had spent the token. It now waits for that.
 With `Pins::admit` made to admit everyone, all three tests of `net/tests/net/hosts.rs` failed.
 
-**Expected failure.** `peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key` shows what is left. The voters send their view to another holder of that token. Control does refuse to let that one start as the node. A lone voter that was starting did not answer such a holder in 60 s.
+**The second fix.** A host that could not write `host.key` was not pinned, so peers served any other holder of its token. It now derives a key from its secret number, which is in no token and already lets a host be pinned again. A key in memory would change at each start, and voters that all restart would then refuse each other. `peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key` shows it.
+
+**Left.** A starting node has no pins, and a restored control has none for its voters, which may be on any hosts. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.

@@ -59,8 +59,8 @@ impl Identities {
             erase(&dir, None)?;
             return Err(left_earlier(config).await);
         }
+        make_host_key(&dir)?;
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
-        let identity = identity.with_host_key(load_or_make_host_key(&dir)?);
         let custodian = stores.then(|| load(&dir, Role::Custodian)).transpose()?;
         ensure!(
             custodian.as_ref().is_none_or(|it| it.peer().node == identity.peer().node),
@@ -151,15 +151,14 @@ pub(crate) fn erase(dir: &Path, leftovers: Option<&Leftovers>) -> Result<()> {
 }
 
 /// `keyfall join` makes one too. A folder that was copied, or that an earlier release installed, has none.
-fn load_or_make_host_key(dir: &Path) -> Result<Option<HostKey>> {
+fn make_host_key(dir: &Path) -> Result<()> {
     let path = dir.join(HOST_KEY_FILE);
-    let make = || {
-        let made = HostKey::create(&path).inspect_err(|error| {
-            tracing::warn!(%error, "cannot make this host's key, so the node's old join tokens stay valid");
-        });
-        made.ok()
-    };
-    Ok(HostKey::load(&path)?.or_else(make))
+    if HostKey::load(&path)?.is_none()
+        && let Err(error) = HostKey::create(&path)
+    {
+        tracing::warn!(%error, "cannot make this host's key; bring the node its files with `keyfall join`");
+    }
+    Ok(())
 }
 
 fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
@@ -175,5 +174,7 @@ fn load(dir: &Path, role: Role) -> Result<Identity> {
     let (path, found) = (path.display(), identity.peer().role);
     ensure!(found == role, "{path} has the role {}, not {}; {ADVICE}", found.name(), role.name());
     ensure!(identity.expires() > SystemTime::now(), "{path} has expired; see `keyfall pki renew`");
-    Ok(identity.with_host_key(HostKey::load(&dir.join(HOST_KEY_FILE))?))
+    let host_key = HostKey::load(&dir.join(HOST_KEY_FILE))?;
+    let host_key = host_key.or_else(|| identity.host().map(HostKey::of_host));
+    Ok(identity.with_host_key(host_key))
 }

@@ -122,7 +122,6 @@ fn a_voter_is_told_that_its_token_was_used_on_another_host() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "open bug: used-token-stays-an-identity"]
 async fn peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key() {
     let cluster = Cluster::up(3);
     let token = cluster.run("node token storage-1 --dir .");
@@ -136,5 +135,8 @@ async fn peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key() {
     cluster.wait_until_settled();
     assert!(!key.try_exists().unwrap(), "not set up");
     let is_served = answers_to(&cluster, "other").await.contains(&None);
-    assert!(!is_served, "open bug: used-token-stays-an-identity");
+    assert!(!is_served, "the voters send their view to another holder of the token");
+    cluster.dev("stop storage-1");
+    cluster.dev("start storage-1");
+    cluster.wait_until_settled();
 }

@@ -58,6 +58,12 @@ impl HostKey {
         Ok(Self(Arc::new(Ed25519KeyPair::from_pkcs8(der.as_ref()).map_err(invalid)?)))
     }
 
+    /// For a host that cannot store a key. Its secret number is in no token either, and outlasts renewals.
+    pub fn of_host(number: u64) -> Self {
+        let seed = digest(&SHA256, &[SIGNING_CONTEXT, &number.to_le_bytes()].concat());
+        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed.as_ref()).expect("it has 32 bytes")))
+    }
+
     pub fn id(&self) -> HostKeyId {
         HostKeyId::of(self.0.public_key().as_ref())
     }

@@ -95,7 +95,7 @@ fn holder_name(holder: Peer) -> String {
 }
 
 /// Whom `certificate` names. This does not check who signed it.
-pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Result<Peer, PkiError> {
+pub fn holder(certificate: &CertificateDer<'_>) -> Result<Peer, PkiError> {
     let parse = |name: &str| {
         let (role, node) = name.strip_suffix(DOMAIN)?.split_once('.')?;
         let role = Role::ALL.into_iter().find(|known| known.name() == role)?;
