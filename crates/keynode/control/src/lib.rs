@@ -7,6 +7,7 @@
 //!
 //! The first three have no sockets and no clock.
 
+mod allowance;
 pub mod client_waits;
 mod congestion;
 mod driver;

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use http::StatusCode;
 use keyfall_objects::Refusal;
+use keyfall_proto::control::ControlError;
 use keyfall_replicas::ReplicaError;
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
@@ -36,6 +37,18 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
 pub(crate) fn unavailable(part: &'static str, cause: impl Display) -> S3Error {
     tracing::warn!(part, %cause, "an S3 request failed");
     s3_error!(ServiceUnavailable, "The {part} did not answer. Try again.")
+}
+
+pub(crate) fn not_audited(error: ControlError) -> S3Error {
+    match error {
+        ControlError::Blocked(_) => {
+            s3_error!(
+                SlowDown,
+                "The audit records each such change, and this tenant has made too many."
+            )
+        }
+        other => unavailable("audit", other),
+    }
 }
 
 pub(crate) fn store_failed(error: ReplicaError) -> S3Error {

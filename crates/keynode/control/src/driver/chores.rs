@@ -198,7 +198,7 @@ impl Service {
             }
         }
         // Each rotation keeps a file for good, and the voters' reserve is for revocations.
-        if self.lacks_space_for_keys(&state) {
+        if self.voters_use_their_reserve() {
             return Ok(());
         }
         let to_rotate = state.tenants.iter().filter(|(_, record)| {
@@ -208,15 +208,6 @@ impl Service {
         });
         let to_rotate: Vec<_> = to_rotate.map(|(id, _)| *id).collect();
         self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await
-    }
-
-    /// Whether every majority of the voters that are up has one that is using its reserve.
-    fn lacks_space_for_keys(&self, state: &State) -> bool {
-        let (view, loads) = (&state.view, self.loads.lock());
-        let is_full =
-            |id: NodeId| loads.get(&id).is_some_and(|it| it.stored_bytes > 0 && it.free_bytes == 0);
-        let with_space = view.key_voters().filter(|id| view.is_up(*id) && !is_full(*id)).count();
-        view.key_voters().any(is_full) && with_space * 2 <= view.key_voters().count()
     }
 
     async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_audit::receipt::EXPORT_ACTION;
 use keyfall_net::Peer;
 use keyfall_proto::access_log::access_key_prefix;
 use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
@@ -16,6 +17,7 @@ use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
+use crate::allowance::Author;
 use crate::report;
 use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 
@@ -135,6 +137,10 @@ impl Service {
         let changes_tokens = matches!(request.change, Administration::SetAdmin { .. });
         let only_records = matches!(request.change, Administration::AdoptAdmin { .. });
         let ends_trust = matches!(&request.change, Administration::Settings(it) if it.trust_syncs == Some(false));
+        if matches!(&request.change, Administration::Note { action, .. } if action == EXPORT_ACTION)
+        {
+            self.admit_entry(Author::Token(request.order.actor.clone())).await?;
+        }
         self.commit(Command::Administer(request)).await?;
         if ends_trust {
             self.await_end_of_trust().await?;
@@ -163,6 +169,10 @@ impl Service {
         _: Peer,
         RecordLockRelease { tenant, access_key, bypasses_retention, version }: RecordLockRelease,
     ) -> ControlResult<()> {
+        // Plain use releases millions of versions at once.
+        if self.voters_are_nearly_full() {
+            self.admit_entry(Author::Tenant(tenant)).await?;
+        }
         let action = if bypasses_retention { "bypass-governance" } else { "lift-hold" };
         let detail = format!("object version {version}");
         self.commit(audit_entry(access_key, action, Some(tenant), detail)).await
@@ -176,6 +186,7 @@ impl Service {
         let RecordLifecycleChange { tenant, access_key, bucket_created, enabled_rules, request_id } =
             change;
         let bucket = name_bucket(bucket_created, request_id);
+        self.admit_entry(Author::Tenant(tenant)).await?;
         let detail = format!("{bucket}; enabled rules: {enabled_rules}");
         self.commit(audit_entry(access_key, "set-lifecycle", Some(tenant), detail)).await
     }
@@ -188,6 +199,7 @@ impl Service {
         let RecordLockChange { tenant, access_key, bucket_created, default_retention, request_id } =
             change;
         let bucket = name_bucket(bucket_created, request_id);
+        self.admit_entry(Author::Tenant(tenant)).await?;
         let detail = format!("default retention {default_retention}, in the {bucket}");
         self.commit(audit_entry(access_key, "change-object-lock", Some(tenant), detail)).await
     }

@@ -61,6 +61,8 @@ pub(super) struct Service {
     /// Since each tenant was last counted.
     pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
     pub placements: Mutex<Placements>,
+    pub allowances: Mutex<crate::allowance::Allowances>,
+    pub opened_at: tokio::time::Instant,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
     pub making_keys: tokio::sync::Mutex<()>,
     /// Held from taking a vote to committing that eviction, so that it is not given back meanwhile.
@@ -189,6 +191,8 @@ impl Service {
             sampler: Mutex::default(),
             activity: Mutex::default(),
             placements,
+            allowances: Mutex::default(),
+            opened_at: tokio::time::Instant::now(),
             making_keys,
             changing_voters: Default::default(),
             recalling: Default::default(),

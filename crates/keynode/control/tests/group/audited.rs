@@ -1,5 +1,10 @@
-//! Orders that change nothing are audited too.
+//! Orders that change nothing are audited too, and nobody adds entries without limit.
 
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use keyfall_audit::receipt::EXPORT_ACTION;
+use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::*;
 use keyfall_proto::view::Rights;
 
@@ -38,4 +43,41 @@ async fn a_reprotection_that_an_open_job_refuses_is_audited() {
         cluster.call(reprotect).await.unwrap();
         assert_eq!(details_of(&cluster, "reprotect-refused").len(), refusals);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_tenant_cannot_add_entries_without_limit() {
+    let cluster = Cluster::new().await;
+    let gateway = cluster.member(11).await;
+    let tenant = *gateway.view().tenants.keys().next().unwrap();
+    let change = RecordLifecycleChange {
+        tenant,
+        access_key: "key".into(),
+        bucket_created: Default::default(),
+        enabled_rules: 0,
+        request_id: None,
+    };
+    let changes = stream::repeat(change.clone()).take(11_000).map(|it| gateway.call_control(it));
+    let answers: Vec<_> = changes.buffer_unordered(200).collect().await;
+    let refused = answers.iter().filter(|it| matches!(it, Err(ControlError::Blocked(_)))).count();
+    assert!((900..=1000).contains(&refused), "{refused} were refused");
+
+    let (access_key, version) = ("key".into(), "1".into());
+    let release = RecordLockRelease { tenant, access_key, bypasses_retention: true, version };
+    gateway.call_control(release).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    gateway.call_control(change).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_token_cannot_export_without_limit() {
+    let cluster = Cluster::new().await;
+    let export = |actor: &str| {
+        let change = Administration::Note { action: EXPORT_ACTION.into(), detail: String::new() };
+        cluster.call(Administer { order: Order::by(actor), change })
+    };
+    let exports = stream::repeat_with(|| export("viewer")).take(11_000).buffer_unordered(200);
+    let answers: Vec<_> = exports.collect().await;
+    assert!(answers.iter().any(|it| matches!(it, Err(ControlError::Blocked(_)))));
+    export("another").await.unwrap();
 }

@@ -19,7 +19,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, convert, tags};
-use crate::error::{custom, unavailable};
+use crate::error::{custom, not_audited};
 use crate::panics::uncontained;
 
 const MAX_RULES: usize = 1000;
@@ -95,7 +95,7 @@ impl Caller {
             request_id: Some(self.exchange.request_id()),
         };
         let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
-        recorded.map_err(|error| unavailable("audit", error))?;
+        recorded.map_err(not_audited)?;
         let change = HomeChange::SetLifecycle(lifecycle);
         self.configure(&bucket, change).await
     }

@@ -22,7 +22,7 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::convert::{self, set, text_header};
 use super::{Caller, Reply};
-use crate::error::{custom, refused, unavailable};
+use crate::error::{custom, not_audited, refused};
 use crate::panics::uncontained;
 
 const MODE: &str = "x-amz-object-lock-mode";
@@ -92,7 +92,7 @@ impl Caller {
         let record =
             RecordLockChange { tenant, access_key, bucket_created, default_retention, request_id };
         let recorded = uncontained(pin!(self.backend.member.call_control(record))).await;
-        recorded.map_err(|error| unavailable("audit", error))
+        recorded.map_err(not_audited)
     }
 
     pub(super) async fn get_object_retention(

@@ -10,7 +10,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::{Caller, convert, is_no_object, object_in};
 use crate::data::{Failure, RACE_RETRIES};
-use crate::error::{raced, refused, unavailable};
+use crate::error::{not_audited, raced, refused};
 use crate::panics::uncontained;
 
 impl Caller {
@@ -27,7 +27,7 @@ impl Caller {
         let version = found.shown_id();
         let release = RecordLockRelease { tenant, access_key, bypasses_retention, version };
         let recorded = uncontained(pin!(member.call_control(release))).await;
-        recorded.map_err(|error| unavailable("audit", error))?;
+        recorded.map_err(not_audited)?;
         Ok(found.id)
     }
 
