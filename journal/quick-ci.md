@@ -19,6 +19,6 @@ Each change's gain was not measured alone on a quiet machine.
 
 The README's test command is now `cargo nextest run --workspace`, which CI calls. It skips documentation tests, so CI runs those apart. `cargo test --workspace` still runs the same tests.
 
-`cargo deny` checks licences, sources and duplicate crates. The 22 duplicates that dependencies bring today are listed, so only a new one fails. Advisories need a database from the network, and are not checked.
+`cargo deny` checks licences, sources and duplicate crates. The 22 duplicates that dependencies bring today are listed, so only a new one fails. Advisories need a database from the network, so CI does not check them. `cargo deny check advisories` was run once, on RustSec's database of 1 January 2027. It found no vulnerability and nothing unsound. It called two crates unmaintained: `chrono` (RUSTSEC-2026-0543), which s3s brings, and `humantime` (RUSTSEC-2026-0542).
 
 A machine with fewer than 16 cores runs the lanes in turn, since tests with time limits would starve each other.

@@ -8,8 +8,18 @@ Found by a model-run test of the operator's tools.
 
 **Fix.** The attestation already records who has left, so the folder needs no second list. New configs leave those nodes out, and each update of the attestation removes them from the folder's configs. The eviction says that other copies must drop the address.
 
-**Cost.** None. A config outside the folder names the node until its owner copies `endpoints`, as the manual says.
-
 **Test.** `test_no_admin_config_in_the_folder_names_an_evicted_key_node`. It was seen to fail without the fix and to pass with it.
 
-**Expected failure.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` shows what is left. A mock with the evicted identity gets the token from each command.
+**The second fix,** for configs outside the folder. Before `keyfall` sends a token, it asks every endpoint, with no token, which key nodes have left. It then passes over any host whose certificate names one. A former node can accuse the others, so a node's word does not count against one that fewer accuse. In a tie neither gets the token.
+
+| Option | Why not |
+|---|---|
+| Write what was learned into the config | The first command would still send the token, and configs are often read-only |
+| Prove the token with a MAC over the connection | Key nodes keep only its hash, which the former node has too. That would become the secret |
+| Take a node only once a majority vouches for it | `status` and `skip-recovery` must work with one key node |
+
+**Cost.** One more connection to each key node for each command. A frozen key node delays a command by 0.2 s, and a frozen majority by 2 s.
+
+**Left.** The token still goes to a former node if no present one that has started answers in time, or if the config names no other. Other clients of the API must ask `/former-key-nodes` themselves.
+
+**Tests.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` and `a_former_node_can_neither_clear_itself_nor_outvote_the_members`.

@@ -6,7 +6,7 @@ A model-run test of the key commands found it. Its script is `repro/open/keys-te
 
 **The cause.** It followed the tenant by name.
 
-**The fix.** From format 6, a tenant answers to `NAME (deleted ID)` even before its name has passed on. The deletion's answer has that as `lasting_name`, and the command follows it. `reprotect` still follows by name, since a tenant's token may ask under no other. It would wait on a namesake if a whole deletion and creation fell between two of its polls.
+**The fix.** From format 6, a tenant answers to `NAME (deleted ID)` even before its name has passed on. The deletion's answer has that as `lasting_name`, and the command follows it. [`reprotect`](reprotect-follows-namesake.md) was mended later.
 
 **The cost.** None.
 

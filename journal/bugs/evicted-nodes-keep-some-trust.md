@@ -29,3 +29,9 @@ Without the list, or for a later certificate, the command says that only the sig
 `voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_other` shows the same made-up certificate pass before the attestation and fail after it.
 
 **Expected failure.** `test_an_evicted_node_learns_of_no_later_tenant` shows what is left. An evicted node that runs still gets each view, and stores the name of a later tenant.
+
+Three remedies for that were thought through, and none was built.
+
+- To send it no view. It needs the groups and the keys' states to hand over what may be last copies, and to learn that it was resumed.
+- To stop once it has reported its erasure. A node in the wrong hands never reports.
+- To send it a view without names. A stored view is what a restore recalls, and the newest on any disk wins, so that would put blank names into a restored control. Later changes also come as differences, so a resumed node would keep the blanks. It needs a second kind of view, in memory and on disk.

@@ -27,3 +27,5 @@ So it erases only what it would have erased as it left.
 The test in `keys/src/leftovers.rs` has each reason to keep a file.
 
 **Expected failure.** `test_an_evicted_key_node_reports_a_late_erasure` shows what is left. The key files go, and no addendum follows.
+
+To report, the node would have to keep an identity, which can also sign certificates, or have a second kind of credential with a route of its own. Neither was built. Each case that is left errs on the safe side: the disk stays listed until an admin attests it.

@@ -1,11 +1,15 @@
-# Older folder reuses node id
+# An older folder gave a member's id away
 
-**This is open.** A model-run test of the operator's procedures found it, with `operator-older_cluster_folder_reuses_node_ids`.
+A model-run test of the operator's procedures found it, with `operator-older_cluster_folder_reuses_node_ids`.
 
-**How it shows.** `node add` in an older copy of the cluster's folder gives the new host a member's name and id. It takes that member's place at its next restart.
+**How it showed.** `node add` in an older copy of the cluster's folder gave the new host a member's name and id. It took that member's place at its next restart.
 
-**The cause, by reading.** `Inventory::add` takes the folder's highest id plus one, and control takes an unused token for a move to a new host.
+**Cause.** `Inventory::add` took the folder's highest id plus one, and control takes an unused token for a move to a new host.
 
-**A proposed fix.** Have `node add` ask the cluster. Nothing was tried yet.
+**Fix.** `node add` asks the cluster for its nodes, and passes over their names and ids. It says that the folder is outdated. It does not refuse, since that copy may be the only one left.
 
-**The test.** `test_an_older_copy_of_the_folder_gives_no_members_id_away` is expected to fail.
+**Cost.** Up to 15 s if the key nodes do not answer.
+
+**Left.** While the cluster does not answer, the command goes by the folder and says so, because a node may be needed before the founding or to end an outage. Two copies can also give one id to two nodes of which neither has started.
+
+**Test.** `test_an_older_copy_of_the_folder_gives_no_members_id_away`.

@@ -13,11 +13,13 @@ Scripts: `assume-full_disk_acknowledges_unstored_order` and `limits-revocation_w
 
 **Not taken.**
 
-- To fail the order. It is in force, and a script that stopped there during a leak would do more harm.
+- To refuse the order. It must take effect at once.
 - To store only the withdrawals when the view does not fit. That is a second stored form, with a reserve that can run out too.
 - To withhold the lease. A full disk would then fail reads.
 
-**Left.** With no storage node up, only the key nodes have the order, so nothing can bring it back once they are all lost. The product now says so at the time.
+**Left.** With no storage node up, only the key nodes have the order, so nothing can bring it back once they are all lost. That has no fix: the restored cluster has the same bytes as one that never got the order. `test_a_restore_keeps_a_revocation_that_no_storage_node_stored` is expected to fail.
+
+**The exit code.** At first the commands only warned, so that no script would stop during a leak. But a script then took the leak for ended. `access-key revoke`, `admin-token remove`, `key revoke` and `reprotect --no-wait` now do all their work, and exit 3. A `reprotect` that waits needs the storage nodes anyway. `a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has` asserted exit code 0, and now asserts 3 exactly when the warning comes.
 
 **Tests.** `full_disks_store_orders_within_their_reserve_and_control_says_when_they_cannot` fails with the earlier reserve, and when a node claims a view that it could not store.
 `a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has` shows the warning on real processes, and fails when control never reports it.

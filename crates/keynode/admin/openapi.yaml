@@ -23,6 +23,13 @@ paths:
       responses:
         "200": { description: Ready, content: { text/plain: {} } }
         "503": { description: Why it is not ready, content: { text/plain: {} } }
+  /former-key-nodes:
+    get:
+      summary: The ids of the key nodes that have left. Send no token to a host whose certificate names one
+      security: []
+      responses:
+        "200": { description: The ids, content: { application/json: { schema: { type: array, items: { type: integer } } } } }
+        "503": { description: The node is starting }
   /metrics:
     get:
       summary: Prometheus metrics. Storage nodes serve this too
@@ -920,10 +927,12 @@ components:
           description: The revoked versions whose destruction is scheduled, cancelled or not ordered
         job: { type: [integer, "null"] }
         attached: { type: boolean, description: The order made no new version }
+        tenant_id: { type: [integer, "null"], description: "The tenant also answers to `NAME (deleted ID)`, which no later tenant takes over" }
     TenantSummary:
       type: object
       properties:
         tenant: { type: string }
+        tenant_id: { type: [integer, "null"] }
         phase: { $ref: "#/components/schemas/Phase" }
         active_version: { type: integer }
         revoked_versions: { $ref: "#/components/schemas/Versions" }

@@ -41,6 +41,9 @@ def test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot(lab: L
     listing = lab.attempt("audit", "list", "acme", "--json")
 
     expect(listing.stderr or '"revoke"' in listing.stdout, "it silently lacks the revocation")
+    attested = lab.attempt("pki", "attest", "--dir", lab.directory)
+    is_failure = attested.returncode == 1 and "lacks some exports" in attested.stderr
+    expect(is_failure or not listing.returncode, "an attestation without the exports exits 0")
 
 
 def test_an_order_is_audited_under_the_token_in_its_config(lab: Lab) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import shutil
 import ssl
 import threading
@@ -23,7 +24,6 @@ from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
-@open_bug("admin-token-goes-to-evicted-key-node")
 def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(lab: Lab) -> None:
     lab.found()
     for file in ("admin.toml", "ca.pem"):
@@ -51,7 +51,6 @@ def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(lab: 
     expect(lab.token not in "".join(seen), "the evicted node's host got the token")
 
 
-@open_bug("slow-clock-accepts-old-signature")
 def test_a_node_whose_clock_is_behind_refuses_an_old_signature(
     lab: Lab, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -111,7 +110,6 @@ def add_admin(lab: Lab) -> Path:
     return Path(shutil.copy(lab.directory / "admin-erin.toml", lab.directory / "kept.toml"))
 
 
-@open_bug("delivery-withdraws-no-token")
 def test_a_delivery_withdraws_a_token_that_was_removed_while_control_was_down(lab: Lab) -> None:
     lab.found()
     config = add_admin(lab)
@@ -127,7 +125,25 @@ def test_a_delivery_withdraws_a_token_that_was_removed_while_control_was_down(la
     expect(not works, "the removed token works")
 
 
-@open_bug("removed-token-ends-restore")
+def test_one_delivery_withdraws_a_token_on_every_key_node(lab: Lab) -> None:
+    lab.found()
+    add_admin(lab)
+    lists = {it: it.read_bytes() for it in lab.directory.glob("nodes/key-[12]/admins.toml")}
+    lab.dev("down")
+    lab.attempt("admin-token", "remove", "erin", "--dir", lab.directory)
+    for file, as_delivered in lists.items():
+        file.write_bytes(as_delivered)
+
+    lab.up()
+
+    def is_withdrawn() -> bool:
+        return "erin" not in json.loads(lab.api("/admin-tokens").body)
+
+    expect(within(30, is_withdrawn), "a key node that got no delivery accepts the token")
+    require(within(30, lambda: "remove-admin-token" in lab.order("audit", "list")), "no entry")
+    lab.order("tenant", "list", "--config", add_admin(lab))
+
+
 def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(lab: Lab) -> None:
     lab.found()
     config, backup = add_admin(lab), back_up(lab, "backup")

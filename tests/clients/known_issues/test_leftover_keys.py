@@ -8,7 +8,7 @@ from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, with_new_key
 from .test_procedures import back_up
 from .test_restores import restore_and_start
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, open_bug, require, within
 
 
 def test_a_second_medium_at_one_path_is_not_taken_for_updated(lab: Lab) -> None:
@@ -34,7 +34,8 @@ def test_a_restore_keeps_a_revocation_that_no_storage_node_stored(lab: Lab) -> N
     leaked, backup = with_new_key(owner), back_up(lab, "backup")
     for name in STORAGE:
         lab.kill(name)
-    lab.order("access-key", "revoke", "acme", leaked.tenant.access_key, "--yes")
+    revoked = lab.attempt("access-key", "revoke", "acme", leaked.tenant.access_key, "--yes")
+    require("in force" in revoked.stderr, revoked.stderr)
 
     restore_and_start(lab, backup)
 

@@ -6,6 +6,8 @@ import os
 import signal
 import subprocess
 
+import pytest
+
 from .lab import Lab
 from .scenes import acme, found_with, insist, problems, with_new_key
 from .verdicts import expect, require, within
@@ -33,6 +35,33 @@ def test_a_deletion_is_reported_though_the_name_is_used_again(lab: Lab) -> None:
         said = deletion.communicate()[1]
 
     expect(deletion.returncode == 0, f"the tenant is deleted, and the command says: {said}")
+
+
+@pytest.mark.parametrize("who", ["admin", "all", "responder"])
+def test_a_job_is_reported_though_its_tenants_name_is_used_again(lab: Lab, who: str) -> None:
+    acme(lab, 5)
+    limits = ("--role", "responder", "--tenant", "acme")
+    lab.order("admin-token", "add", "dana", "--dir", lab.directory, *limits)
+    lab.dev("stop", "storage-3")  # The job cannot end before the command is suspended.
+    config = str(lab.directory / ("admin-dana.toml" if who == "responder" else "admin.toml"))
+    which = "--all" if who == "all" else "acme"
+    command = [os.environ["KEYFALL"], "reprotect", which, "--yes", "--config", config]
+
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as job:
+        try:
+            require(job.stderr and "Revoked" in job.stderr.readline(), "it did not begin")
+            job.send_signal(signal.SIGSTOP)
+            lab.start("storage-3")
+            require(within(60, lambda: lab.is_done("acme")), "the job did not end")
+            lab.order("tenant", "delete", "acme", "--yes")
+            require(lab.admin("tenant", "create", "acme")["created"], "the name is not free")
+            job.send_signal(signal.SIGCONT)
+            within(20, lambda: job.poll() is not None)
+        finally:
+            job.kill()
+        said = job.communicate()[1]
+
+    expect(job.returncode == 0, f"the key is destroyed, and the command says: {said}")
 
 
 def test_a_refused_backup_is_not_registered(lab: Lab) -> None:

@@ -398,8 +398,8 @@ async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_t
     let is_warned_of_revocation = || {
         let key = cluster.json("access-key add acme")["access_key"].as_str().unwrap().to_owned();
         let (code, said) = cluster.try_run(&format!("access-key revoke acme {key} --yes"));
-        assert_eq!(code, 0, "{said}");
         let is_warned = said.contains("no storage node has stored");
+        assert_eq!(code, if is_warned { 3 } else { 0 }, "{said}");
         assert_eq!(cluster.problems("order-unstored").len(), usize::from(is_warned));
         is_warned
     };
@@ -409,6 +409,16 @@ async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_t
     create(&cluster, "disk", &nodes[0]);
     assert_eq!(cluster.problems("order-unstored"), [""; 0]);
     assert!(is_warned_of_revocation());
+    cluster.run("admin-token add erin --dir .");
+    let others = [
+        "admin-token remove erin --dir .",
+        "key revoke acme -y",
+        "reprotect acme -y --again --no-wait",
+    ];
+    for order in others {
+        let (code, said) = cluster.try_run(order);
+        assert!(code == 3 && said.contains("a restore may undo it"), "{order}: {said}");
+    }
     cluster.dev("start storage-1 --no-wait");
     eventually("the store", || cluster.problems("order-unstored").is_empty().then_some(()));
 }

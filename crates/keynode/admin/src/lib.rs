@@ -33,7 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use api::bodies;
 pub use api::webhook::{NewWebhook, WebhookCredentials, WebhookInfo};
 pub use metrics::LOG_LINES_DROPPED;
-pub use probes::{Health, trust_fingerprint};
+pub use probes::{FORMER_KEY_NODES_PATH, Health, trust_fingerprint};
 pub use tokens::Admins;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +130,8 @@ impl Admin {
     /// Says that every part of the node has started. It is then ready whenever it has a lease.
     pub fn attach(&self, member: Member) {
         if let Some(path) = self.node.tokens.clone() {
-            let keeping = tokens::keep_file_current(path, member.clone());
+            let actor = format!("key:{}", self.node.name);
+            let keeping = tokens::keep_file_current(path, member.clone(), actor);
             self.keeping_tokens.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(keeping)));
         }
         if member.is_key_voter() {

@@ -13,11 +13,12 @@ use keyfall_member::Member;
 use keyfall_net::pki::Trust;
 use keyfall_proto::operator::{NoVote, WhyNoVote, abandon_command, quoted};
 use keyfall_proto::standing::Work;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Admins, Node};
 
+pub const FORMER_KEY_NODES_PATH: &str = "/former-key-nodes";
 const OWN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -54,6 +55,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
     Router::new()
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
+        .route(FORMER_KEY_NODES_PATH, get(former_key_nodes))
         .route("/metrics", get(metrics))
         .with_state(node)
 }
@@ -154,6 +156,12 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         format: node.member.get().map(|member| member.view().format).unwrap_or_default(),
         leader_silent: node.member.get().is_some_and(|member| member.is_leader_silent()),
     })
+}
+
+/// Their certificates stay valid, so a client asks this before it sends its token anywhere.
+async fn former_key_nodes(State(node): State<Arc<Node>>) -> Result<Json<Vec<NodeId>>, StatusCode> {
+    let view = node.member.get().ok_or(StatusCode::SERVICE_UNAVAILABLE)?.view();
+    Ok(Json(view.nodes.keys().copied().filter(|id| view.is_former_key_node(*id)).collect()))
 }
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {

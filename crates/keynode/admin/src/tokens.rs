@@ -8,14 +8,23 @@ use std::time::Duration;
 use aws_lc_rs::digest::{SHA256, digest};
 use keyfall_member::Member;
 use keyfall_proto::grant::{Grant, check_token_change};
+use keyfall_proto::operator::{Administer, Administration, Order};
 use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A delivery changes the file, and tells nobody.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// No token's name has a colon.
+const REMOVED_PREFIX: &str = "removed:";
 
 /// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token with any
 /// [limits](Grant), or nothing once that is withdrawn.
+///
+/// A token that was removed in the operator's folder has a line for good, so that nothing brings it
+/// back. The hash stands there as a withdrawn name, which earlier releases keep and ignore.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Admins(BTreeMap<String, String>);
@@ -35,7 +44,7 @@ impl Admins {
             let turn = READERS.acquire().await.map_err(io::Error::other)?;
             tokio::task::spawn_blocking(move || (Self::load(&path), turn).0).await?
         };
-        tokio::time::timeout(LOAD_TIMEOUT, load).await?
+        timeout(LOAD_TIMEOUT, load).await?
     }
 
     /// Makes a token for `name`, unless that name has one. Only its hash is kept.
@@ -62,7 +71,22 @@ impl Admins {
             self.0
                 .insert(name.clone(), hash.clone().filter(|_| !is_unverified).unwrap_or_default());
         }
+        let removed = self.entries().filter(|(_, entry)| self.was_removed(entry));
+        let removed = Vec::from_iter(removed.map(|(name, _)| (name.to_owned(), String::new())));
+        self.0.extend(removed);
         self
+    }
+
+    /// Whether this entry's token was removed in the operator's folder.
+    pub fn was_removed(&self, entry: &str) -> bool {
+        self.0.contains_key(&line_of_removal(entry))
+    }
+
+    /// The names under which `view` still has such a token.
+    pub fn removed_from<'a>(&'a self, view: &'a ClusterView) -> impl Iterator<Item = &'a str> {
+        let tokens =
+            view.admins.iter().filter_map(|(name, entry)| Some((&**name, entry.as_ref()?)));
+        tokens.filter(|(_, entry)| self.was_removed(entry)).map(|(name, _)| name)
     }
 
     /// The operator's folder does not know of a token that was withdrawn through the API.
@@ -73,7 +97,8 @@ impl Admins {
     }
 
     pub fn withdrawn(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str).filter(|name| self.hash_of(name).is_none())
+        let names = self.0.keys().filter(|name| !name.starts_with(REMOVED_PREFIX));
+        names.map(String::as_str).filter(|name| self.hash_of(name).is_none())
     }
 
     pub fn hash_of(&self, name: &str) -> Option<&str> {
@@ -81,7 +106,9 @@ impl Admins {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.0.remove(name);
+        if let Some(entry) = self.0.remove(name) {
+            self.0.insert(line_of_removal(&entry), String::new());
+        }
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
@@ -92,7 +119,8 @@ impl Admins {
     pub fn holder(&self, token: &str) -> Option<&str> {
         let offered = hash(token);
         let is_it = |entry| Grant::of_entry(entry).is_some_and(|(known, _)| known == offered);
-        self.0.iter().find(|(_, entry)| is_it(entry)).map(|(name, _)| name.as_str())
+        let found = self.entries().find(|(_, entry)| is_it(entry) && !self.was_removed(entry));
+        found.map(|(name, _)| name)
     }
 
     pub fn grant_of(&self, name: &str) -> Option<Grant> {
@@ -109,29 +137,51 @@ impl Admins {
     }
 }
 
+fn line_of_removal(entry: &str) -> String {
+    format!("{REMOVED_PREFIX}{}", entry.split_once(' ').map_or(entry, |(hash, _)| hash))
+}
+
 fn hash(token: &str) -> String {
     hex::encode(digest(&SHA256, token.as_bytes()))
 }
 
 /// Copies the cluster's admins to the file, which is all that a start without a leader can go by.
-pub(crate) async fn keep_file_current(path: PathBuf, member: Member) {
+/// Also tells control of a removal that came by a delivery.
+pub(crate) async fn keep_file_current(path: PathBuf, member: Member, actor: String) {
     let mut views = member.watch();
     _ = views.wait_for(|view| !view.restoration.awaits_disks).await;
     loop {
-        let (view, path) = (views.borrow_and_update().clone(), path.clone());
+        let (view, file) = (views.borrow_and_update().clone(), path.clone());
         let admins = view.admins.clone();
         let saved = tokio::task::spawn_blocking(move || {
-            let old = Admins::load(&path)?;
+            let old = Admins::load(&file)?;
             let new = old.clone().under(&view);
             let text = toml::to_string(&new).map_err(io::Error::other)?;
-            if new == old { Ok(()) } else { keyfall_disk::replace(&path, text.as_bytes()) }
+            if new == old { Ok(()) } else { keyfall_disk::replace(&file, text.as_bytes()) }
         });
         if let Ok(Err(cause)) = saved.await {
             tracing::warn!(%cause, "cannot update the file of admins; use `keyfall join` for that");
         }
-        if views.wait_for(|view| view.admins != admins).await.is_err() {
-            return;
+        loop {
+            let changed = views.wait_for(|view| view.admins != admins);
+            match timeout(LOOK_EVERY, changed).await.map(|changed| changed.is_ok()) {
+                Ok(true) => break,
+                Ok(false) => return,
+                Err(_) => report_removals(&path, &member, &actor).await,
+            }
         }
+    }
+}
+
+/// So that the key nodes that got no delivery refuse those tokens too.
+async fn report_removals(path: &Path, member: &Member, actor: &str) {
+    let Ok(file) = Admins::load_in_time(path.into()).await else { return };
+    // Only under a lease is the view sure to have a name's present token.
+    let (is_current, view) = (member.has_lease() && !member.is_evicted(), member.view());
+    let Some(name) = file.removed_from(&view).next().filter(|_| is_current) else { return };
+    let change = Administration::SetAdmin { name: name.into(), token_hash: None };
+    if let Err(cause) = member.call_control(Administer { order: Order::by(actor), change }).await {
+        tracing::warn!(%cause, name, "cannot tell control that this admin token was removed");
     }
 }
 
@@ -168,5 +218,24 @@ mod tests {
         assert_eq!((stale.holder(&leaked), stale.holder(&fresh)), (None, None));
         assert_eq!(stale.withdrawn().count(), 0, "the last token may yet be delivered");
         assert_eq!(current.under(&view).holder(&fresh), Some("dana"));
+    }
+
+    #[test]
+    fn a_removed_token_is_refused_whatever_the_view_and_later_deliveries_say() {
+        let (mut folder, mut view) = (Admins::default(), ClusterView::default());
+        let leaked = folder.add("erin").unwrap();
+        view.admins.insert("erin".into(), Some(hash(&leaked)));
+        let older = folder.clone();
+        folder.remove("erin");
+        let file = older.with_withdrawals_of(folder.clone());
+        assert_eq!(file.holder(&leaked), None);
+        assert_eq!(file.clone().under(&view).names().count(), 0);
+        assert_eq!(Vec::from_iter(file.removed_from(&view)), ["erin"]);
+        assert_eq!(folder.withdrawn().count(), 0, "a restore would withdraw a later token too");
+
+        let fresh = folder.add("erin").unwrap();
+        view.admins.insert("erin".into(), Some(hash(&fresh)));
+        assert_eq!(file.removed_from(&view).count(), 0);
+        assert_eq!(file.under(&view).holder(&fresh), Some("erin"));
     }
 }

@@ -10,8 +10,10 @@ use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use keyfall_admin::Health;
-use keyfall_net::pki::Trust;
+use keyfall_net::pki::{Trust, holder};
+use keyfall_types::NodeId;
 use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -23,6 +25,8 @@ pub struct Https(TlsConnector);
 
 pub struct Connection {
     pub address: String,
+    /// As its certificate names it. A proxy's may name none.
+    pub node: Option<NodeId>,
     sender: SendRequest<Full<Bytes>>,
 }
 
@@ -47,22 +51,28 @@ impl Https {
             self.0.connect(name, tcp).await
         };
         let stream = timeout(CONNECT_TIMEOUT, connect).await.ok().context("no answer")??;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let node = certificate.and_then(|it| holder(it).ok()).map(|peer| peer.node);
         let (sender, connection) = handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Ok(Connection { address: address.to_owned(), sender })
+        Ok(Connection { address: address.to_owned(), node, sender })
     }
 
     /// `None` if the node does not answer, or is not trusted.
     pub async fn health(&self, address: &str) -> Option<Health> {
-        let request = Request::get("/healthz").body(Bytes::new()).ok()?;
-        let response = self.connect(address).await.ok()?.send(request, CONNECT_TIMEOUT).await;
-        serde_json::from_slice(response.ok()?.body()).ok()
+        self.connect(address).await.ok()?.ask("/healthz").await
     }
 }
 
 impl Connection {
     pub fn is_open(&self) -> bool {
         !self.sender.is_closed()
+    }
+
+    /// For a route that needs no token.
+    pub async fn ask<T: DeserializeOwned>(&mut self, path: &str) -> Option<T> {
+        let request = Request::get(path).body(Bytes::new()).ok()?;
+        serde_json::from_slice(self.send(request, CONNECT_TIMEOUT).await.ok()?.body()).ok()
     }
 
     pub async fn send(

@@ -1,9 +1,12 @@
 //! The CLI's way to the admin API.
 
+mod former;
 mod https;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -22,6 +25,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::former::FormerKeyNodes;
 use self::https::Connection;
 pub use self::https::Https;
 use crate::{exit, output};
@@ -63,6 +67,9 @@ pub struct Api {
     /// Each as `host:port`, in the order to try them.
     addresses: Mutex<Vec<String>>,
     idle: Mutex<Option<Connection>>,
+    former: Arc<FormerKeyNodes>,
+    /// An answer has said that a restore may undo its order.
+    was_warned: AtomicBool,
 }
 
 impl Api {
@@ -101,6 +108,8 @@ impl Api {
                 .with_context(|| format!("{}: `token` is damaged", path.display()))?,
             addresses: Mutex::new(addresses),
             idle: Mutex::default(),
+            former: Arc::default(),
+            was_warned: false.into(),
         })
     }
 
@@ -119,6 +128,8 @@ impl Api {
             authorization: self.authorization.clone(),
             addresses: Mutex::new(addresses),
             idle: Mutex::default(),
+            former: self.former.clone(),
+            was_warned: false.into(),
         }
     }
 
@@ -129,6 +140,8 @@ impl Api {
             health.filter(|health| health.name == name).map(|_| address).ok_or(())
         };
         let addresses = self.addresses.lock().clone();
+        // Afterwards there is no other to ask.
+        self.former.get(&self.https, &addresses).await;
         let found = first_success(addresses, Duration::ZERO, ask).await;
         found
             .map(|address| (*self.addresses.lock(), *self.idle.lock()) = (vec![address], None))
@@ -179,6 +192,17 @@ impl Api {
         let mut nodes: Vec<_> = addresses.into_iter().zip(healths).collect();
         nodes.sort_by(|a, b| a.0.cmp(&b.0));
         nodes
+    }
+
+    /// Call this after a revocation, so that no script takes a leak for ended while it may come back.
+    pub fn check_lasting(&self) -> Result<()> {
+        if self.was_warned.load(Ordering::Relaxed) {
+            return Err(exit::not_safe_yet(
+                "that is in force, but a restore may undo it; follow the warning, until `keyfall \
+                 status` shows no `order-unstored`",
+            ));
+        }
+        Ok(())
     }
 
     pub fn ca_pem(&self) -> String {
@@ -256,6 +280,7 @@ impl Api {
                             response.headers().get(WARNING_HEADER).map(|it| it.to_str())
                         {
                             eprintln!("Warning: {text}");
+                            self.was_warned.store(true, Ordering::Relaxed);
                         }
                         *self.idle.lock() = Some(connection);
                         return Ok(answer.map_err(Refused)?);
@@ -281,10 +306,18 @@ impl Api {
         if let Some(connection) = self.idle.lock().take().filter(Connection::is_open) {
             return Ok(connection);
         }
-        let connect = async |address: String| {
-            self.https.connect(&address).await.map_err(|cause| format!("\n  {address}: {cause:#}"))
-        };
         let addresses = self.addresses.lock().clone();
+        let former = self.former.get(&self.https, &addresses).await;
+        let connect = async |address: String| {
+            let cause = match self.https.connect(&address).await {
+                Ok(connection) if connection.node.is_some_and(|id| former.contains(&id)) => {
+                    "it is said to have left the cluster; remove it from `endpoints`".into()
+                }
+                Ok(connection) => return Ok(connection),
+                Err(cause) => format!("{cause:#}"),
+            };
+            Err(format!("\n  {address}: {cause}"))
+        };
         let connected = first_success(addresses, TRY_ANOTHER_AFTER, connect).await;
         connected.map_err(|causes| {
             Unreachable(format!("cannot reach any key node:{}", causes.concat())).into()

@@ -313,7 +313,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     // A node that runs would go on writing to the same audit files.
     let _claim = claim_for_restore(&config, control, backup.0.cluster)?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
-        withdraw_tokens(&mut backup, tokens)?;
+        withdraw_tokens(&mut backup, tokens, session)?;
         name_restorer(&mut backup, tokens, session)?;
     }
     if control {
@@ -368,7 +368,7 @@ fn check_has_not_left(Backup(state): &Backup, name: &str) -> Result<()> {
 }
 
 /// Storage nodes tell of later removals too, but only once they are up, and only from format 4.
-fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
+fn withdraw_tokens(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
     let is_only_record = state.format() < FormatVersion::V4;
     let admins =
         Admins::load(file).context("first bring the node its files with `keyfall join`")?;
@@ -381,7 +381,13 @@ fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
             state.view.admins.insert(name, None);
         }
     }
-    state.view.admins.extend(admins.withdrawn().map(|name| (name.to_owned(), None)));
+    let mut gone = Vec::from_iter(admins.withdrawn().map(String::from));
+    // The folder knows of its removals even if the node's file was delivered before them.
+    let folder = session.cluster_folder().map(|path| crate::setup::ClusterDir::open(&path));
+    for record in folder.transpose()?.map(|it| it.inventory.admins).iter().chain([&admins]) {
+        gone.extend(record.removed_from(&state.view).map(String::from));
+    }
+    state.view.admins.extend(gone.into_iter().map(|name| (name, None)));
     Ok(())
 }
 

@@ -134,7 +134,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                         "Revoked {revoked}; the fence holds. Next: keyfall key destroy {tenant} --wait"
                     )
                 },
-            )
+            )?;
+            api.check_lasting()
         }
         Command::Prune { tenants, yes } => super::prune::run(&api, &tenants, yes, out).await,
         Command::Find(args) => super::find_key::run(&api, args, out).await,

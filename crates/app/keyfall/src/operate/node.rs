@@ -72,7 +72,7 @@ pub struct Change {
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     match command {
-        Command::Add(args) => hosts::add(args, out),
+        Command::Add(args) => hosts::add(args, session).await,
         Command::Move(args) => hosts::move_node(&args, out),
         Command::Token(args) => hosts::token(&args, out),
         Command::List => {

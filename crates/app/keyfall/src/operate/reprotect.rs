@@ -1,6 +1,6 @@
 //! `keyfall reprotect`: the whole answer to a leak. The job is the cluster's; this only follows it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -82,12 +82,15 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
              work: replace each that `keyfall access-key list TENANT` shows."
         );
     }
-    match (tenants.single(), args.no_wait) {
-        (_, true) => key::report_changes(tenants, &changes, out, |change| {
-            format!("To follow the job: keyfall reprotect {} --attach", quoted(&change.tenant))
-        }),
-        (Some(tenant), _) => finish_one(&api, tenant, out).await,
-        (None, _) => finish_many(&api, &changes, out).await,
+    match (tenants.single(), &changes[..]) {
+        _ if args.no_wait => {
+            key::report_changes(tenants, &changes, out, |change| {
+                format!("To follow the job: keyfall reprotect {} --attach", quoted(&change.tenant))
+            })?;
+            api.check_lasting()
+        }
+        (Some(_), [only]) => finish_one(&api, &only.lasting_name(), out).await,
+        _ => finish_many(&api, &changes, out).await,
     }
 }
 
@@ -216,11 +219,15 @@ fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
 }
 
 async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
-    let ours: BTreeSet<_> = changes.iter().map(|change| &change.tenant).collect();
+    let ours = BTreeMap::from_iter(changes.iter().map(|change| (&change.tenant, change)));
     let (mut progress, mut last_to_end) = (ProgressDisplay::new(), None);
     let finished = loop {
         let mut tenants: Vec<TenantSummary> = patiently(async || api.get("/tenants").await).await?;
-        tenants.retain(|summary| ours.contains(&summary.tenant));
+        // A tenant that was deleted meanwhile may have left its name to another.
+        tenants.retain(|summary| {
+            let ids = ours.get(&summary.tenant).map(|it| it.tenant_id.zip(summary.tenant_id));
+            ids.is_some_and(|ids| ids.is_none_or(|(meant, listed)| meant == listed))
+        });
         let open: Vec<_> = tenants.iter().filter(|summary| summary.phase != Phase::Done).collect();
         let Some(slowest) =
             open.iter().min_by_key(|job| (job.phase, std::cmp::Reverse(job.bytes_left)))

@@ -286,7 +286,8 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
         AccessCommand::Revoke { tenant, access_key, yes } => {
             output::confirm(yes, &format!("Clients that use {access_key} will be refused."))?;
             let path = tenant_path(&tenant, &format!("/access-keys/{}", escaped(&access_key)));
-            out.report(&api.delete::<Done>(&path).await?, || format!("Revoked {access_key}"))
+            out.report(&api.delete::<Done>(&path).await?, || format!("Revoked {access_key}"))?;
+            api.check_lasting()
         }
     }
 }

@@ -109,7 +109,7 @@ pub async fn attest_departure(session: &Session) {
     }
     eprintln!(
         "Have every operator remove its address from `endpoints` in their admin config. Until then \
-         its host can collect their tokens."
+         its host can collect their tokens while no other key node answers them."
     );
 }
 
@@ -188,14 +188,13 @@ async fn attest(cluster: &ClusterDir, also: &[PathBuf], session: &Session) -> Re
     let (api, _) = cluster.api(session).await?;
 
     let added = add_certificates(&mut attestation, has_news, &api, &trust).await;
-    if let Err(why) = add_exports(&mut attestation, &api).await {
-        eprintln!(
-            "Cannot find the exports in the audit ({why:#}). If `keyfall evidence verify` refuses a \
-             true folder, give its receipt.json to `keyfall pki attest --also`."
-        );
-    }
+    let exports = add_exports(&mut attestation, &api).await;
     publish(&attestation, &authority, cluster)?;
     added.context("the attestation names the former voters, but lacks some certificates")?;
+    exports.context(
+        "the attestation has the former voters and the certificates, but lacks some exports, so \
+         `keyfall evidence verify` may refuse a true folder",
+    )?;
     Ok(attestation)
 }
 

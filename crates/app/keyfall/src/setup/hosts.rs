@@ -7,17 +7,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keyfall_net::pki::{HOST_KEY_FILE, HostKey};
+use keyfall_proto::operator::NodeInfo;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::Timestamp;
+use keyfall_types::{NodeId, Timestamp};
 use rustix::process::{Uid, geteuid};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::bundle::{Bundle, IDENTITY_DIR};
 use super::inventory::{Placement, check_host};
 use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
+use crate::operate::Session;
 use crate::output::{self, Output};
 
 const LONGEST_TOKEN_LIFE: Duration = Duration::from_hours(30 * 24);
+/// Outlasts an election.
+const ASK_CLUSTER_FOR: Duration = Duration::from_secs(15);
 
 /// `[NAME=]HOST[@ZONE]`
 #[derive(Clone)]
@@ -129,8 +134,20 @@ pub struct Add {
     placement: Placement,
 }
 
-pub fn add(args: Add, out: Output) -> Result<()> {
-    let mut cluster = ClusterDir::open_to_change(&args.at.dir)?;
+pub async fn add(args: Add, session: &Session) -> Result<()> {
+    let (mut cluster, out) = (ClusterDir::open_to_change(&args.at.dir)?, session.out);
+    match timeout(ASK_CLUSTER_FOR, nodes_of(&cluster, session)).await {
+        Ok(Ok(nodes)) => cluster.inventory.taken = nodes,
+        // A node may be needed before the founding, or to end an outage.
+        _ => eprintln!(
+            "The cluster did not list its nodes. Make sure that this is the newest copy of its \
+             folder, or the new node may take a member's place."
+        ),
+    }
+    let Inventory { nodes, taken, .. } = &cluster.inventory;
+    if let Some((_, name)) = taken.iter().find(|(id, _)| nodes.iter().all(|it| it.id != *id)) {
+        eprintln!("This folder lacks {}. Use the newest copy if you have it.", output::plain(name));
+    }
     let new = args.hosts.into_iter().map(|host| host.node(args.role.into(), &args.placement));
     let new: Vec<_> = new.collect();
     // Tried on a copy first, so that one bad host adds none.
@@ -151,6 +168,12 @@ pub fn add(args: Add, out: Output) -> Result<()> {
         );
     }
     Ok(())
+}
+
+async fn nodes_of(cluster: &ClusterDir, session: &Session) -> Result<Vec<(NodeId, String)>> {
+    let mut nodes: Vec<NodeInfo> = cluster.api(session).await?.0.get("/nodes").await?;
+    nodes.retain(|node| !node.id.is_further_disk());
+    Ok(nodes.into_iter().map(|node| (node.id, node.name)).collect())
 }
 
 #[derive(clap::Args)]

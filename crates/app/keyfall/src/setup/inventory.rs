@@ -40,6 +40,9 @@ pub struct Inventory {
     pub admins: Admins,
     /// Only grows, since ids are never reused.
     pub nodes: Vec<NodeEntry>,
+    /// The nodes that the cluster has named, which an older copy of the folder may lack.
+    #[serde(skip)]
+    pub taken: Vec<(NodeId, String)>,
 }
 
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
@@ -133,8 +136,14 @@ pub struct NewNode {
 
 impl Inventory {
     pub fn new(settings: Settings, s3_tls: bool) -> Self {
-        let (s3_hosts, s3_domain, placement, admins, nodes) = Default::default();
-        Self { format: FORMAT, s3_tls, s3_hosts, s3_domain, placement, settings, admins, nodes }
+        let (s3_hosts, s3_domain, placement, admins, nodes, taken) = Default::default();
+        let format = FORMAT;
+        Self { format, s3_tls, s3_hosts, s3_domain, placement, settings, admins, nodes, taken }
+    }
+
+    fn ids_and_names(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        let listed = self.nodes.iter().map(|node| (node.id, &*node.name));
+        listed.chain(self.taken.iter().map(|(id, name)| (*id, &**name)))
     }
 
     pub fn of_kind(&self, kind: NodeKind) -> impl Iterator<Item = &NodeEntry> {
@@ -158,7 +167,7 @@ impl Inventory {
         check_host(&new.host)?;
         let name = new.name.unwrap_or_else(|| self.unused_name(new.kind));
         check_name(&name)?;
-        if self.find(&name).is_some() {
+        if self.ids_and_names().any(|(_, taken)| taken == name) {
             return Err(usage(format!("the cluster already has a node named {name}")));
         }
         if new.zone.as_deref() == Some("") {
@@ -197,7 +206,7 @@ impl Inventory {
             return Err(usage("each node needs three ports from 1 to 65534; give another --port"));
         }
         let entry = NodeEntry {
-            id: self.nodes.iter().map(|node| node.id).max().unwrap_or_default().next(),
+            id: self.ids_and_names().map(|(id, _)| id).max().unwrap_or_default().next(),
             kind: new.kind,
             zone: new.zone.unwrap_or_else(|| name.clone()),
             host: new.host,
@@ -212,8 +221,8 @@ impl Inventory {
 
     fn unused_name(&self, kind: NodeKind) -> String {
         let stem = if kind == NodeKind::Storage { "storage" } else { "key" };
-        let numbers = self.nodes.iter().filter_map(|node| {
-            node.name.strip_prefix(stem)?.strip_prefix('-')?.parse::<u32>().ok()
+        let numbers = self.ids_and_names().filter_map(|(_, name)| {
+            name.strip_prefix(stem)?.strip_prefix('-')?.parse::<u32>().ok()
         });
         format!("{stem}-{}", u64::from(numbers.max().unwrap_or(0)) + 1)
     }

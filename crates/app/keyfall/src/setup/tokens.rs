@@ -87,42 +87,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 format!("Wrote {}", path.display())
             })
         }
-        Command::Remove { name, at } => {
-            let mut cluster = ClusterDir::open_to_change(&at.dir)?;
-            cluster.inventory.admins.check_removal(&name).map_err(|why| anyhow!(why))?;
-            let path = format!("/admin-tokens/{}", escaped(&name));
-            let is_in_folder = cluster.inventory.admins.hash_of(&name).is_some();
-            let withdraw = async |api: &Api| match api.delete(&path).await {
-                // The cluster was never told of it, but another key node may have been given it.
-                // So the name gets a token that nobody has, and that is withdrawn.
-                Err(error) if is_in_folder && refusal(&error) == Some(ErrorCode::NotFound) => {
-                    let admin = NewAdmin {
-                        name: name.clone(),
-                        sha256: "0".repeat(64),
-                        ..NewAdmin::default()
-                    };
-                    api.post::<Done>("/admin-tokens", &admin).await?;
-                    api.delete(&path).await
-                }
-                answer => answer,
-            };
-            let untold = cluster.tell(session, withdraw).await?;
-            if is_in_folder {
-                cluster.inventory.admins.remove(&name);
-                save(&cluster)?;
-            }
-            if let Some(why) = untold {
-                bail!(
-                    "the token of {name} is gone from the folder, but key nodes MAY STILL ACCEPT IT: {why}\n\
-                     Run this again once that has passed: nothing else withdraws it. Key nodes that start \
-                     without a leader refuse it until they have one, if they get their new files:\n  {}",
-                    cluster.delivery()
-                );
-            }
-            out.report(&json!({ "name": name }), || {
-                format!("No key node accepts the token of {name}")
-            })
-        }
+        Command::Remove { name, at } => remove(name, &at.dir, session).await,
         Command::List { long: true, at } => {
             let (api, names) = ClusterDir::open(&at.dir)?.api(session).await?;
             let mut tokens: Vec<AdminInfo> = Vec::new();
@@ -151,6 +116,49 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             out.report(&names, || names.join("\n"))
         }
     }
+}
+
+async fn remove(name: String, dir: &Path, session: &Session) -> Result<()> {
+    let mut cluster = ClusterDir::open_to_change(dir)?;
+    cluster.inventory.admins.check_removal(&name).map_err(|why| anyhow!(why))?;
+    let path = format!("/admin-tokens/{}", escaped(&name));
+    let is_in_folder = cluster.inventory.admins.hash_of(&name).is_some();
+    let withdraw = async |api: &Api| match api.delete(&path).await {
+        // The cluster was never told of it, but another key node may have been given it.
+        // So the name gets a token that nobody has, and that is withdrawn.
+        Err(error) if is_in_folder && refusal(&error) == Some(ErrorCode::NotFound) => {
+            let admin =
+                NewAdmin { name: name.clone(), sha256: "0".repeat(64), ..NewAdmin::default() };
+            api.post::<Done>("/admin-tokens", &admin).await?;
+            api.delete(&path).await
+        }
+        answer => answer,
+    };
+    let mut lasting = Ok(());
+    let order = async |api: &Api| withdraw(api).await.inspect(|_| lasting = api.check_lasting());
+    let untold = cluster.tell(session, order).await?;
+    if is_in_folder {
+        cluster.inventory.admins.remove(&name);
+        save(&cluster)?;
+    }
+    if let Some(why) = untold {
+        let meanwhile = is_in_folder.then(|| {
+            format!(
+                " A key node that gets its new files refuses the folder's token of {name} at \
+                         once, and tells control when it can:\n  {}",
+                cluster.delivery()
+            )
+        });
+        bail!(
+            "the token of {name} is gone from the folder, but key nodes MAY STILL ACCEPT IT: {why}\n\
+                     Run this again once that has passed.{}",
+            meanwhile.unwrap_or_default()
+        );
+    }
+    session
+        .out
+        .report(&json!({ "name": name }), || format!("No key node accepts the token of {name}"))?;
+    lasting
 }
 
 fn save(cluster: &ClusterDir) -> Result<()> {

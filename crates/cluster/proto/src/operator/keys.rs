@@ -1,10 +1,10 @@
 //! The life of a tenant's key, and steering its sweep.
 
 use keyfall_net::requests;
-use keyfall_types::{JobId, KeyVersion, Timestamp};
+use keyfall_types::{JobId, KeyVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Tenants};
+use super::{Names, Order, Tenants};
 use crate::control::ControlResult;
 use crate::view::KeyState;
 
@@ -81,6 +81,16 @@ pub struct KeyChange {
     pub job: Option<JobId>,
     /// True if this order made no new version, and so revoked nothing.
     pub attached: bool,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub tenant_id: Option<TenantId>,
+}
+
+impl KeyChange {
+    /// From format 6, no later tenant takes this name over.
+    pub fn lasting_name(&self) -> String {
+        let lasting = self.tenant_id.map(|id| Names::once_taken(&self.tenant, id));
+        lasting.unwrap_or_else(|| self.tenant.clone())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

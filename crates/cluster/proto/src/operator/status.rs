@@ -104,6 +104,8 @@ pub struct TenantSummary {
     pub nodes_unknown: u32,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub deletion: Option<Deletion>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub tenant_id: Option<TenantId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

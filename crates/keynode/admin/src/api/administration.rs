@@ -93,6 +93,10 @@ pub async fn add_admin(
         let why = "`sha256` must be the token's SHA-256, in hexadecimal";
         return Err(ApiError::new(ErrorCode::Invalid, why));
     }
+    if caller.admins.was_removed(&sha256) {
+        let why = "that token was removed for good; make a new one";
+        return Err(ApiError::new(ErrorCode::Invalid, why));
+    }
     caller.set_admin(name, Some(grant.entry(&sha256))).await
 }
 

@@ -1,12 +1,14 @@
 //! The life of a tenant's key.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
-use keyfall_proto::view::KeyState;
-use keyfall_types::Timestamp;
+use keyfall_proto::view::{KeyState, Tenant};
+use keyfall_types::{FormatVersion, Timestamp};
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -59,7 +61,7 @@ pub async fn reprotect(
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
         })?;
-        if caller.refuse_before(keyfall_types::FormatVersion::V5).is_err() {
+        if caller.refuse_before(FormatVersion::V5).is_err() {
             let why = "nothing was revoked; until the upgrade has ended, give no reason and no time of a leak";
             return Err(ApiError::new(ErrorCode::Invalid, why));
         }
@@ -104,7 +106,18 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
     let kept = keys.iter().filter(|key| {
         key.state == KeyState::Revoked && key.destroy_at.is_none_or(|time| time > now)
     });
+    // The job's fence has told this node of the tenant.
+    let view = caller.member()?.view();
+    let is_it = |(_, it): &(_, &Arc<Tenant>)| {
+        it.name == status.tenant && it.job.as_ref().map(|job| job.id) == status.job
+    };
     Ok(KeyChange {
+        tenant_id: view
+            .tenants
+            .iter()
+            .find(is_it)
+            .map(|(id, _)| *id)
+            .filter(|_| view.format >= FormatVersion::V6),
         tenant: status.tenant,
         active_version: status.active_version,
         revoked_versions: status.revoked_versions,

@@ -89,8 +89,10 @@ impl Caller {
 
     /// The answer is the same whether or not another tenant has that name.
     pub(super) fn check_tenant(&self, name: &str) -> Result<(), ApiError> {
-        match self.own_tenant()? {
-            Some(own) if own != name => Err(self.out_of_reach()),
+        match self.own_tenant()?.zip(self.grant.tenant) {
+            Some((own, id)) if own != name && Names::once_taken(&own, id) != name => {
+                Err(self.out_of_reach())
+            }
             _ => Ok(()),
         }
     }

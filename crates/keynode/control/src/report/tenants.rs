@@ -58,6 +58,7 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
         kept_versions: tenant.revoked_versions().filter(|version| !due.contains(version)).collect(),
         job: latest_job(state, id).map(|(job, _)| job),
         attached: !state.tenants[&id].has_version_from(order),
+        tenant_id: state.lasting_name(id).map(|_| id),
     }
 }
 
@@ -124,6 +125,7 @@ impl Reporter {
                 certificate: newest_certificate(&self.state, *id),
                 nodes_unknown: nodes_unknown(id),
                 deletion: tenant.deletion,
+                tenant_id: Some(*id),
             }
         };
         self.state
