@@ -62,4 +62,5 @@ Both scripts were run once more as real power cuts: the restart proof was erased
 
 - An order was lost if every voter that held it crashed before its commit. That is [fixed](bugs/crash-forgets-abandonment.md).
 - Without a leader, `status` cannot know which storage nodes are dead. So it may name a second command once there is one. A command that names both kinds at once does both.
-- The replay of a full log of a large cluster was not timed. The same replay follows any election after a restart.
+- A whole order was not timed on a large cluster. Its replay is short: 20,000 commands of ten renewals each took 0.31 s to apply with 150 nodes and 0.27 s with 1,000, beside 3,000 tenants, in a debug build.
+  That leaves out their decoding. A voter that waits has also replayed its log before any order comes, and keeps the result.
