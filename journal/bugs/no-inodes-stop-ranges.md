@@ -7,7 +7,7 @@ A model-run test of the core found it, with `core-no_inodes_and_a_split_stop_rea
 **Cause.** The sync that ends a split makes files, and its failure is fatal. The reserve held bytes, but no inodes.
 
 **Fix.** Each ballast also holds 32 empty files with no name (`O_TMPFILE`). Whatever makes a file or a folder on a volume with no free inode closes one of them, and tries again. The ballast takes freed inodes back four times a second, or each second under the store.
-New data counts the free inodes itself, so it takes none of those. While inodes are short, a replica syncs before it applies a split or a merge, and that sync can wait.
+New data counts the free inodes itself, so it takes none of those. If even those are gone, [the split's child waits](sync-for-split-or-erasure-ends-full-node.md).
 
 **Not taken.** Named files would outlast a restart, but every listing, backup and check of a folder would have to know them.
 

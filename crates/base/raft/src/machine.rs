@@ -29,7 +29,7 @@ pub type SnapshotStream = BoxStream<'static, io::Result<Bytes>>;
 /// snapshot, may overlap `apply`. An error from any of these calls stops the host. But after
 /// [`crate::Stalled`] from `apply` or `make_durable`, the replica only applies no more. It keeps its log
 /// and its vote until it is removed. After [`crate::NoSpace`] from `install` or `make_durable`, it calls
-/// `make_durable` until that succeeds. `apply` may give it before it changes anything, and is then called again too.
+/// `make_durable` until that succeeds.
 #[async_trait]
 pub trait Machine: Send + Sync + 'static {
     fn applied(&self) -> Applied;

@@ -151,14 +151,7 @@ impl MachineAdapter {
                 published.members = Arc::new(super::members(&self.meta.last_membership));
             }
         });
-        let replies = loop {
-            match self.shared.machine.apply(batch.entries.clone(), applied.clone()).await {
-                Err(error) if NoSpace::is_cause_of(&error) => {
-                    self.shared.once_there_is_space(Err(error)).await?;
-                }
-                replies => break replies,
-            }
-        };
+        let replies = self.shared.machine.apply(batch.entries, applied).await;
         let replies = self.shared.unless_stalled(replies).await?;
         if replies.len() != batch.responders.len() {
             return Err(io::Error::other("the machine did not give one reply for each entry"));
@@ -276,7 +269,7 @@ mod tests {
         }
 
         async fn apply(&self, _: Vec<Entry>, _: Applied) -> io::Result<Vec<Bytes>> {
-            self.make_durable().await.map(|()| Vec::new())
+            unreachable!()
         }
 
         async fn make_durable(&self) -> io::Result<()> {
@@ -303,23 +296,6 @@ mod tests {
 
         async fn erase(&self) -> io::Result<()> {
             unreachable!()
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_apply_waits_until_there_is_space_or_the_replica_stops() {
-        for stops in [false, true] {
-            let machine = Arc::new(Cramped { is_full: true.into(), ..Cramped::default() });
-            let indexes = Arc::<MachineIndexes>::default();
-            let adapter =
-                MachineAdapter::new(machine.clone(), &Applied::default(), indexes.clone());
-            let mut apply = std::pin::pin!(adapter.flush(Batch::default()));
-            assert!(timeout(Duration::from_mins(1), &mut apply).await.is_err());
-            match stops {
-                true => indexes.stopped.cancel(),
-                false => machine.is_full.store(false, Ordering::SeqCst),
-            }
-            assert_eq!(apply.await.is_err(), stops);
         }
     }
 

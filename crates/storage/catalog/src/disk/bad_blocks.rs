@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Format, Queue};
-use keyfall_objects::Table;
+use keyfall_objects::{Table, split_point};
+use keyfall_proto::catalog::Position;
 
 use super::database::View;
 use super::replica::Header;
@@ -19,6 +20,27 @@ fn is_damaged(view: &View, header: &Header) -> bool {
 impl Reader {
     pub fn is_damaged(&self) -> bool {
         is_damaged(&self.view, &self.header)
+    }
+
+    /// The first name from which all rows are sound, if there are damaged ones before it.
+    pub async fn sound_from(&self) -> io::Result<Option<Position>> {
+        let Self { view, header, .. } = self.clone();
+        let find = move || {
+            let mut from = None;
+            for table in Table::ALL {
+                let keys = header.shelf.rows_in(table, &header.shape.descriptor.span);
+                let Some(sound) = view.end_of_damage(&keys) else { continue };
+                // The first sound row may be of a name that has damaged ones too.
+                let is_sound = |name: &Position| header.shelf.row(table, &name.0) >= sound;
+                let name_of = |key: &[u8]| split_point(&key[keys::ROW_PREFIX_BYTES..]);
+                let rows = view.scan(sound.clone()..keys.end);
+                let mut names = rows.map(|row| row.map(|(key, _)| name_of(&key).filter(is_sound)));
+                let Some(name) = names.find_map(Result::transpose) else { return Ok(None) };
+                from = from.max(Some(name?));
+            }
+            Ok(from)
+        };
+        self.home.run_on(Queue::Background, find).await
     }
 
     /// Reads every row, as a snapshot would.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -114,6 +115,8 @@ struct Inner {
     writing: Mutex<()>,
     applying: Mutex<Applying>,
     published: Mutex<Published>,
+    /// It was born on a volume that had no space to sync that.
+    awaits_sync: AtomicBool,
     erased: CancellationToken,
     grown: Notify,
     frozen: Notify,
@@ -197,6 +200,7 @@ impl Replica {
         home: Arc<LocalReplicas>,
         id: RangeId,
         state: Option<(Header, Ledger)>,
+        awaits_sync: bool,
     ) -> Self {
         let (header, ledger) = state.unzip();
         Self(Arc::new(Inner {
@@ -211,6 +215,7 @@ impl Replica {
                 header: header.map(Arc::new),
                 ..Published::default()
             }),
+            awaits_sync: awaits_sync.into(),
             erased: CancellationToken::new(),
             grown: Notify::new(),
             frozen: Notify::new(),
@@ -267,7 +272,8 @@ impl Replica {
         self.0.filled.notified().await;
     }
 
-    pub(super) fn fill(&self, header: Header, ledger: Ledger) {
+    pub(super) fn fill(&self, header: Header, ledger: Ledger, awaits_sync: bool) {
+        self.0.awaits_sync.store(awaits_sync, Ordering::SeqCst);
         self.0.applying.lock().ledger = ledger;
         self.0.published.lock().header = Some(Arc::new(header));
         self.0.filled.notify_one();
@@ -368,14 +374,13 @@ impl Replica {
         Ok((replies, reshaped))
     }
 
-    /// The sync that ends a split or a merge cannot wait for space. This one can, and leaves it little to write.
-    async fn sync_if_space_is_short(&self) -> io::Result<()> {
-        let home = self.0.home.clone();
-        let is_short = move || {
-            let lacks_inodes = home.folder().lacks_inodes().unwrap_or(true);
-            Ok(lacks_inodes || home.bytes_left() < 2 * MAX_UNWRITTEN_BYTES)
-        };
-        if self.0.home.promptly(is_short).await? { self.make_durable().await } else { Ok(()) }
+    /// A group must not start on a state that a crash would take back.
+    pub async fn until_birth_is_durable(&self) -> io::Result<()> {
+        if self.0.awaits_sync.load(Ordering::SeqCst) {
+            self.0.home.sync_once_there_is_space().await?;
+            self.0.awaits_sync.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
@@ -500,10 +505,6 @@ impl Machine for Replica {
         let only_commits = orders.iter().all(|(.., order)| {
             matches!(order, RangeOrder::Commit { .. } | RangeOrder::Relayed { .. })
         });
-        let reshapes = |order: &_| matches!(order, RangeOrder::Split(_) | RangeOrder::Absorb(_));
-        if orders.iter().any(|(.., order)| reshapes(order)) {
-            self.sync_if_space_is_short().await?;
-        }
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await

@@ -82,7 +82,7 @@ impl LocalReplicas {
             tasks: TaskTracker::new(),
             closed: CancellationToken::new(),
         });
-        stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
+        stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state), false));
         orphaned.into_iter().for_each(|orphaned| home.clear_away(orphaned));
         let write_back = home.closed.clone().run_until_cancelled_owned(home.clone().write_back());
         home.tasks.spawn_on(write_back, &home.runtime);
@@ -150,7 +150,7 @@ impl LocalReplicas {
             })
             .collect();
         self.database.commit(batch)?;
-        self.announce_durably(born)
+        self.sync_and_announce(born)
     }
 
     /// The replica of `id`, made empty if there is none.
@@ -159,7 +159,7 @@ impl LocalReplicas {
         self.blocking(move || {
             let _births = home.births.lock();
             let existing = home.all.lock().get(&id).cloned();
-            Ok(existing.unwrap_or_else(|| home.add(id, None)))
+            Ok(existing.unwrap_or_else(|| home.add(id, None, false)))
         })
         .await
     }
@@ -186,7 +186,7 @@ impl LocalReplicas {
         unwanted.iter().for_each(|rows| batch.put(&rows.key(), &rows.encode()));
         self.database.commit(batch)?;
         unwanted.into_iter().for_each(|orphaned| self.clear_away(orphaned));
-        self.announce_durably(born)
+        self.sync_and_announce(born)
     }
 
     fn has_state_of(&self, id: RangeId) -> bool {
@@ -194,20 +194,29 @@ impl LocalReplicas {
         existing.is_some_and(|replica| replica.header().is_some())
     }
 
-    fn announce_durably(self: &Arc<Self>, born: Vec<(Header, Ledger)>) -> io::Result<()> {
-        self.database.sync()?;
+    fn sync_and_announce(self: &Arc<Self>, born: Vec<(Header, Ledger)>) -> io::Result<()> {
+        // This holds locks, and so cannot wait for space. The newborns' groups can.
+        let awaits_sync = match self.database.sync() {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => true,
+            synced => synced.map(|()| false)?,
+        };
         for (header, ledger) in born {
             let existing = self.all.lock().get(&header.id()).cloned();
             match existing {
-                Some(empty) => empty.fill(header, ledger),
-                None => _ = self.add(header.id(), Some((header, ledger))),
+                Some(empty) => empty.fill(header, ledger, awaits_sync),
+                None => _ = self.add(header.id(), Some((header, ledger)), awaits_sync),
             }
         }
         Ok(())
     }
 
-    fn add(self: &Arc<Self>, id: RangeId, state: Option<(Header, Ledger)>) -> Replica {
-        let replica = Replica::new(self.clone(), id, state);
+    fn add(
+        self: &Arc<Self>,
+        id: RangeId,
+        state: Option<(Header, Ledger)>,
+        awaits_sync: bool,
+    ) -> Replica {
+        let replica = Replica::new(self.clone(), id, state, awaits_sync);
         self.all.lock().insert(id, replica.clone());
         let _ = self.arrivals.send(replica.clone());
         replica

@@ -376,15 +376,17 @@ fn with_no_space_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_space() {
+async fn a_split_on_a_full_disk_fails_no_node_and_its_child_starts_once_there_is_space() {
     let disk = MemoryDisk::new(1 << 30);
     let (home, replica) = with_no_space_to_sync(&disk);
-    assert!(keyfall_raft::NoSpace::is_cause_of(&split(&replica).await.unwrap_err()));
+    split(&replica).await.unwrap();
+    let child = home.open(replica.reader().unwrap().shape().neighbours[0].id).await.unwrap();
+    let mut birth = std::pin::pin!(child.until_birth_is_durable());
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(10), &mut birth).await.is_err());
     assert!(futures::FutureExt::now_or_never(home.failed()).is_none());
-    assert_eq!(replica.reader().unwrap().span().end, None);
 
     disk.set_capacity(1 << 30);
-    split(&replica).await.unwrap();
+    birth.await.unwrap();
     assert_eq!(open_on(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 2);
 }
 

@@ -204,8 +204,8 @@ pub async fn may_merge(
     let reader = hosted.current().await?;
     let shape = reader.shape();
     let is_willing = shape.borders(right) && shape.bytes <= small_bytes(server) && is_idle(hosted);
-    // A survey would have to read both again.
-    let is_due = is_willing && server.member.view().surveys.is_empty();
+    // A survey would have to read both again. A bad block would stall the merge, and leave the other frozen.
+    let is_due = is_willing && server.member.view().surveys.is_empty() && !reader.is_damaged();
     let voters = &shape.descriptor.voters;
     let stays = is_due && is_only_on(hosted, voters) && hosted.pin.set(voters);
     Ok(stays.then(|| shape.target_as_of(reader.applied().index())))

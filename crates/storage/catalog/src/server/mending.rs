@@ -1,7 +1,8 @@
 //! Scrubs the node's rows, and has each replica that a bad block has damaged replaced by its range.
 //!
 //! A damaged replica goes on voting, since its log is sound, and answers what it can. Its leader removes
-//! it only while it has a sound copy to send, so rot on every voter erases nothing.
+//! it only while it has a sound copy to send, so rot on every voter erases nothing. Such a range is
+//! split between the bad blocks, until each part has a sound voter.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const SCRUB_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// The leader first reads its whole range.
 const REMOVAL_TIMEOUT: Duration = Duration::from_mins(10);
+/// By then the lead has gone round the voters, and a sound one would have begun the removal.
+const SPLIT_AFTER: Duration = Duration::from_mins(1);
 /// So that two are left, and no second one goes before the first is back.
 const FEWEST_VOTERS: usize = 3;
 
@@ -109,7 +112,12 @@ async fn replace(server: &Server, hosted: Arc<Hosted>) -> RangeId {
     let range = hosted.replica.id();
     let Some(before) = hosted.descriptor() else { return range };
     tracing::warn!(%range, "a replica has damaged rows, and waits for its range to replace it");
+    let began = Instant::now();
     while is_damaged(&hosted) && !hosted.group.status().removed {
+        if began.elapsed() > SPLIT_AFTER && hosted.group.is_leader() {
+            hosted.splits_at_damage.store(true, Ordering::Relaxed);
+            sleep(ASK_AGAIN_AFTER).await;
+        }
         ask_for_removal(server, &hosted).await;
         sleep(jittered(ASK_AGAIN_AFTER)).await;
     }

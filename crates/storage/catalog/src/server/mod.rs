@@ -74,6 +74,8 @@ pub struct Hosted {
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
     pub pin: leader::Pin,
+    /// It is damaged, and no other voter has been able to replace it.
+    pub splits_at_damage: AtomicBool,
     /// It is empty, and the last search of control's directory did not find its range.
     is_unlisted: AtomicBool,
     proposing: exposure::Proposing,
@@ -287,7 +289,9 @@ struct Opener(Arc<LocalReplicas>);
 #[async_trait]
 impl Factory for Opener {
     async fn open(&self, group: GroupKey) -> io::Result<Arc<dyn Machine>> {
-        Ok(Arc::new(self.0.open(RangeId(group.0)).await?))
+        let replica = self.0.open(RangeId(group.0)).await?;
+        replica.until_birth_is_durable().await?;
+        Ok(Arc::new(replica))
     }
 }
 

@@ -62,6 +62,7 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
         meter,
         changing_voters,
         pin: leader::Pin::default(),
+        splits_at_damage: false.into(),
         is_unlisted,
         proposing,
         vouching: Default::default(),
@@ -92,6 +93,7 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
 
 async fn group_of(server: &Server, replica: &Replica) -> Option<Group> {
     if let Some(founding) = replica.founding() {
+        replica.until_birth_is_durable().await.ok()?;
         let group = server.host.create(founding, Arc::new(replica.clone())).await.ok()?;
         if group.is_none() {
             replica.erase().await.ok()?;

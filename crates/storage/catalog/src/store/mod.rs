@@ -435,7 +435,12 @@ impl Layers {
 
     /// Whether a block that is known to be bad may hold some of these keys.
     pub fn has_bad_block_in(&self, keys: &Range<Vec<u8>>) -> bool {
-        self.runs.iter().any(|run| run.has_bad_block_in(keys, &self.written_off))
+        self.end_of_damage(keys).is_some()
+    }
+
+    /// The first of these keys, or their end, from which no such block has any.
+    pub fn end_of_damage(&self, keys: &Range<Vec<u8>>) -> Option<Vec<u8>> {
+        self.runs.iter().filter_map(|run| run.end_of_damage(keys, &self.written_off)).max()
     }
 
     fn source(&self, run: &Arc<Run>, from: Bytes, end: Option<Bytes>) -> Source {

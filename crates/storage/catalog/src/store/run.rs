@@ -246,12 +246,19 @@ impl Run {
             || self.flaws.lock().lacked_prefixes.iter().any(|prefix| key.starts_with(prefix))
     }
 
-    pub fn has_bad_block_in(&self, keys: &Range<Vec<u8>>, written_off: &WrittenOff) -> bool {
+    /// Where the last bad block ends that may hold some of these keys.
+    pub fn end_of_damage(
+        &self,
+        keys: &Range<Vec<u8>>,
+        written_off: &WrittenOff,
+    ) -> Option<Vec<u8>> {
         let bad = self.flaws.lock().bad_blocks.clone();
-        bad.range(self.block_for(&keys.start)..).any(|nth| {
-            *self.index.key(*nth) < *keys.end
-                && !self.hides_nothing_at(*nth, &keys.start, written_off)
-        })
+        let last = bad.range(self.block_for(&keys.start)..).rfind(|nth| {
+            *self.index.key(**nth) < *keys.end
+                && !self.hides_nothing_at(**nth, &keys.start, written_off)
+        })?;
+        let next = self.blocks().contains(&(last + 1)).then(|| self.index.key(last + 1));
+        Some(next.map_or(&keys.end[..], |next| next.min(&keys.end[..])).to_vec())
     }
 
     /// `None` for a bad block that a reader of `key` can do without. Only the first block of a scan is

@@ -184,9 +184,9 @@ async fn runs_that_are_deleted_while_their_node_runs_are_written_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: rot-in-catalog"]
 async fn rot_in_different_rows_on_every_voter_is_mended() {
     let (mut cluster, _) = sealed(Settings::default()).await;
+    let versions = all_versions(&cluster.catalog).await;
     for node in nodes(1..=3) {
         cluster.kill(node).await;
         flip_bit(&cluster, node, 5 + 10 * node.0 as usize);
@@ -194,5 +194,27 @@ async fn rot_in_different_rows_on_every_voter_is_mended() {
     }
     sleep(Duration::from_mins(2)).await;
     let waits = nodes(1..=3).into_iter().any(|node| cluster.ranges(node).has_waiting_replica());
-    assert!(!waits, "open bug: rot-in-catalog");
+    assert!(!waits);
+    assert_eq!(all_versions(&cluster.catalog).await, versions);
+    assert!(cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3));
+    stop_unfailed(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rot_in_the_same_rows_on_every_voter_costs_no_replica_and_few_splits() {
+    let (mut cluster, stored) = sealed(Settings::default()).await;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        (20..=30).for_each(|percent| _ = flip_bit(&cluster, node, percent));
+        cluster.open_node(node, true).await.unwrap();
+    }
+    sleep(Duration::from_mins(20)).await;
+    for node in nodes(1..=3) {
+        let ranges = cluster.ranges_on(node);
+        assert!(ranges.len() <= 4 && ranges.iter().all(|it| it.voters.len() == 3), "{ranges:?}");
+        assert!(cluster.ranges(node).has_waiting_replica());
+    }
+    let last = stored.last().unwrap();
+    assert_eq!(newest(&cluster.catalog, &last.owner.object.key).await, last.version);
+    stop_unfailed(cluster).await;
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keyfall_catalog::CatalogError;
+use keyfall_catalog::machine::{RangeOrder, Split};
 use keyfall_disk::{Access, Disk};
 use keyfall_objects::{Command, Commit, ObjectChange};
 use keyfall_proto::settings::Settings;
@@ -301,5 +302,35 @@ async fn a_range_whose_majority_needs_a_full_voter_beside_a_barred_one_says_that
     leave_free(&cluster, NodeId(3), 100_000).await;
     let refusal = put_padded(&cluster.catalog, "later", 10).await.err();
     assert_eq!(refusal, Some(CatalogError::Full));
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_with_no_space_to_sync_a_split_runs_on_and_joins_the_child_later() {
+    let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    for number in 0..50 {
+        put_padded(&cluster.catalog, &format!("{number:02}"), 4000).await.unwrap();
+    }
+    let leader = cluster.a_leader().await;
+    let (full, hosted) = (NodeId(leader.0 % 3 + 1), cluster.ranges(leader).replica(RangeId(1)));
+    let (disk, mut founders) = (&cluster.memory_disks[&full], hosted.replica.applied().voters());
+    founders.sort_by_key(|founder| founder.node != leader);
+    let (at, child) = (crate::traffic::bucket().object("25").position(), RangeId(2));
+    let split = Split { at, child, founders, left_bytes: 0, right_bytes: 0, scatter: false };
+    // The node has yet to notice, so it takes the entry.
+    disk.set_capacity(DISK_BYTES - disk.space().unwrap().free_bytes + 20_000);
+    hosted.commit(&RangeOrder::Split(split)).await.unwrap();
+    hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await.unwrap();
+    let failed = timeout(Duration::from_secs(30), cluster.ranges(full).failed());
+    assert_eq!(failed.await.ok(), None);
+    let [parent] = &cluster.ranges_on(full)[..] else { panic!("the child has started") };
+    assert!(parent.span.end.is_some(), "not set up");
+
+    disk.set_capacity(DISK_BYTES);
+    let stored = put_padded(&cluster.catalog, "99", 1).await.unwrap();
+    eventually("the child", || cluster.ranges_on(full).len() == 2).await;
+    eventually("its vote", || !cluster.has_waiting_replica(full)).await;
+    assert_eq!(crate::traffic::newest(&cluster.catalog, "99").await, stored.version);
+    drop(hosted);
     cluster.stop().await;
 }
