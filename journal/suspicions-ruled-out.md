@@ -46,4 +46,4 @@ The backup is sound, and opens with the file that was made. The command said not
 
 Each is from reading the code, or from one run.
 
-- Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
+- Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s. Five later tries on processes, with a `delete_grace` of 1 s, did not show it. They filled the disks with objects of 8, 25 or 70 kB, and deleted the first thousand, every third or every seventh. Each node had freed those bytes within 4 s.

@@ -25,3 +25,5 @@ They make the error up, since a real quota needs root. Only the script checks th
 
 **Later.** In [the ledger](../space-ledger.md), the ballast is the trial's file, a write of the log that meets the quota is made again in the ballast's space, and a raised quota is forgotten whole.
 The tests above gave way to two in `base/disk/tests/ledger.rs`, on a disk in memory that has a quota.
+
+**Expected failure.** `new_data_leaves_headroom_below_a_quota_that_was_never_met` shows the first limit, on that disk in memory. To find a quota early, the node would have to allocate the whole headroom again and again, so that was not built.

@@ -126,3 +126,12 @@ fn a_hollow_ballast_is_made_afresh_when_it_is_first_tended() {
     volume.ballast.tend().unwrap();
     assert_eq!(volume.free_bytes(), DISK_BYTES - EARMARKED_BYTES);
 }
+
+#[test]
+#[should_panic = "open bug: disk-quota-stops-job"]
+fn new_data_leaves_headroom_below_a_quota_that_was_never_met() {
+    let (volume, step) = (Volume::tended(), MIB / 16);
+    volume.memory.set_quota(DISK_BYTES / 2);
+    while volume.disk.admit(Class::Data, step).and_then(|()| volume.take(step)).is_ok() {}
+    assert!(volume.free_bytes() >= HEADROOM_BYTES / 2, "open bug: disk-quota-stops-job");
+}

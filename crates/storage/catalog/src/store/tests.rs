@@ -278,6 +278,17 @@ fn without_its_reserve_a_merge_goes_on_only_while_its_output_fits() {
 }
 
 #[test]
+#[should_panic = "open bug: merge-needs-its-whole-output"]
+fn deletes_free_a_volume_whose_reserve_another_program_has_taken_too() {
+    let (disk, _ballast, store, _) = filled_and_deleted(3);
+    (&disk as &dyn Disk).release_ballast().unwrap();
+    disk.create("stranger", Access::Cached).unwrap().allocate(free_bytes(&disk) - 400_000).unwrap();
+    let before = run_bytes(&disk);
+    reclaim(&store).unwrap();
+    assert!(run_bytes(&disk) < before - (1 << 20), "open bug: merge-needs-its-whole-output");
+}
+
+#[test]
 fn reclaiming_outlasts_a_failure_or_a_power_cut_at_any_step() {
     let (full, _, _, model) = filled_and_deleted(3);
     let mut has_ended = false;
