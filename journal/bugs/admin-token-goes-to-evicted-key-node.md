@@ -22,4 +22,4 @@ Found by a model-run test of the operator's tools.
 
 **Left.** The token still goes to a former node if no present one that has started answers in time, or if the config names no other. Other clients of the API must ask `/former-key-nodes` themselves.
 
-**Tests.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` and `a_former_node_can_neither_clear_itself_nor_outvote_the_members`.
+**Tests.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` and `a_former_node_can_neither_clear_itself_nor_outvote_the_members`. The first is expected to fail in its case where no other key node runs.

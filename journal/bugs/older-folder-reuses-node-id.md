@@ -12,4 +12,4 @@ A model-run test of the operator's procedures found it, with `operator-older_clu
 
 **Left.** While the cluster does not answer, the command goes by the folder and says so, because a node may be needed before the founding or to end an outage. Two copies can also give one id to two nodes of which neither has started.
 
-**Test.** `test_an_older_copy_of_the_folder_gives_no_members_id_away`.
+**Test.** `test_an_older_copy_of_the_folder_gives_no_members_id_away`. Its case with a stopped cluster is expected to fail.

@@ -9,7 +9,7 @@ import pytest
 
 from .lab import Lab
 from .scenes import acme, problems
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(240)
 
@@ -39,16 +39,21 @@ def test_a_drain_beside_a_dead_node_holds_up_no_job(lab: Lab) -> None:
     expect(within(40, lambda: lab.is_done("acme")), lab.blockers("acme"), sign=is_accepted)
 
 
-def test_an_older_copy_of_the_folder_gives_no_members_id_away(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "is_up", [True, pytest.param(False, marks=open_bug("older-folder-reuses-node-id"))]
+)
+def test_an_older_copy_of_the_folder_gives_no_members_id_away(lab: Lab, is_up: bool) -> None:
     lab.found()
     older = lab.scratch / "older"
     shutil.copytree(lab.directory, older, ignore=shutil.ignore_patterns("data"))
     lab.dev("add")
     lab.settle()
+    ids = {node["id"] for node in lab.admin("node", "list")}
+    if not is_up:
+        lab.dev("down")
 
     added = lab.attempt("node", "add", "127.0.0.2", "--dir", older, "--json")
 
     expect('"storage-4"' not in added.stdout, "the new host gets the name and id of a member")
-    ids = {node["id"] for node in lab.admin("node", "list")}
     listed = tomllib.loads((older / "cluster.toml").read_text())["nodes"]
     expect(listed[-1]["id"] > max(ids), "the new host gets the id of a member")

@@ -24,13 +24,21 @@ from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
-def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "others_run",
+    [True, pytest.param(False, marks=open_bug("admin-token-goes-to-evicted-key-node"))],
+)
+def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(
+    lab: Lab, others_run: bool
+) -> None:
     lab.found()
     for file in ("admin.toml", "ca.pem"):
         shutil.copy(lab.directory / file, lab.scratch)
     port, seen = urlsplit(lab.process("key-1")["admin_url"]).port, list[str]()
     lab.dev("stop", "key-1")
     evict(lab, "key-1")
+    if not others_run:
+        lab.dev("down")
 
     class FormerNode(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -144,10 +152,17 @@ def test_one_delivery_withdraws_a_token_on_every_key_node(lab: Lab) -> None:
     lab.order("tenant", "list", "--config", add_admin(lab))
 
 
-def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "folder_knows", [True, pytest.param(False, marks=open_bug("removed-token-ends-restore"))]
+)
+def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(
+    lab: Lab, folder_knows: bool
+) -> None:
     lab.found()
     config, backup = add_admin(lab), back_up(lab, "backup")
     lists = {it: it.read_bytes() for it in lab.directory.glob("nodes/*/admins.toml")}
+    if not folder_knows:  # As after a removal through the API.
+        lists[lab.directory / "cluster.toml"] = (lab.directory / "cluster.toml").read_bytes()
     lab.dev("stop", "storage-3")
     lab.order("admin-token", "remove", "erin", "--dir", lab.directory)
     lab.dev("down")

@@ -406,6 +406,10 @@ impl Service {
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
         if refusal.is_none() && change == (KeyOrder::Reprotect { again: false }) {
             let refused = state.left_out_by(&order, &tenants);
+            // Such a token names one tenant, so this refuses no order that has revoked anything.
+            if !refused.is_empty() && order.grant().tenant.is_some() {
+                self.admit_entry(Author::Token(order.actor.clone())).await?;
+            }
             if !refused.is_empty() && state.format() >= FormatVersion::V6 {
                 self.commit(Command::RefuseReprotection((order.clone(), tenants.clone()))).await?;
             }

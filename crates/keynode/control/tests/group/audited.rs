@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use keyfall_audit::receipt::EXPORT_ACTION;
 use keyfall_proto::control::ControlError;
+use keyfall_proto::grant::{Grant, Role};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::Rights;
 
@@ -70,14 +71,27 @@ async fn one_tenant_cannot_add_entries_without_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_token_cannot_export_without_limit() {
+async fn one_token_cannot_export_or_be_refused_without_limit() {
     let cluster = Cluster::new().await;
     let export = |actor: &str| {
         let change = Administration::Note { action: EXPORT_ACTION.into(), detail: String::new() };
         cluster.call(Administer { order: Order::by(actor), change })
     };
-    let exports = stream::repeat_with(|| export("viewer")).take(11_000).buffer_unordered(200);
+    let exports = stream::repeat_with(|| export("dana")).take(11_000).buffer_unordered(200);
     let answers: Vec<_> = exports.collect().await;
     assert!(answers.iter().any(|it| matches!(it, Err(ControlError::Blocked(_)))));
     export("another").await.unwrap();
+
+    // Keeps the job open.
+    cluster.member(11).await.stop_cleanly().await;
+    cluster.reprotect().await.unwrap();
+    let tenant = cluster.member(1).await.view().tenants.keys().next().copied();
+    let token_hash = Some(Grant { role: Role::Responder, tenant, expires_at: None }.entry("hash"));
+    let refused = stream::repeat_with(|| {
+        let order = Order { token_hash: token_hash.clone(), ..Order::by("dana") };
+        cluster.call(Reprotect { order, tenants: Tenants::one("acme"), again: false })
+    });
+    let answers: Vec<_> = refused.take(200).buffer_unordered(200).collect().await;
+    let is_too_many = |it: &_| matches!(it, Err(ControlError::Blocked(_)));
+    assert!(answers.iter().any(is_too_many), "{:?}", answers[0]);
 }
