@@ -26,6 +26,8 @@ fn may_withdraw(request: &Request) -> bool {
 
 pub(super) async fn warn_if_unstored(request: Request, next: Next) -> Response {
     let caller = request.extensions().get::<Caller>().filter(|_| may_withdraw(&request));
+    // No storage node starts before the confirmation, and another restore would ask for one too.
+    let caller = caller.filter(|caller| !caller.node.is_unconfirmed());
     let member = caller.and_then(|caller| caller.member().ok().cloned());
     let mut response = next.run(request).await;
     let member = member.filter(|it| it.view().format >= FormatVersion::V5 && !it.is_evicted());
