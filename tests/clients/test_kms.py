@@ -93,6 +93,8 @@ def test_only_a_start_and_a_rotation_use_the_hsm_and_a_node_can_leave_it(site: S
     for node in VOTERS:
         site.restart_with(node, "leave = true\n")
         site.wait_for_only_key(node, PLAIN)
+        config = site.file(node, "keyfall.toml")
+        config.write_text(re.sub(r"(?m)^(un)?wrap = .*\n", "", config.read_text()))
     shutil.rmtree(site.hsm / "tokens")
     site.cluster.restart()
     site.check_object()

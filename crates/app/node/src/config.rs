@@ -139,6 +139,10 @@ impl NodeConfig {
             ensure!(self.s3.is_none(), "a key node serves no S3; remove the [s3] table");
             ensure!(self.root_key.is_some(), "a key node needs `root_key`, the path of that file");
             ensure!(self.admin.tokens.is_some(), "a key node needs `tokens` in its [admin] table");
+            ensure!(
+                self.kms.as_ref().is_none_or(Kms::is_complete),
+                "the [kms] table needs the programs `wrap` and `unwrap`, or else `leave = true`"
+            );
         }
         ensure!(
             self.backup.is_none() || self.kind == NodeKind::KeyVoter,

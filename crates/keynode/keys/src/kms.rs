@@ -22,8 +22,10 @@ const MAX_QUOTED_CHARS: usize = 500;
 #[serde(deny_unknown_fields)]
 pub struct Kms {
     /// Turns the 32 bytes of a root key into any bytes.
+    #[serde(default)]
     wrap: Vec<String>,
     /// Turns those back.
+    #[serde(default)]
     unwrap: Vec<String>,
     /// New root keys are not wrapped.
     #[serde(default)]
@@ -40,6 +42,11 @@ fn default_timeout() -> Duration {
 }
 
 impl Kms {
+    /// A node that leaves its KMS may have lost it, and then has no programs to name.
+    pub fn is_complete(&self) -> bool {
+        self.leave || !self.wrap.is_empty() && !self.unwrap.is_empty()
+    }
+
     /// What it returns has been unwrapped once, so files may be sealed under the key.
     pub(crate) async fn wrap(&self, key: &KeyMaterial) -> io::Result<Vec<u8>> {
         let wrapped = self.call("wrap", &self.wrap, &*key.0).await?;

@@ -116,10 +116,11 @@ impl State {
     pub fn has_emptied_disk(&self, id: NodeId) -> bool {
         let record = &self.nodes[&id];
         let empty_at = record.standing.as_ref().and_then(|standing| standing.empty_at);
-        let told_lost_control = self.view.condition(id).has_emptied_disk
-            && !self.has_started_since_restore(id)
+        // Its standing ends with its lease and with control, but its word holds until its next start.
+        let told_earlier = self.view.condition(id).has_emptied_disk
+            && !(self.is_up(id) && self.has_started_since_restore(id))
             && !self.recalls_lost_end();
-        record.departure.as_ref().is_some_and(|it| told_lost_control || empty_at >= Some(it.since))
+        record.departure.as_ref().is_some_and(|it| told_earlier || empty_at >= Some(it.since))
     }
 
     /// The nodes that may still be copying the access log because this one is leaving. If it is down,
@@ -191,10 +192,20 @@ impl State {
         }
         self.note_rights(id);
         if self.nodes[&id].unerased_since.is_none() {
-            self.view.nodes[&id].membership = Membership::Member;
+            self.readmit(id);
         }
         self.publish_exit(id);
         Ok(())
+    }
+
+    /// An outage counts only while the node is a member. Otherwise the one that it was evicted for
+    /// would evict it again, unless a renewal came first.
+    fn readmit(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V6 && self.view.is_evicted(id) {
+            let record = &mut self.nodes[&id];
+            record.unfit_since = record.unfit_since.and(Some(self.uptime));
+        }
+        self.view.nodes[&id].membership = Membership::Member;
     }
 
     pub(super) fn forgive_silence(&mut self, id: NodeId) {
@@ -371,7 +382,7 @@ impl State {
                 self.nodes[&id].former_groups = Some(BTreeSet::new());
             }
             if !self.nodes[&id].stays_out {
-                self.view.nodes[&id].membership = Membership::Member;
+                self.readmit(id);
             }
             self.publish_exit(id);
         } else if self.view.condition(id).has_erased_copies {

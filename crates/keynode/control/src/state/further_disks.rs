@@ -44,10 +44,13 @@ impl State {
         }
         let before = self.clone();
         let (view, runs) = (&before.view, disks.iter().any(|id| self.is_up(*id)));
-        // It left with its node, and is down only because it gets no sealing key once it is erased.
+        // It may be down only because it gets no sealing key once it is erased. From format 6 it
+        // rejoins only as it starts, so it need not have left with its node.
         let is_shut_out = |id: NodeId| {
             view.condition(id).has_erased_all
-                && (view.is_evicted(id.node()) || view.condition(id.node()).barred)
+                && (view.is_evicted(id.node())
+                    || view.condition(id.node()).barred
+                    || view.format >= FormatVersion::V6)
         };
         // A disk that has failed or was taken out keeps its own fate.
         let mut meant = disks.iter().filter(|id| match change {

@@ -4,7 +4,7 @@ use keyfall_control::report::certificate;
 use keyfall_control::state::Command;
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::Membership::{Evicted, Member};
+use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
 use keyfall_types::{FormatVersion, NodeId};
 
 use crate::several_disks::{disk, world_of};
@@ -82,6 +82,24 @@ fn a_drained_disk_that_is_replaced_is_listed_only_before_format_6() {
         world.change_node(14, NodeChange::Resume).unwrap();
         assert_eq!(outstanding_after_a_job(&mut world).len(), listed);
         assert_eq!(world.state.unsearched_disks().len(), listed);
+    }
+}
+
+#[test]
+fn a_drained_disk_that_stops_while_its_survey_runs_again_is_listed_only_if_it_has_restarted() {
+    for has_restarted in [false, true] {
+        let mut world = World::new(5);
+        drain(&mut world, 14);
+        world.wipe(11);
+        if has_restarted {
+            start_and_lose_power(&mut world, 14);
+        }
+        world.kill(14);
+        assert_eq!(world.membership(14), Leaving);
+        world.refill(11);
+        world.finish_departures();
+        assert_eq!(world.membership(14), Evicted);
+        assert_eq!(outstanding_after_a_job(&mut world).contains(&"node-14".into()), has_restarted);
     }
 }
 

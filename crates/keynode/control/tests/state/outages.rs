@@ -416,3 +416,21 @@ fn status_says_when_a_range_has_a_majority_only_with_a_full_voter() {
     let advice = &problems(&world, "full-voter-needed")[0].advice;
     assert!(advice.contains("Start node-12, or give node-13 more disk space"), "{advice}");
 }
+
+#[test]
+fn a_node_that_rejoins_before_its_first_renewal_has_all_of_evict_after_again() {
+    let mut world = World::new(4);
+    world.kill(14);
+    world.pass(MINUTE * 10);
+    world.finish_departures();
+    assert_eq!(world.membership(14), Evicted);
+    world.apply(Command::Register(NodeId(14), world.registration(14))).unwrap();
+    let incarnation = world.state.view.nodes[&NodeId(14)].incarnation;
+    world.apply(Command::DiskErased(NodeId(14), incarnation)).unwrap();
+
+    world.plan();
+    assert_eq!(world.membership(14), Member);
+    world.pass(MINUTE * 10);
+    world.finish_departures();
+    assert_eq!(world.membership(14), Evicted);
+}

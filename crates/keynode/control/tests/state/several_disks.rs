@@ -129,6 +129,29 @@ fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing
 }
 
 #[test]
+fn a_disk_that_was_evicted_alone_and_lacks_its_sealing_key_is_resumed_with_its_node() {
+    let mut world = world_of(&[3, 3, 3, 3]);
+    let (node, evicted) = (world.state.addressee("node-11").unwrap().0, disk(11, 1));
+    let start_and_erase = |world: &mut World| {
+        let incarnation = world.start(evicted).disk.incarnation;
+        world.apply(Command::DiskErased(NodeId(evicted), incarnation)).unwrap();
+    };
+    world.change_node(evicted, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    start_and_erase(&mut world);
+    let start = world.state.view.nodes[&NodeId(evicted)].start;
+    world.apply(Command::CatalogsErased((NodeId(evicted), start))).unwrap();
+    world.kill(evicted);
+
+    world.change_node(node, NodeChange::Resume).unwrap();
+
+    assert!(world.state.view.is_evicted(NodeId(evicted)), "it may have been taken out");
+    assert!(!world.state.view.condition(NodeId(evicted)).has_erased_all);
+    start_and_erase(&mut world);
+    assert!(!world.state.view.is_evicted(NodeId(evicted)));
+}
+
+#[test]
 fn a_dead_node_is_named_once_and_abandoned_with_all_its_disks() {
     let mut world = world_of(&[3, 3, 3, 3]);
     (0..3).map(|number| disk(11, number)).chain([disk(12, 0)]).for_each(|id| world.kill(id));
