@@ -266,11 +266,18 @@ fn where_stalls_are_rare_a_few_more_give_no_grade() {
 }
 
 #[test]
-#[should_panic = "open bug: busy-limping-node-is-never-evicted"]
 fn a_node_that_limps_for_an_hour_turns_sick_though_it_is_busy() {
     let busy = |id| Observations { is_busy: id == BAD, ..one_waited_for(900)(id) };
     let [(BAD, is_sick)] = Watch::in_zones(3).after(3600, busy)[..] else { panic!("not set up") };
-    assert!(is_sick, "open bug: busy-limping-node-is-never-evicted");
+    assert!(is_sick);
+}
+
+#[test]
+fn a_busy_node_stays_sound_through_a_long_surge_and_under_waits_that_its_work_explains() {
+    for (seconds, wait_ms) in [(1500, 900), (3600, 400)] {
+        let busy = |id| Observations { is_busy: id == BAD, ..one_waited_for(wait_ms)(id) };
+        assert_eq!(Watch::in_zones(3).after(seconds, busy), [(BAD, false)]);
+    }
 }
 
 /// Only the mark keeps its silence from counting against its partners.

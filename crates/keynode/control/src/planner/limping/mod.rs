@@ -14,11 +14,13 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, NodeId, Timestamp};
 
 pub use self::symptoms::silences;
-use self::symptoms::{Finding, Reports};
+use self::symptoms::{Blame, Finding, Reports};
 use super::Loads;
 use crate::state::Step;
 
 const SICK_AFTER: Duration = Duration::from_secs(30);
+/// A busy node has this many times as long, which is half an hour.
+const PATIENCE_WHILE_BUSY: u32 = 60;
 /// Both marks outlast their cause by this, so that a fault which comes and goes keeps them.
 const RECOVERY: Duration = Duration::from_secs(10);
 /// Grades change together and seldom, since each change goes to every node and moves leaders.
@@ -50,9 +52,10 @@ impl Case {
 
     fn note(&mut self, finding: Option<&Finding>, elapsed: Duration) {
         self.well_for = if finding.is_some() { Duration::ZERO } else { self.well_for + elapsed };
-        self.blamed_for = match finding {
-            Some(Finding { is_to_blame: true, .. }) => SICK_AFTER.min(self.blamed_for + elapsed),
-            _ => self.blamed_for.saturating_sub(elapsed),
+        self.blamed_for = match finding.map_or(Blame::None, |finding| finding.blame) {
+            Blame::Full => SICK_AFTER.min(self.blamed_for + elapsed),
+            Blame::IfItLasts => SICK_AFTER.min(self.blamed_for + elapsed / PATIENCE_WHILE_BUSY),
+            Blame::None => self.blamed_for.saturating_sub(elapsed),
         };
         let needed = SICK_AFTER - RECOVERY * self.limp.is_sickness.into();
         let is_sickness = self.blamed_for >= needed;

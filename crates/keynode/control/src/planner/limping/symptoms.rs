@@ -10,8 +10,8 @@ use keyfall_types::{NodeId, WholeNode};
 
 /// A node stands out if it waits this many times as long as the median node.
 const TIMES_USUAL: u32 = 4;
-const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80 };
-const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250 };
+const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80, is_dire_at_ms: 500 };
+const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250, is_dire_at_ms: 1500 };
 /// A node that loses a twentieth of its packets has about four, which its wait seldom shows.
 const LIMPS_AT_LONG_STALLS: u32 = 3;
 /// The rest must carry what these shed. One zone of three may limp as a whole.
@@ -26,16 +26,34 @@ type Silences = BTreeMap<WholeNode, BTreeSet<WholeNode>>;
 #[derive(Clone, Copy)]
 pub struct Finding {
     pub symptom: Symptom,
+    pub blame: Blame,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Blame {
+    None,
+    /// It is dire, and only the node's own work could explain it, and not for long.
+    IfItLasts,
     /// It is grave, and nothing but a fault of this node explains it.
-    pub is_to_blame: bool,
+    Full,
 }
 
 struct Scale {
     limps_at_ms: u32,
     is_grave_at_ms: u32,
+    /// A sound node sheds load long before its work slows it this much.
+    is_dire_at_ms: u32,
 }
 
 impl Scale {
+    fn blame(&self, is_grave: bool, wait_ms: u32, report: &Observations) -> Blame {
+        match (is_grave, report.is_busy) {
+            (true, false) => Blame::Full,
+            (true, true) if wait_ms >= self.is_dire_at_ms => Blame::IfItLasts,
+            _ => Blame::None,
+        }
+    }
+
     fn bar(&self, usual_ms: u32) -> u32 {
         self.limps_at_ms.max(usual_ms.saturating_mul(TIMES_USUAL))
     }
@@ -156,7 +174,7 @@ fn add_further_disks(
         let own = slow.get(id).filter(|_| suspects <= all.div_ceil(NODES_PER_SUSPECT));
         let own = own.map(|is_grave| Finding {
             symptom: Symptom::SlowDisk,
-            is_to_blame: *is_grave && are_few && !reports[id].is_busy,
+            blame: SYNCS.blame(*is_grave && are_few, syncs[id], reports[id]),
         });
         findings.extend(of_node.copied().or(own).map(|finding| (*id, finding)));
     }
@@ -176,19 +194,21 @@ fn findings_among(
         let zones: BTreeSet<_> = accusers.map(|(watcher, _)| zone(watcher)).collect();
         // If one other zone alone complains, the link between the two zones may be at fault.
         let is_its_own = is_grave && (zones.len() > 1 || zones.contains(zone(&id)));
-        let (symptom, is_to_blame) = match waits[&id] {
-            PeerWaits::UNANSWERED => (Symptom::NoAnswers, is_its_own),
-            _ => (Symptom::LateAnswers, is_its_own && !alike[&id].is_busy),
+        let (symptom, blame) = match waits[&id] {
+            PeerWaits::UNANSWERED if is_its_own => (Symptom::NoAnswers, Blame::Full),
+            PeerWaits::UNANSWERED => (Symptom::NoAnswers, Blame::None),
+            wait_ms => (Symptom::LateAnswers, PROBES.blame(is_its_own, wait_ms, alike[&id])),
         };
-        findings.insert(id, Finding { symptom, is_to_blame });
+        findings.insert(id, Finding { symptom, blame });
     }
     let syncs = alike.iter().map(|(id, report)| (*id, report.disk_wait_ms)).collect();
     for (id, is_grave) in SYNCS.outliers(view, &syncs) {
-        let finding = Finding { symptom: Symptom::SlowDisk, is_to_blame: false };
-        findings.entry(id).or_insert(finding).is_to_blame |= is_grave && !alike[&id].is_busy;
+        let finding = Finding { symptom: Symptom::SlowDisk, blame: Blame::None };
+        let blame = &mut findings.entry(id).or_insert(finding).blame;
+        *blame = SYNCS.blame(is_grave, syncs[&id], alike[&id]).max(*blame);
     }
     let most = alike.len().div_ceil(NODES_PER_SUSPECT);
-    let finding = Finding { symptom: Symptom::NoAnswers, is_to_blame: false };
+    let finding = Finding { symptom: Symptom::NoAnswers, blame: Blame::None };
     let unreached = unreached(view, alike).into_iter().map(|id| (id, finding));
     if findings.len() > most {
         return unreached.collect();
@@ -205,7 +225,7 @@ fn findings_among(
     {
         nodes.retain(|id| !findings.contains_key(id));
         if findings.len() + nodes.len() <= most {
-            let finding = Finding { symptom, is_to_blame: false };
+            let finding = Finding { symptom, blame: Blame::None };
             findings.extend(nodes.into_iter().map(|id| (id, finding)));
         }
     }
@@ -232,7 +252,9 @@ fn excuse_common_causes(
     }
     for (id, finding) in findings {
         let (suspects, all) = zones[&view.nodes[id].zone];
-        finding.is_to_blame &= are_few && (suspects == 1 || suspects * 2 <= all);
+        if !are_few || suspects > 1 && suspects * 2 > all {
+            finding.blame = Blame::None;
+        }
     }
 }
 
