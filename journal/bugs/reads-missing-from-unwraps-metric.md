@@ -6,8 +6,14 @@ Found by a model that compared the reference pages with 8b37ca8. One read counte
 
 **Fix.** The custodian marks the first voter that it asks, and that one counts the key. If every voter counted, sums would triple. A voter chosen by the read's id might be down, or not be asked.
 
-**Left.** A read is not counted if that first voter fails to answer, or if a custodian lies. `key_shares_total` and the audit do not depend on the mark.
-
 **Test.** `the_voters_together_count_each_read_under_a_revoked_key_once` failed before the fix.
 
-**Expected failure.** `test_a_read_is_counted_though_its_first_voter_is_silent` shows what is left. With one voter taking no calls, 39 of 60 reads were counted.
+## A silent first voter
+
+With one voter taking no calls, only 39 of 60 reads were counted.
+
+**Fix.** From format 6 no voter is marked. The custodian adds up the keys that it has combined, and every 250 ms tells one voter that has answered. The call is not repeated, since it might count twice.
+
+**Left.** A custodian that lies, or crashes within that time, leaves reads uncounted. `key_shares_total` and the audit do not depend on it.
+
+**Test.** `test_a_read_is_counted_though_its_first_voter_is_silent`.

@@ -36,7 +36,6 @@ def test_a_listing_says_that_it_lacks_entries_after_an_abandonment(lab: Lab) -> 
     expect("audit-gap" in lab.order(*LISTING), "the listing does not show the gap")
 
 
-@open_bug("reads-missing-from-unwraps-metric", strict=False)
 def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
     """The gateways choose whom they ask first, so it does not show in every cluster."""
     bucket = acme(lab, 60)
@@ -48,9 +47,11 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
 
     in_parallel(lambda n: within(30, lambda: gateways[n % 3].must("GET", str(n))), range(60), 30)
 
-    counts = (re.findall(r"custodian_unwraps_total (\d+)", metrics(lab, it))[0] for it in VOTERS)
-    counted = sum(map(int, counts))
-    expect(counted >= 60, f"{counted} of 60 reads are counted")
+    def counted() -> int:
+        pattern = r"custodian_unwraps_total (\d+)"
+        return sum(int(re.findall(pattern, metrics(lab, it))[0]) for it in VOTERS)
+
+    expect(within(10, lambda: counted() >= 60), f"{counted()} of 60 reads are counted")
 
 
 @pytest.mark.parametrize(

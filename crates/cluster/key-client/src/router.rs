@@ -62,6 +62,8 @@ pub(crate) struct Router {
     pub net: Net,
     pub member: Member,
     rota: Arc<Mutex<Rota>>,
+    /// The keys that were combined from shares, and that no voter has been told of.
+    pub uncounted: Arc<Mutex<u64>>,
 }
 
 #[derive(Default)]
@@ -76,7 +78,7 @@ struct Rota {
 
 impl Router {
     pub fn new(net: Net, member: Member) -> Self {
-        let router = Self { net, member, rota: Arc::default() };
+        let router = Self { net, member, rota: Arc::default(), uncounted: Arc::default() };
         let kept = router.clone();
         router.net.keep_links(move || {
             let near = kept.next_turn().into_iter().take(NEAR).filter(|(_, up)| *up);

@@ -5,7 +5,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use keyfall_crypto::combine_shares;
 use keyfall_net::{Ask, Lane, Miss};
-use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose, ShareKeys, Unwrap, UnwrapPath};
+use keyfall_proto::keys::{
+    CountCombinedKeys, DataKey, Envelope, KeyError, Purpose, ShareKeys, Unwrap, UnwrapPath,
+};
+use keyfall_types::{FormatVersion, NodeId};
+use tokio::time::sleep;
 
 use crate::router::{Route, Router};
 
@@ -22,6 +26,8 @@ const FOR_SHARES: Ask = Ask {
 };
 /// Beyond a majority, so that no read waits for one voter that stalls.
 const EXTRA_VOTERS: usize = 1;
+/// So that a read does not cost a further call.
+const COUNT_EVERY: Duration = Duration::from_millis(250);
 
 impl Router {
     pub async fn unwrap_for_reads(
@@ -43,11 +49,12 @@ impl Router {
         let (voters, majority) = self.sharers()?;
         let unwrap =
             Unwrap { envelopes: envelopes.to_vec(), revision: self.member.view().revision };
-        let mut asked = ShareKeys { unwrap, nonce: rand::random(), is_first: true };
+        let counts_later = self.member.view().format >= FormatVersion::V6;
+        let mut asked = ShareKeys { unwrap, nonce: rand::random(), is_first: !counts_later };
         let attempt = |voter, _| {
             let call = self.call(voter, asked.clone());
             asked.is_first = false;
-            call.map(|it| it.map_err(Miss::Refused))
+            call.map(move |it| it.map(|reply| (voter, reply)).map_err(Miss::Refused))
         };
         let at_once = voters.len().min(majority + EXTRA_VOTERS);
         let missing =
@@ -55,9 +62,27 @@ impl Router {
         let replies = self.net.ask_until(&FOR_SHARES, missing, || voters.clone(), attempt);
         let replies = replies.await.ok()?;
         let combine = |nth| {
-            let shares = replies.iter().filter_map(|reply| reply.keys.get(nth));
+            let shares = replies.iter().filter_map(|(_, reply)| reply.keys.get(nth));
             combine_shares(&Vec::from_iter(shares.flat_map(Result::as_ref)))
         };
-        Some((0..envelopes.len()).map(combine).collect())
+        let keys: Vec<_> = (0..envelopes.len()).map(combine).collect();
+        if counts_later {
+            self.count_at(replies[0].0, keys.iter().flatten().count() as u64);
+        }
+        Some(keys)
+    }
+
+    fn count_at(&self, voter: NodeId, keys: u64) {
+        let mut uncounted = self.uncounted.lock();
+        if *uncounted == 0 && keys > 0 {
+            let router = self.clone();
+            tokio::spawn(async move {
+                sleep(COUNT_EVERY).await;
+                let count = std::mem::take(&mut *router.uncounted.lock());
+                // A repeat could count them twice.
+                router.net.call(voter, CountCombinedKeys(count), LIMIT).await.ok();
+            });
+        }
+        *uncounted += keys;
     }
 }

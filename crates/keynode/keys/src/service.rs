@@ -17,9 +17,9 @@ use keyfall_member::{FenceKeeper, Member};
 use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
-    AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
-    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, Purpose, RotateRootKey,
-    Secret, ShareKeys, Sharers, SharesReply, Unwrap, UnwrapPath, UnwrapReply,
+    AccessSecret, Bulk, CREDENTIAL_KEY, CountCombinedKeys, CustodianUnwrap, DataKey, Envelope,
+    KeyError, Keys, MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, Purpose,
+    RotateRootKey, Secret, ShareKeys, Sharers, SharesReply, Unwrap, UnwrapPath, UnwrapReply,
 };
 use keyfall_proto::operator::WebhookSecret;
 use keyfall_proto::standing::Work;
@@ -115,6 +115,11 @@ impl KeyService {
             keys.unwrap(caller, unwrap, Custodian(purpose)).await
         });
         self.on(net, async |keys, caller, asked: ShareKeys| keys.share(caller, asked).await);
+        let released = self.0.metrics.released.clone();
+        net.handle(move |_, CountCombinedKeys(count)| {
+            released.inc_by(count);
+            std::future::ready(())
+        });
         self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
         self.on(net, async |keys, _, asked: WebhookSecret| keys.webhook_secret(asked).await);
         // An evicted node needs it too, until it has offered its copies and erased its disk.

@@ -12,7 +12,7 @@ use keyfall_types::{
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-pub use self::shares::{KeyShare, ReadId, ShareKeys, Sharers, SharesReply};
+pub use self::shares::{CountCombinedKeys, KeyShare, ReadId, ShareKeys, Sharers, SharesReply};
 pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
 use crate::control::ControlResult;
 pub use crate::key_bytes::KeyBytes;

@@ -38,9 +38,14 @@ pub struct ShareKeys {
     pub unwrap: Unwrap,
     /// Drawn for each question, and the same for every voter that is asked.
     pub nonce: [u8; 16],
-    /// Only the first voter to be asked counts the keys as released, so the voters' metrics add up.
+    /// Before format 6, the first voter to be asked counts the keys as released.
     pub is_first: bool,
 }
+
+/// How many keys a custodian has combined from shares since it last said. It tells one voter that
+/// has answered, so the voters' metrics add up. Needs format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountCombinedKeys(pub u64);
 
 /// Every voter derives the same for one read. Only shares with one id combine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,4 +64,5 @@ pub type SharesReply = Result<Keys<Result<KeyShare, KeyError>>, KeyError>;
 
 requests! {
     ShareKeys => SharesReply, "keys.share", Foreground, [Custodian];
+    CountCombinedKeys => (), "keys.count-combined", Foreground, [Custodian];
 }
