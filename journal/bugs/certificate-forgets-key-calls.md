@@ -1,11 +1,13 @@
-# Certificate forgets key calls
+# A certificate forgot key calls
 
-**This is open.** A model-run test of the core found it, with `core-certificate_forgets_key_calls`.
+A model-run test of the core found it, with `core-certificate_forgets_key_calls`.
 
-**How it shows.** A certificate's `key_calls` omits those from before a storage node's last start.
+**How it showed.** A certificate's `key_calls` omitted those from before a storage node's last start.
 
-**The cause, by reading.** `Sweep::totals` keeps `key_calls` only in memory.
+**Cause.** `Sweep::totals` kept `key_calls` only in memory.
 
-**A proposed fix.** Store it with the other totals. Nothing was tried yet.
+**Fix.** From format 6 the log of drops has them beside the other totals, by the key that the copies were under. It needs no further sync.
 
-**The test.** `test_a_certificate_counts_key_calls_from_before_a_restart` is expected to fail.
+**Left.** A crash loses the calls of runs that had not yet swapped anything in. Those runs are made again, and counted then.
+
+**Tests.** `test_a_certificate_counts_key_calls_from_before_a_restart` and `a_sweeps_key_calls_outlast_a_restart`.

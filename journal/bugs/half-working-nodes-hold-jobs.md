@@ -11,6 +11,17 @@
 **What still waits.** A job waits if two members of a group both take no calls, since they could still acknowledge a write together. `status` used to advise evicting them, and now advises mending or stopping them.
 `two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_the_job` follows that. A dead node's ranges [no longer wait](seeds-from-200000.md) for a successor that is cut off, unless they have only three voters.
 
+## An attempt to end that wait, which was taken back
+
+The planner moved such a group off one of the two after `evict_after`, and the fill copied from the third alone, in doubt. A write that the two acknowledge together is no obstacle: it is of an earlier epoch, so the survey or its own commit must find it on the new members.
+In the simulation a job then ended unaided with five nodes and with nine. But on five real nodes, `test_a_job_ends_beside_two_nodes_that_take_no_calls` still stood at `too-few-copies`.
+
+It also adds a case to those in which a move may leave a chunk behind, so it widens the limit of P1 and needs a new excuse in the oracle. And in a scenario whose third member lacked a chunk, the group never moved, which was not explained.
+
+A fix that keeps rule 10 would have the two call out, since they can. Each would drain its writes, drop its garbage, and send the target its summary, so that the fill is complete without a call to either.
+
+One dead member beside one that is sick but up no longer waits. `a_job_ends_beside_a_dead_node_whose_partner_half_works` has every defect for that.
+
 ## Runs
 
 | Run | Result |

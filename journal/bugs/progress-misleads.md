@@ -11,4 +11,11 @@ Test: `test_each_frame_has_the_bar_and_the_lines_of_its_title`.
 **A job that a lost chunk blocked said "Done: 0 B, at 369.7 kB/s" and "about 2s to go".** A node's rate counts what it has tried, also if nothing came of it. A sweep that is held up now has no time left, and a rate of at most its mean. The deadline's warning goes by the slowest node that has a rate, so one node without an estimate does not hide it.
 Test: `a_sweep_that_is_held_up_has_no_time_left_and_no_rate_beyond_what_it_has_done`.
 
-**Left.** The metric `swept_bytes_total` still counts those tries.
+**The metric `swept_bytes_total` counted those tries too,** so the alert on a stalled sweep could not fire. It now counts only records that were rewritten, and later blocks make up for an output that was given up.
+To count at each swap would have been simpler, but under a low limit an output takes longer than the alert waits. Test: `the_metric_of_swept_bytes_leaves_out_failed_tries`.
+
+## Figures that stay inexact
+
+**The audit's count of a revoked key's uses can be too high.** It is synced before the key leaves, and the answer may then be lost. An exact count would have to be written afterwards, and a crash could make it too low, which is the false evidence.
+
+**A job's p99 can be too low** if a request waits through two stalls of its node, or its client hangs up. A frozen process cannot see when a request reached its socket, so those waits are [presumed](../job-timelines.md). No fix was tried.

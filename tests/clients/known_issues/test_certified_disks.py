@@ -13,7 +13,7 @@ import pytest
 from .faults import failing
 from .lab import Lab
 from .scenes import acme, found_with, insist, outstanding_after_a_job
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 NOBODY = 65534
 
@@ -113,7 +113,6 @@ def test_an_export_says_that_it_lacks_the_oldest_certificates(lab: Lab) -> None:
     expect(saved == 101 or has_caveat, f"it has {saved} of 101, and no caveat")
 
 
-@open_bug("certificate-forgets-key-calls")
 def test_a_certificate_counts_key_calls_from_before_a_restart(lab: Lab) -> None:
     acme(lab, 50)
     for _ in range(2):

@@ -114,6 +114,7 @@ struct Inode {
 
 #[derive(Clone, Copy)]
 struct BadBlock {
+    errno: Errno,
     offset: usize,
     is_cached: bool,
 }
@@ -441,10 +442,15 @@ impl MemoryDisk {
 
     /// The block at `offset` cannot be read until it is written again. For now the cache has it.
     pub fn spoil_block(&self, name: &str, offset: usize) {
+        self.spoil_block_with(name, offset, Errno::NODATA);
+    }
+
+    /// Direct reads of it fail with `errno`.
+    pub fn spoil_block_with(&self, name: &str, offset: usize, errno: Errno) {
         let mut medium = self.medium.lock();
         let inode = medium.inode_of(&self.path.join(name)).expect("no such file");
         let offset = offset - offset % BLOCK_BYTES;
-        medium.inode(inode).bad_block = Some(BadBlock { offset, is_cached: true });
+        medium.inode(inode).bad_block = Some(BadBlock { offset, is_cached: true, errno });
     }
 
     /// Jobs wait, as on a slow disk, until `release_jobs`.
@@ -652,7 +658,7 @@ impl File for MemoryFile {
         let outcome = medium.failing_reads.take(&self.disk.path).and_then(|()| {
             let inode = medium.inode(self.inode);
             match (self.access, inode.bad_block_in(offset..offset + buffer.len())) {
-                (Access::Direct, Some(_)) => return Err(Errno::NODATA.into()),
+                (Access::Direct, Some(bad)) => return Err(bad.errno.into()),
                 (Access::Direct, None) => inode.forget_lost_writes(),
                 (Access::Cached, Some(bad)) if !bad.is_cached => return Err(Errno::IO.into()),
                 (Access::Cached, _) => {}
@@ -679,7 +685,7 @@ impl File for MemoryFile {
             self.check_alignment(part, start);
             let range = start..start + part.len();
             start = range.end;
-            if let Some(BadBlock { offset, is_cached }) =
+            if let Some(BadBlock { offset, is_cached, .. }) =
                 medium.inode(self.inode).bad_block_in(range.clone())
             {
                 // To change part of a block, the kernel must have the rest.

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::control::NodeLoad;
+use keyfall_proto::control::{NodeLoad, SweepProgress};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::{ClusterView, by_node};
-use keyfall_types::{GroupId, NodeId, Revision, Timestamp, WholeNode};
+use keyfall_types::{GroupId, NodeId, Revision, TenantId, Timestamp, WholeNode};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ const MAX_CLOCK_ERROR: Duration = Duration::from_mins(15);
 const CLOCK_CHECK_LAPSES: Duration = Duration::from_secs(30);
 /// Work that gets nowhere for this long is named to the operator.
 const STALL: Duration = Duration::from_secs(30);
+/// While other sweeps go on, one may wait this much longer for its turns at the disk.
+const STALL_BESIDE_OTHERS: Duration = Duration::from_mins(1);
 /// Under an operator's limit, a sweep waits for less than this at a time.
 const MOST_AWAITED_BYTES: u64 = 256 << 20;
 /// Control gives up the move, and should try other targets before this one again.
@@ -46,14 +48,17 @@ pub(crate) struct Reports {
     catalog_only: bool,
     log_handed_over_at: Option<Revision>,
     volume_bytes: Option<u64>,
-    /// The sweeps' bytes done and left, the patience with them, and since when all that holds.
-    sweeps_stand: Option<((u64, u64), Duration, Instant)>,
+    /// Of each sweep that should be moving, and under `None` of all together.
+    sweeps_stand: BTreeMap<Option<TenantId>, Stand>,
     replicas_waiting: bool,
     awaited: BTreeSet<NodeId>,
     empty_at: Option<Revision>,
     cut_off_since: Option<Instant>,
     clock_checked: Option<Instant>,
 }
+
+/// Some sweeps' bytes done and left, the patience with them, and since when all that holds.
+type Stand = ((u64, u64), Duration, Instant);
 
 struct FillFailure {
     first: Instant,
@@ -86,8 +91,11 @@ fn unexplained(
 }
 
 /// How long the sweeps' figures may stand still. `None` if no sweep should be moving.
-fn patience_with_sweeps(view: &ClusterView, load: &NodeLoad) -> Option<Duration> {
-    let able = load.sweeps.iter().filter(|(_, sweep)| sweep.stuck.is_empty() && !sweep.lacks_keys);
+fn patience_with_sweeps(
+    view: &ClusterView,
+    sweeps: &[(TenantId, SweepProgress)],
+) -> Option<Duration> {
+    let able = sweeps.iter().filter(|(_, sweep)| sweep.stuck.is_empty() && !sweep.lacks_keys);
     let steerings = able.filter_map(|(id, _)| Some(view.tenants.get(id)?.steering));
     let mut running = steerings.filter(|steering| !steering.paused).peekable();
     running.peek()?;
@@ -310,14 +318,22 @@ impl Shared {
     fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
         let may_sweep = self.lease.borrow().is_held(lease::now()) && !view.is_denied_keys(self.me);
-        let patience = patience_with_sweeps(view, load).filter(|_| may_sweep);
-        let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
-        let stand = &mut self.reports.lock().sweeps_stand;
-        let unchanged =
-            stand.filter(|(earlier, given, _)| *earlier == figures && Some(*given) == patience);
-        *stand = patience.map(|patience| unchanged.unwrap_or((figures, patience, Instant::now())));
-        let stalled = stand
-            .filter(|(_, patience, since)| since.elapsed() >= *patience)
+        let each = load.sweeps.chunks(1).filter(|one| !one[0].1.is_queued);
+        let each = each.map(|one| (Some(one[0].0), one, STALL_BESIDE_OTHERS));
+        let watched = each.chain([(None, &load.sweeps[..], Duration::ZERO)]).filter(|_| may_sweep);
+        let stands = &mut self.reports.lock().sweeps_stand;
+        let earlier = std::mem::take(stands);
+        for (id, sweeps, extra) in watched {
+            let Some(patience) = patience_with_sweeps(view, sweeps).map(|it| it + extra) else {
+                continue;
+            };
+            let figures = sweeps.iter().map(|(_, it)| (it.bytes_done, it.bytes_left));
+            let figures = figures.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            let unchanged = earlier.get(&id).filter(|it| (it.0, it.1) == (figures, patience));
+            stands.insert(id, unchanged.copied().unwrap_or((figures, patience, Instant::now())));
+        }
+        let stalled = (stands.values())
+            .find(|(_, patience, since)| since.elapsed() >= *patience)
             .map(|_| "its sweep has got nowhere for half a minute; its disk may hang".into());
         sweeps().filter(|s| !s.lacks_keys).find_map(|sweep| sweep.trouble.clone()).or(stalled)
     }
@@ -368,10 +384,9 @@ impl Shared {
 mod tests {
     use std::sync::Arc;
 
-    use keyfall_proto::control::SweepProgress;
     use keyfall_proto::limping::{Limp, Symptom};
     use keyfall_proto::view::{Condition, Group, GroupMember, Steering, Tenant};
-    use keyfall_types::{GroupEpoch, KeyVersion, TenantId};
+    use keyfall_types::{GroupEpoch, KeyVersion};
     use tokio::time::sleep;
 
     use super::*;
@@ -449,20 +464,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic = "open bug: hung-change-of-names-holds-jobs"]
     async fn a_sweep_that_hangs_is_named_while_another_goes_on() {
+        assert!(is_named_beside_a_running_sweep(SweepProgress::default()).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sweep_that_waits_behind_another_does_not_hang() {
+        let queued = SweepProgress { is_queued: true, ..SweepProgress::default() };
+        assert!(!is_named_beside_a_running_sweep(queued).await);
+    }
+
+    async fn is_named_beside_a_running_sweep(still: SweepProgress) -> bool {
         let (mut view, [hung, running]) = (ClusterView::default(), [1, 2].map(TenantId));
         view.tenants.extend([hung, running].map(|id| (id, Arc::new(Tenant::default()))));
         let (member, _control) = Member::fake(NodeId(1), view);
         for bytes_done in 0..8 {
             let progress = SweepProgress { bytes_done, ..SweepProgress::default() };
-            member.update_load(|load| {
-                load.sweeps = vec![(hung, SweepProgress::default()), (running, progress)]
-            });
+            member
+                .update_load(|load| load.sweeps = vec![(hung, still.clone()), (running, progress)]);
             member.shared.standing();
             sleep(STALL / 2).await;
         }
-        let is_named = member.shared.standing().troubles.contains_key(&Work::Sweep);
-        assert!(is_named, "open bug: hung-change-of-names-holds-jobs");
+        member.shared.standing().troubles.contains_key(&Work::Sweep)
     }
 }

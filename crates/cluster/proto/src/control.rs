@@ -221,6 +221,9 @@ pub struct SweepProgress {
     pub trouble: Option<String>,
     /// That trouble lies with the keys, and not with the node.
     pub lacks_keys: bool,
+    /// It waits for a turn, keys or space, which other sweeps may have. Only its own node needs this.
+    #[serde(skip)]
+    pub is_queued: bool,
 }
 
 impl SweepProgress {

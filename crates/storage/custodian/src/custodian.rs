@@ -24,7 +24,7 @@ impl Custodian {
         let rewriter = Rewriter { opener: opener.clone(), buffers: Arc::default() };
         let all = Arc::new(AllSweeps::new(rewriter.clone()));
         let help = "Bytes that sweeps have rewritten on this node";
-        member.metrics().lock().register("swept_bytes", help, all.reports.swept_bytes.clone());
+        member.metrics().lock().register("swept_bytes", help, all.reports.counts.swept.clone());
         let tasks = [
             tokio::spawn(member.scheduler().run(Compaction(rewriter))),
             tokio::spawn(member.scheduler().run(Prefetch { opener, misses })),

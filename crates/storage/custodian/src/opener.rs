@@ -20,6 +20,7 @@ use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
+use tokio::task::yield_now;
 
 use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_each_key};
@@ -30,7 +31,7 @@ const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy on its way between nodes, or why it is not.
 type Fetched = Result<Record, StoreError>;
 
-/// Why a copy under a revoked key cannot be passed on.
+/// Why a copy cannot be passed on.
 enum Unsealed {
     Failed(StoreError),
     /// No key node has its key, though a backup may bring that back.
@@ -66,6 +67,11 @@ fn open(key: &DataKey, Record { header, ciphertext }: Record) -> Option<Bytes> {
     let len = keyfall_crypto::open_in_place(key, &header, &mut buffer).ok()?.len();
     buffer.truncate(len);
     Some(buffer.freeze())
+}
+
+/// The plaintext, if it has the record's digest.
+fn open_to_digest(key: &DataKey, record: &Record) -> Option<Bytes> {
+    keyfall_crypto::open(key, record).ok().filter(|it| digest(it) == record.header.chunk.digest)
 }
 
 impl Opener {
@@ -216,8 +222,7 @@ impl Opener {
             let (record, place) = self.store.read_placed(group, chunk, reader).await?;
             let (envelope, mut plaintext) = (envelope_of(&record.header), None);
             let mut fits = |key: &DataKey| {
-                let opened = keyfall_crypto::open(key, &record).ok();
-                plaintext = opened.filter(|it| digest(it) == record.header.chunk.digest);
+                plaintext = open_to_digest(key, &record);
                 plaintext.is_some()
             };
             let mut unwrapped = self.keys.unwrap_fitting(envelope, &mut fits).await;
@@ -253,7 +258,7 @@ impl Opener {
         }
     }
 
-    /// Copies for a peer: as stored, or sealed again under the active key if theirs is revoked.
+    /// Copies for a peer, each opened first, and sealed again under the active key if its own is revoked.
     /// An evicted node gets no keys, so it leaves that to the peer.
     pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Vec<Fetched> {
         let reads = stream::iter(copies.clone())
@@ -282,8 +287,8 @@ impl Opener {
         exported
     }
 
-    /// Seals again, under the active key, those whose key is revoked. One that does not open, or
-    /// whose key is lost, becomes `Damaged`, and one whose key is destroyed `NotHere`.
+    /// Opens each, and seals again under the active key those whose key is revoked. One that does not
+    /// open, or whose revoked key is lost, becomes `Damaged`, and one whose key is destroyed `NotHere`.
     pub async fn reseal_revoked(&self, records: Vec<Fetched>) -> Vec<Fetched> {
         self.try_resealing(records).await.into_iter().map(|it| it.map_err(Into::into)).collect()
     }
@@ -293,6 +298,7 @@ impl Opener {
             records.into_iter().map(|it| it.map_err(Unsealed::Failed)).collect();
         let (is_fenced, view) = (self.store.fenced(), self.member.view());
         let mut revoked = BTreeMap::<TenantId, (Vec<usize>, Vec<Record>)>::new();
+        let mut unrevoked = Vec::new();
         for (at, fetched) in records.iter_mut().enumerate() {
             let Ok(record) = fetched else { continue };
             let key = SegmentKey::of(&record.header);
@@ -304,13 +310,49 @@ impl Opener {
                 let (positions, of_tenant) = revoked.entry(key.tenant).or_default();
                 positions.push(at);
                 of_tenant.push(record.clone());
+            } else if !view.restoration.is_key_unverified(key.tenant, key.version) {
+                // Under a key that control may have wrong, a sound copy could seem forged.
+                unrevoked.push((at, record.clone()));
             }
+        }
+        for (at, why) in self.find_unsound(unrevoked).await {
+            records[at] = Err(Unsealed::Failed(why));
         }
         for (tenant, (positions, of_tenant)) in revoked {
             let resealed = self.reseal_all(tenant, of_tenant).await;
             positions.into_iter().zip(resealed).for_each(|(at, record)| records[at] = record);
         }
         records
+    }
+
+    /// The positions of those that must not be passed on. A forgery may have a sound checksum and
+    /// claim the right digest, and a move would drop a good copy in its favour.
+    async fn find_unsound(&self, records: Vec<(usize, Record)>) -> Vec<(usize, StoreError)> {
+        let refused = |error: &KeyError| StoreError::Key(error.to_string());
+        let envelopes = records.iter().map(|(_, record)| envelope_of(&record.header)).collect();
+        let keys = match self.keys.unwrap_many(envelopes, None).await {
+            Ok(keys) => keys,
+            Err(error) => return records.iter().map(|(at, _)| (*at, refused(&error))).collect(),
+        };
+        let mut doubtful = Vec::new();
+        for ((at, record), key) in records.into_iter().zip(keys) {
+            match key {
+                Ok(key) if open_to_digest(&key, &record).is_some() => yield_now().await,
+                // Its key is lost. A backup may bring that back, so the chunk must keep its copies.
+                Err(KeyError::Lost(()) | KeyError::Unavailable(_)) => {}
+                _ => doubtful.push((at, record)),
+            }
+        }
+        let mut unsound = Vec::new();
+        for (at, record) in doubtful {
+            let fits = |key: &DataKey| open_to_digest(key, &record).is_some();
+            match self.keys.unwrap_fitting(envelope_of(&record.header), fits).await {
+                Ok(_) => {}
+                Err(KeyError::BadWrap) => unsound.push((at, StoreError::Damaged)),
+                Err(error) => unsound.push((at, refused(&error))),
+            }
+        }
+        unsound
     }
 
     async fn reseal_all(

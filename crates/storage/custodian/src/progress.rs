@@ -11,10 +11,10 @@ use keyfall_proto::view::{ClusterView, Steering};
 use keyfall_sched::Class;
 use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::steering::ByteCounts;
 use crate::sweep::Sweep;
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
@@ -28,7 +28,7 @@ const MAX_SWEEPS_SHOWN: usize = 32;
 pub struct ProgressReports {
     unfinished: Mutex<BTreeMap<TenantId, Weak<Sweep>>>,
     changed: Notify,
-    pub swept_bytes: Counter,
+    pub counts: Arc<ByteCounts>,
 }
 
 /// Whether another node is reached at the same host.
@@ -55,7 +55,7 @@ impl ProgressReports {
     pub async fn keep_publishing(&self, member: &Member) {
         let (began, mut samples) = (Instant::now(), VecDeque::new());
         loop {
-            let (now, swept) = (Instant::now(), self.swept_bytes.get());
+            let (now, swept) = (Instant::now(), self.counts.tried.get());
             let works = |sweep: &Weak<Sweep>| {
                 sweep.upgrade().is_some_and(|sweep| !sweep.steered.is_paused())
             };

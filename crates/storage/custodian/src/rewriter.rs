@@ -200,6 +200,7 @@ impl Rewriter {
         rest: &VecDeque<Source>,
         steered: &Steered,
     ) -> Result<(Reservation, bool), RewriteError> {
+        let _waiting = steered.awaiting_space.clone();
         let (store, limit) = (&self.opener.store, steered.limit_of_pass());
         let sizes = || rest.iter().flat_map(|source| &source.listing.copies).map(space_for);
         let mut bytes = sizes().sum();
@@ -235,7 +236,9 @@ impl Rewriter {
         } else {
             transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?
         };
-        Ok(output.swap(records).await?)
+        output.swap(records).await?;
+        pending.note_swap();
+        Ok(())
     }
 
     async fn transfer(
@@ -281,7 +284,8 @@ impl Rewriter {
         for copy in suspects {
             self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
         }
-        pending.add(if is_skipped { Amount::default() } else { amount });
+        let sound = amount_of(records.iter().map(|record| &record.to));
+        pending.add(if is_skipped { Amount::default() } else { amount }, sound.bytes);
         Ok(records)
     }
 }

@@ -1,5 +1,6 @@
 //! Applies the operator's pause and limit to a job's rewrites, and counts their blocks.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_proto::view::Steering;
@@ -11,6 +12,25 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::rewriter::RewriteError;
+
+/// Of all the sweeps of a node.
+#[derive(Default)]
+pub struct ByteCounts {
+    /// Also what came to nothing, since that took the disk's time too.
+    pub tried: Counter,
+    /// It grows with each block, as an output may take hours under a limit.
+    pub swept: Counter,
+    /// What `swept` has of outputs that were given up. A counter cannot fall, so later blocks make up for it.
+    excess: Mutex<u64>,
+}
+
+impl ByteCounts {
+    fn add_swept(&self, bytes: u64) {
+        let mut excess = self.excess.lock();
+        self.swept.inc_by(bytes.saturating_sub(*excess));
+        *excess = excess.saturating_sub(bytes);
+    }
+}
 
 /// The default is for work that nobody steers or watches.
 #[derive(Default)]
@@ -24,10 +44,16 @@ pub struct Steered {
     pub filling: tokio::sync::Mutex<()>,
     /// Written, but not yet swapped.
     pub pending: Mutex<Amount>,
-    pub written_bytes: Counter,
+    pub counts: Arc<ByteCounts>,
+    /// Cloned by each rewrite while it waits for space.
+    pub awaiting_space: Arc<()>,
 }
 
 impl Steered {
+    pub fn waits_for_space(&self) -> bool {
+        Arc::strong_count(&self.awaiting_space) > 1
+    }
+
     pub fn is_paused(&self) -> bool {
         self.steering.borrow().paused
     }
@@ -90,11 +116,13 @@ pub struct Pending<'a> {
     /// The output has waited for the limit as a whole.
     has_waited: bool,
     amount: Mutex<Amount>,
+    /// Of the records that were rewritten, until the index points to them.
+    unswapped_bytes: Mutex<u64>,
 }
 
 impl<'a> Pending<'a> {
     pub fn new(steered: &'a Steered, has_waited: bool) -> Self {
-        Self { steered, has_waited, amount: Mutex::default() }
+        Self { steered, has_waited, amount: Mutex::default(), unswapped_bytes: Mutex::default() }
     }
 
     pub fn max_block_bytes(&self) -> usize {
@@ -109,8 +137,15 @@ impl<'a> Pending<'a> {
         self.amount.lock().copies == 0
     }
 
-    pub fn add(&self, written: Amount) {
-        self.steered.written_bytes.inc_by(written.bytes);
+    pub fn note_swap(&self) {
+        *self.unswapped_bytes.lock() = 0;
+    }
+
+    /// Only `sound_bytes` of what is written are records. The other slots are blank.
+    pub fn add(&self, written: Amount, sound_bytes: u64) {
+        self.steered.counts.tried.inc_by(written.bytes);
+        self.steered.counts.add_swept(sound_bytes);
+        *self.unswapped_bytes.lock() += sound_bytes;
         *self.amount.lock() += written;
         *self.steered.pending.lock() += written;
     }
@@ -119,5 +154,6 @@ impl<'a> Pending<'a> {
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
         *self.steered.pending.lock() -= *self.amount.get_mut();
+        *self.steered.counts.excess.lock() += *self.unswapped_bytes.get_mut();
     }
 }

@@ -104,8 +104,6 @@ struct Pass {
 
 #[derive(Default)]
 struct State {
-    /// Since this start.
-    key_calls: u64,
     /// Since when passes have ended with damaged copies.
     damaged_since: Option<Instant>,
     stuck: Vec<(GroupId, LackingChunk)>,
@@ -163,7 +161,6 @@ impl Task for SweepTask {
             if is_paused {
                 return Ok(Next::Wait);
             }
-            sweep.drop_copies_if_deleted().await;
             sweep.make_pass().await;
         }
         if sweep.segments_left().is_empty() && sweep.report(&revoked).await {
@@ -192,9 +189,8 @@ impl Sweep {
         orders: Orders,
         steering: Steering,
     ) -> Arc<Self> {
-        let (steering, written_bytes) =
-            (watch::Sender::new(steering), all.reports.swept_bytes.clone());
-        let steered = Steered { steering, written_bytes, ..Steered::default() };
+        let (steering, counts) = (watch::Sender::new(steering), all.reports.counts.clone());
+        let steered = Steered { steering, counts, ..Steered::default() };
         let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
         let began = all.rewriter.opener.member.view().revision;
         Arc::new(Self { all, tenant, orders, steered, began, pass, state, waiting: Arc::default() })
@@ -224,16 +220,28 @@ impl Sweep {
 
     /// A deleted tenant has no bucket, so nothing refers to its copies, and no key to rewrite them under.
     async fn drop_copies_if_deleted(&self) {
-        let (store, view) = (self.store(), self.store().fenced_view().borrow().clone());
-        if !view.tenants.get(&self.tenant).is_some_and(|tenant| tenant.is_emptied()) {
+        let (store, newest) = (self.store(), self.opener().member.view());
+        if !self.is_emptied_in(&newest) {
             return;
         }
-        let segments =
-            self.segments_left().into_iter().filter(|segment| !segment.name.is_foreign(&view));
+        // Until the fence is stored, more copies may come.
+        let mut fenced = store.fenced_view();
+        let fenced = fenced.wait_for(|it| self.is_emptied_in(it) || it.revision > newest.revision);
+        let view = fenced.await.map(|view| view.clone()).expect("the store has the sender");
+        if !self.is_emptied_in(&view) {
+            return;
+        }
+        // The orders may not yet name the version that the deletion has revoked.
+        let segments = store.segments_of(self.tenant).into_iter();
+        let segments = segments.filter(|segment| !segment.name.is_foreign(&view));
         let segments: BTreeSet<_> = segments.map(|segment| segment.name.id).collect();
         for group in store.groups() {
             store.drop_where(group, |entry| segments.contains(&entry.segment)).await;
         }
+    }
+
+    fn is_emptied_in(&self, view: &ClusterView) -> bool {
+        view.tenants.get(&self.tenant).is_some_and(|tenant| tenant.is_emptied())
     }
 
     fn segments_left(&self) -> Vec<SegmentInfo> {
@@ -243,10 +251,10 @@ impl Sweep {
     }
 
     fn totals(&self) -> SweepTotals {
-        let keys = self.orders().revoked.into_iter();
-        let keys = keys.map(|version| SegmentKey { tenant: self.tenant, version });
-        let Amount { bytes, copies } = keys.map(|key| self.store().rewritten(key)).sum();
-        SweepTotals { bytes, copies, key_calls: self.state.lock().key_calls }
+        let revoked = self.orders().revoked;
+        let keys = revoked.iter().map(|&version| SegmentKey { tenant: self.tenant, version });
+        let Amount { bytes, copies } = keys.clone().map(|key| self.store().rewritten(key)).sum();
+        SweepTotals { bytes, copies, key_calls: keys.map(|key| self.store().key_calls(key)).sum() }
     }
 
     pub fn progress(&self) -> SweepProgress {
@@ -263,6 +271,7 @@ impl Sweep {
             stuck: stuck.map(|(_, chunk)| chunk.clone()).collect(),
             trouble: state.trouble(),
             lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
+            is_queued: self.waits_for_turn_or_keys() || self.steered.waits_for_space(),
         }
     }
 
@@ -331,6 +340,8 @@ impl Sweep {
     /// Tries each segment once. Repair replaces what would not open, or has it condemned (rule 3).
     async fn make_pass(&self) {
         loop {
+            let before = self.opener().member.view();
+            self.drop_copies_if_deleted().await;
             *self.pass.lock() = Pass::default();
             let is_limited = self.steered.begin_pass();
             let workers = if is_limited { 1 } else { LARGE_RUNS_AT_ONCE };
@@ -340,7 +351,7 @@ impl Sweep {
                 // The runs have listed their copies, and would go on to rewrite the dropped ones.
                 () = self.many_groups_dropped() => continue,
                 // The runs have data keys, and may wait for a limit or for a disk that hangs.
-                () = self.keys_forbidden() => continue,
+                () = self.keys_forbidden(&before) => continue,
             }
             if self.steered.is_paused() || !self.steered.is_pass_ended() {
                 break;
@@ -370,18 +381,18 @@ impl Sweep {
         self.give_up_if_all_is_rewritten(&unread).await;
     }
 
-    /// Returns once this node is denied keys, or a version that is active from now on is revoked.
-    async fn keys_forbidden(&self) {
+    /// Returns once this node is denied keys, or a version that is active from `before` on is revoked.
+    /// A deletion does that too.
+    async fn keys_forbidden(&self, before: &ClusterView) {
         let member = &self.opener().member;
-        let (before, me) = (member.view(), member.me());
+        let me = member.me();
         let active = before.tenants.get(&self.tenant).map(|tenant| tenant.active);
         let revoked = |view: &ClusterView| {
             let newest = view.tenants.get(&self.tenant)?.revoked_versions().last();
             newest.filter(|_| newest >= active)
         };
         let is_forbidden = |view: &ClusterView| {
-            revoked(view) != revoked(&before)
-                || view.is_denied_keys(me) != before.is_denied_keys(me)
+            revoked(view) != revoked(before) || view.is_denied_keys(me) != before.is_denied_keys(me)
         };
         _ = member.watch().wait_for(|view| is_forbidden(view)).await;
     }
@@ -542,7 +553,8 @@ impl Sweep {
         let batch_len = envelopes.len().div_ceil(envelopes.len().div_ceil(KEYS_PER_CALL).max(1));
         let batches: Vec<_> = envelopes.chunks(batch_len.max(1)).map(<[_]>::to_vec).collect();
         let fetches = stream::iter(batches).map(|batch| {
-            self.state.lock().key_calls += CALLS_PER_FETCH;
+            let key = SegmentKey { tenant: self.tenant, version: batch[0].version };
+            self.store().count_key_calls(key, CALLS_PER_FETCH);
             fetch_keys(
                 &self.opener().keys,
                 &self.opener().custodian_keys,

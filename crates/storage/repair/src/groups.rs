@@ -337,16 +337,16 @@ impl Repair {
 
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.drain_writes(id, group.epoch).await?;
-        let reloaded = self.store.reloaded_copies();
+        let revived = self.store.revived_copies();
         let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
         let takers = if has_sound { self.offer(id, group).await? } else { BTreeSet::new() };
         let mut not_taken = None;
         // A part at a time, as all of a full node's groups may be here at once.
         for slices in Vec::from_iter(0..=u8::MAX).chunks(SLICES_PER_LIST) {
             let copies = Vec::from_iter(slices.iter().flat_map(|it| self.store.entries(id, *it)));
-            // What has come since the offer, from an unread segment or with a move back, waits for the next.
+            // What has become readable since the offer began, or came with a move back, waits for the next.
             let epoch = self.member.view().groups.get(&id).map(|group| group.epoch);
-            if self.store.reloaded_copies() != reloaded || epoch != Some(group.epoch) {
+            if self.store.revived_copies() != revived || epoch != Some(group.epoch) {
                 break;
             } else if copies.is_empty() {
                 continue;

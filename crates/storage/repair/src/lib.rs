@@ -114,7 +114,8 @@ impl Repair {
             self.tend_groups(),
             mend,
             scheduler.run(scrub::Scrub::new(self.clone())),
-            self.drop_unused(take_unused)
+            self.drop_unused(take_unused),
+            self.drop_orphans()
         );
     }
 

@@ -1,4 +1,4 @@
-//! Has the copies dropped that this node's gateway sent for a write, and then did not use.
+//! Has the copies dropped that a gateway sent for a write, and then did not use or crashed over.
 //!
 //! All three members may have such a copy, so no comparison would find it.
 
@@ -35,6 +35,25 @@ impl Repair {
             dropped_once.push_back(condemned);
             unjudged.extend(take());
             unjudged.truncate(MAX_UNJUDGED);
+        }
+    }
+
+    pub(crate) async fn drop_orphans(&self) {
+        let mut unjudged = Vec::new();
+        loop {
+            sleep(ROUND).await;
+            unjudged.extend(self.store.take_writes_of_ended_starts());
+            unjudged.truncate(MAX_UNJUDGED);
+            if unjudged.is_empty() {
+                continue;
+            }
+            // The range's leader may not yet know of the new start.
+            sleep(ROUND).await;
+            if let Ok(verdicts) = self.catalog.condemned(unjudged.clone()).await {
+                let judged = unjudged.drain(..).zip(verdicts);
+                let condemned = judged.filter_map(|((chunk, _), it)| it.then_some(chunk));
+                self.discard(&Vec::from_iter(condemned)).await;
+            }
         }
     }
 

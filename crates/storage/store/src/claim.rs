@@ -35,7 +35,7 @@ impl Claim {
         }
         let unlink = self.shared.run(Queue::BulkWrites, move |shared| {
             // Or a restart would find neither the source nor its count.
-            if shared.inventory.lock().rewritten.contains_key(&name.key) {
+            if shared.inventory.lock().totals.rewritten.contains_key(&name.key) {
                 shared.sync_drops();
             }
             // Closed first, so that the blocks are freed on this thread and not on a client's.

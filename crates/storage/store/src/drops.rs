@@ -28,8 +28,7 @@ const BATCH_DROPS: usize = 1 << 16;
 struct Batch {
     places: Vec<Place>,
     /// The totals so far of the keys that these drops are under.
-    #[serde(default, with = "keyfall_types::since_v2")]
-    rewritten: Totals,
+    totals: Totals,
 }
 
 impl Format for Batch {
@@ -57,17 +56,17 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Contents> {
 
 fn read(disk: &dyn Disk) -> io::Result<Contents> {
     let bytes = disk.read_file(FILE_NAME)?.unwrap_or_default();
-    let (mut rest, (mut drops, mut rewritten)) = (&bytes[..], Contents::default());
+    let (mut rest, (mut drops, mut totals)) = (&bytes[..], Contents::default());
     while let Ok(batch) = unframe::<Batch>(&mut rest) {
         batch.places.iter().for_each(|it| drops.entry(it.segment).or_default().push(it.offset));
-        rewritten.extend(batch.rewritten);
+        totals.update(batch.totals);
     }
     for offsets in drops.values_mut() {
         offsets.sort_unstable();
         offsets.dedup();
         offsets.shrink_to_fit();
     }
-    Ok((drops, rewritten))
+    Ok((drops, totals))
 }
 
 #[derive(Default)]
@@ -89,10 +88,10 @@ struct Tail {
 }
 
 impl Tail {
-    fn append(&mut self, places: Vec<Place>, rewritten: Totals) -> io::Result<()> {
+    fn append(&mut self, places: Vec<Place>, totals: Totals) -> io::Result<()> {
         self.drops += places.len();
         self.is_synced = false;
-        let bytes = frame(&Batch { places, rewritten });
+        let bytes = frame(&Batch { places, totals });
         self.file.write_at(&bytes, self.len)?;
         self.len += bytes.len() as u64;
         Ok(())
@@ -104,15 +103,15 @@ impl Tail {
         for segment in store.segments(None).filter(|segment| segment.dead_copies > 0) {
             places.extend(store.inventory.lock().drops_in(segment.name.id));
             if places.len() >= BATCH_DROPS {
-                self.append(std::mem::take(&mut places), Totals::new())?;
+                self.append(std::mem::take(&mut places), Totals::default())?;
             }
         }
         let (view, mut inventory) = (store.member.view(), store.inventory.lock());
         let state = |key: &SegmentKey| view.key_state(key.tenant, key.version);
-        inventory.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
-        let ((later, _), rewritten) = (inventory.take_unsaved(), inventory.rewritten.clone());
+        inventory.totals.retain(|key| state(key) != Some(KeyState::Destroyed));
+        let ((later, _), totals) = (inventory.take_unsaved(), inventory.totals.clone());
         drop(inventory);
-        self.append([places, later].concat(), rewritten)
+        self.append([places, later].concat(), totals)
     }
 }
 
@@ -128,7 +127,7 @@ impl DropLog {
     pub fn save(&self, store: &Shared) -> io::Result<()> {
         let mut log = self.0.lock();
         let mut inventory = store.inventory.lock();
-        let (unsaved, rewritten) = inventory.take_unsaved();
+        let (unsaved, totals) = inventory.take_unsaved();
         let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
         // The last process may have left what this one has loaded in the page cache alone.
         log.is_behind |= log.tail.is_none() && inventory.dropped_count() > 0;
@@ -138,7 +137,7 @@ impl DropLog {
         }
         log.is_behind = true;
         log.tail = Some(match log.tail.take().filter(|tail| tail.drops < limit) {
-            Some(mut tail) => tail.append(unsaved, rewritten).map(|()| tail)?,
+            Some(mut tail) => tail.append(unsaved, totals).map(|()| tail)?,
             None => write_afresh(store)?,
         });
         log.is_behind = false;

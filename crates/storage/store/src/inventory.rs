@@ -89,7 +89,27 @@ impl Sum for Amount {
     }
 }
 
-pub type Totals = BTreeMap<SegmentKey, Amount>;
+/// What the sweeps have done, by the key that the copies were under.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// What has moved to a later key.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub rewritten: BTreeMap<SegmentKey, Amount>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub key_calls: BTreeMap<SegmentKey, u64>,
+}
+
+impl Totals {
+    pub fn update(&mut self, later: Self) {
+        self.rewritten.extend(later.rewritten);
+        self.key_calls.extend(later.key_calls);
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&SegmentKey) -> bool) {
+        self.rewritten.retain(|key, _| is_kept(key));
+        self.key_calls.retain(|key, _| is_kept(key));
+    }
+}
 
 #[derive(Default)]
 pub struct Inventory {
@@ -103,15 +123,15 @@ pub struct Inventory {
     file_bytes: u64,
     dropped_count: usize,
     unsaved_drops: Vec<Place>,
-    /// What has moved from under each key to a later one. Saved with the drops that it made.
-    pub rewritten: Totals,
+    /// Saved with the drops that the rewrites made.
+    pub totals: Totals,
     unsaved_totals: BTreeSet<SegmentKey>,
     /// The damaged copies of which every other witness has said that it has no sound one.
     pub lost: BTreeSet<(GroupId, ChunkId)>,
     /// How often repair has judged that since this start.
     pub judgements: u64,
-    /// How many records unread segments have added since this start.
-    pub reloaded_copies: u64,
+    /// How many records have become readable since this start, in unread segments or after damage.
+    pub revived_copies: u64,
 }
 
 impl Inventory {
@@ -263,16 +283,21 @@ impl Inventory {
     }
 
     pub fn install_reloaded(&mut self, group: GroupId, entry: Entry) {
-        self.reloaded_copies += 1;
+        self.revived_copies += 1;
         self.install(group, entry);
     }
 
     fn count_rewrite(&mut self, from: SegmentId, to: &Entry) -> Option<SegmentKey> {
         let [old, new] = [from, to.segment].map(|id| self.segments[&id].info.name.key);
         (old.version < new.version).then_some(())?;
-        *self.rewritten.entry(old).or_default() += Amount::of(to);
+        *self.totals.rewritten.entry(old).or_default() += Amount::of(to);
         self.unsaved_totals.insert(old);
         Some(old)
+    }
+
+    pub fn count_key_calls(&mut self, key: SegmentKey, calls: u64) {
+        *self.totals.key_calls.entry(key).or_default() += calls;
+        self.unsaved_totals.insert(key);
     }
 
     /// Moves the index to a rewritten record, unless the copy was dropped or replaced meanwhile.
@@ -312,6 +337,7 @@ impl Inventory {
         let known = self.index.damage(group, chunk);
         let is_news = known != damage && known != Some(Damage::DoesNotOpen);
         let entry = self.entry_at(group, chunk, place).filter(|_| is_news);
+        self.revived_copies += u64::from(entry.is_some() && damage.is_none());
         entry.inspect(|entry| self.index.set_damage(group, *entry, damage)).is_some()
     }
 
@@ -340,8 +366,11 @@ impl Inventory {
 
     /// The drops since the last call, and the totals that have changed with them.
     pub fn take_unsaved(&mut self) -> (Vec<Place>, Totals) {
-        let keys = std::mem::take(&mut self.unsaved_totals).into_iter();
-        let totals = keys.filter_map(|key| Some((key, *self.rewritten.get(&key)?))).collect();
+        let mut totals = Totals::default();
+        for key in std::mem::take(&mut self.unsaved_totals) {
+            totals.rewritten.extend(self.totals.rewritten.get(&key).map(|it| (key, *it)));
+            totals.key_calls.extend(self.totals.key_calls.get(&key).map(|it| (key, *it)));
+        }
         (std::mem::take(&mut self.unsaved_drops), totals)
     }
 

@@ -28,6 +28,7 @@ mod holes;
 mod index;
 mod inspect;
 mod inventory;
+mod latest_writes;
 mod leaves;
 mod load;
 mod lookup;

@@ -33,6 +33,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub struct Loaded {
     pub file_bytes: u64,
     pub entries: Vec<(GroupId, Entry)>,
+    /// The disk has refused a block that it may yet give, so there may be more entries.
+    pub refusal: Option<io::Error>,
 }
 
 /// Also returns the segments with a second record of some chunk. They are unread until a reload
@@ -42,7 +44,7 @@ pub async fn load(
     member: &Member,
 ) -> io::Result<(Inventory, Vec<SegmentId>)> {
     let (job_disk, job_member) = (disk.clone(), member.clone());
-    let ((names, outdated), (mut drops, rewritten)) = disk
+    let ((names, outdated), (mut drops, totals)) = disk
         .run(Queue::Reads, move || {
             io::Result::Ok((list_segments(&*job_disk, &job_member)?, drops::recover(&*job_disk)?))
         })
@@ -50,7 +52,7 @@ pub async fn load(
     let (mut inventory, mut groups) = (Inventory::default(), BTreeMap::<_, Unsorted>::new());
     outdated.iter().for_each(|name| inventory.never_reuse(name.id));
     erase_destroyed(disk, member, outdated).await?;
-    inventory.rewritten = rewritten;
+    inventory.totals = totals;
     if let Some((last, _)) = drops.last_key_value() {
         inventory.never_reuse(*last);
     }
@@ -58,7 +60,9 @@ pub async fn load(
         let (job_disk, member) = (disk.clone(), member.clone());
         let dropped = drops.remove(&name.id).unwrap_or_default();
         disk.run(Queue::Reads, move || {
-            let mut loaded = load_segment(&*job_disk, name, hiding_of(name, &member));
+            let mut loaded = load_segment(&*job_disk, name, hiding_of(name, &member))
+                // Peers may have supplied those copies again, and two records could not be compared.
+                .and_then(|mut loaded| loaded.refusal.take().map_or(Ok(loaded), Err));
             if let Ok(loaded) = &mut loaded {
                 loaded.entries.retain(|(_, entry)| dropped.binary_search(&entry.offset).is_err());
             }
@@ -68,7 +72,7 @@ pub async fn load(
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
     while let Some((name, loaded, dropped)) = files.next().await {
         inventory.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
-        let Loaded { file_bytes, entries } = match loaded {
+        let Loaded { file_bytes, entries, .. } = match loaded {
             Ok(loaded) => loaded,
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             Err(error) => {
@@ -185,14 +189,17 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::R
     let file = disk.open(&name.file_name(), Access::Direct)?;
     let mut window = Window::new(&*file, name.id, hiding)?;
     if let Some(entries) = Footer::at_end(&mut window, Footer::entries)? {
-        return Ok(Loaded { file_bytes: window.file_bytes as u64, entries });
+        return Ok(Loaded { file_bytes: window.file_bytes as u64, entries, refusal: None });
     }
     // Refuses a later format. A damaged header costs only the tenant's name.
     SegmentHeader::read(&mut window)?;
     // Likewise, the page cache may hold records that the disk does not.
     file.sync()?;
     let records = scan::listing(&mut window)?;
-    window.check_nothing_is_unknown()?;
+    let entries = records.iter().map(|record| (record.group, record.entry)).collect();
+    if let Err(refusal) = window.check_nothing_is_unknown() {
+        return Ok(Loaded { file_bytes: file.size()?, entries, refusal: Some(refusal) });
+    }
     // A footer only speeds up the next start, and each power cut may tear one and ask for another.
     // The ledger would offer the ballast, since nothing is earmarked yet.
     let space = disk.space()?;
@@ -202,6 +209,5 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::R
             tracing::warn!(file = name.file_name(), %error, "no footer");
         }
     }
-    let entries = records.iter().map(|record| (record.group, record.entry)).collect();
-    Ok(Loaded { file_bytes: file.size()?, entries })
+    Ok(Loaded { file_bytes: file.size()?, entries, refusal: None })
 }

@@ -95,7 +95,17 @@ impl Store {
 
     /// What has moved from under `key` to a later one.
     pub fn rewritten(&self, key: SegmentKey) -> Amount {
-        self.0.inventory.lock().rewritten.get(&key).copied().unwrap_or_default()
+        self.0.inventory.lock().totals.rewritten.get(&key).copied().unwrap_or_default()
+    }
+
+    /// The calls to the key service that sweeps have made for copies under `key`.
+    pub fn key_calls(&self, key: SegmentKey) -> u64 {
+        self.0.inventory.lock().totals.key_calls.get(&key).copied().unwrap_or_default()
+    }
+
+    /// They are saved with the rewrites that follow.
+    pub fn count_key_calls(&self, key: SegmentKey, calls: u64) {
+        self.0.inventory.lock().count_key_calls(key, calls);
     }
 
     pub fn segments(&self) -> Vec<SegmentId> {

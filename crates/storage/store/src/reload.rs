@@ -37,9 +37,9 @@ impl Store {
         self.0.inventory.lock().unread().collect()
     }
 
-    /// Grows with each record that an unread segment adds to the index.
-    pub fn reloaded_copies(&self) -> u64 {
-        self.0.inventory.lock().reloaded_copies
+    /// Grows with each record that becomes readable: its segment was unread, or it was damaged.
+    pub fn revived_copies(&self) -> u64 {
+        self.0.inventory.lock().revived_copies
     }
 
     /// Tries again to load an unread segment. Does nothing while another call is at work on it.
@@ -96,6 +96,8 @@ impl Shared {
                 }
             }
         }
+        // The copies beside a bad block may be their chunks' last, so they have not waited for it.
+        loaded.refusal.map_or(Ok(()), Err)?;
         // The loser will be unlinked, so no footer's word is enough, and an error decides nothing.
         let segments: BTreeSet<_> =
             contests.iter().flat_map(|c| [c.rival.segment, c.holder.segment]).collect();

@@ -50,7 +50,7 @@ impl Store {
 
     async fn put(self, put: PutCopy) -> Result<(), StoreError> {
         let PutCopy { record, epoch, revision, data_key } = put;
-        let chunk = record.header.chunk;
+        let (chunk, owner) = (record.header.chunk, record.header.owner.clone());
         if let Some(key) = data_key {
             self.0.hold_data_key(chunk.id, SegmentKey::of(&record.header), key);
         }
@@ -58,6 +58,7 @@ impl Store {
         let admitted = self.admit(record, Admission::Write { epoch }).await;
         let data_key = self.0.take_held_data_key(chunk.id);
         admitted?;
+        self.0.latest_writes.note(chunk, owner);
         if let Some((entry, key)) = self.entry(chunk.group, chunk.id).zip(data_key) {
             self.keep_data_keys(entry.segment, &[(entry.offset, key)]);
         }

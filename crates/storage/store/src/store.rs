@@ -26,6 +26,7 @@ use crate::fencing::Keeper;
 use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::health::Health;
 use crate::inventory::{Inventory, Phase};
+use crate::latest_writes::LatestWrites;
 use crate::load::load;
 use crate::reload::keep_reloading;
 use crate::space::SpaceKeeper;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub scheduler: Scheduler,
     pub health: Health,
     pub data_keys: DataKeys,
+    pub latest_writes: LatestWrites,
     pub damage: Notify,
     drop_log: DropLog,
     pub fence_file: Mutex<FenceFile>,
@@ -129,6 +131,7 @@ impl Store {
             scheduler: member.scheduler().clone(),
             health: Health::default(),
             data_keys: DataKeys::default(),
+            latest_writes: LatestWrites::default(),
             damage: Notify::new(),
             drop_log: DropLog::default(),
             fence_file: Mutex::new(fence_file),

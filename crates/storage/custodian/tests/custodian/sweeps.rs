@@ -439,3 +439,57 @@ async fn a_run_that_waits_for_its_limit_ends_once_its_new_keys_are_revoked() {
     node.swept(3).await;
     node.assert_holds(&chunks).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sweeps_key_calls_outlast_a_restart() {
+    let node = Node::new().await;
+    node.fill(60, 20_000).await;
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    let totals = node.control.clean_reports()[0].totals;
+    assert!(totals.key_calls > 0);
+
+    let next = Node::start(node.disk.synced_image(), view(2)).await;
+    next.swept(2).await;
+    assert_eq!(next.control.clean_reports()[0].totals, totals);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_ends_an_open_job_with_no_further_key() {
+    for (paused, limit) in [(true, None), (false, Some(1000))] {
+        let node = Node::new().await;
+        node.fill(200, 20_000).await;
+        node.set_view(steered(2, paused, limit)).await;
+        node.put(Chunk::new(999, 900).sealed(2)).await.unwrap();
+        sleep(A_WHILE).await;
+        let (unwraps, began, mut deleted) = (node.unwraps(Purpose::Sweep), Instant::now(), view(3));
+        let tenant = Arc::make_mut(&mut deleted.tenants[&TENANT]);
+        tenant.deletion = Some(keyfall_proto::view::Deletion::Emptied);
+        tenant.live_keys.remove(&KeyVersion(3));
+        node.set_view(deleted).await;
+
+        node.swept(3).await;
+        assert_eq!(node.unwraps(Purpose::Sweep), unwraps, "paused: {paused}");
+        assert!(began.elapsed() < Duration::from_secs(2) && node.store.segments().is_empty());
+    }
+}
+
+fn swept_bytes(node: &Node) -> u64 {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &node.member.metrics().lock()).unwrap();
+    let (_, rest) = text.split_once("swept_bytes_total ").unwrap();
+    rest.lines().next().unwrap().parse().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_metric_of_swept_bytes_leaves_out_failed_tries() {
+    let node = Node::new().await;
+    let chunks = node.fill(20, 20_000).await;
+    node.set_view(steered(2, true, None)).await;
+    node.damage(&chunks[7], 20).await;
+    node.disk.fail_syncs(3);
+    node.set_view(view(2)).await;
+    sleep(A_WHILE).await;
+    let done = node.progress();
+    assert_eq!((done.copies_left, swept_bytes(&node)), (1, done.bytes_done));
+}

@@ -34,13 +34,17 @@ fn group(epoch: u64, nodes: [u32; 3]) -> Group {
 }
 
 async fn start() -> (Repair, FakeHandle, Network) {
+    start_on(MemoryDisk::new(16 << 20)).await
+}
+
+async fn start_on(disk: MemoryDisk) -> (Repair, FakeHandle, Network) {
     let mut view = FakeKeyService::view(&[KEY_NODE], TENANT, 1);
     let node = Node { kind: NodeKind::Storage, ..view.nodes[&KEY_NODE].clone() };
     view.nodes.extend((1..=4).map(|id| (NodeId(id), node.clone())));
     view.groups.insert(GROUP, group(1, [1, 2, 3]));
     let (network, (member, control)) = (Network::new(0), Member::fake(ME, view));
     let net = network.join(ME, Role::Storage);
-    let store = Store::open(Arc::new(MemoryDisk::new(16 << 20)), member.clone()).await.unwrap();
+    let store = Store::open(Arc::new(disk), member.clone()).await.unwrap();
     let keys = KeyClient::new(net.clone(), member.clone());
     let custodian = CustodianKeys::new(network.join(ME, Role::Custodian), member.clone());
     let opener = Opener::new(store.clone(), keys, custodian, member.clone());
@@ -48,16 +52,52 @@ async fn start() -> (Repair, FakeHandle, Network) {
     (Repair::new(net, member, store, opener, catalog), control, network)
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_damaged_copy_is_dropped_only_once_a_witness_has_read_its_own() {
-    let (repair, control, network) = start().await;
-    let witness = network.join(NodeId(2), Role::Storage);
+async fn store_one_chunk(repair: &Repair) -> ChunkId {
     let chunk = ChunkId([1; 16]);
     let key = FakeKeyService::tenant_key(TENANT, KeyVersion(1)).mint(&[chunk], KEY_NODE).remove(0);
     let object = ObjectName { tenant: TENANT, bucket: "b".into(), key: "k".into() };
     let owner = Owner { object, write: WriteId { node: ME, start: Start(1), sequence: 1 } };
     let record = keyfall_crypto::seal(&key, GROUP, owner, b"bytes");
     repair.store.admit(record, Admission::Write { epoch: GroupEpoch(1) }).await.unwrap();
+    chunk
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_node_keeps_a_copy_that_it_could_not_read_during_its_offer() {
+    let disk = MemoryDisk::new(16 << 20);
+    let (repair, control, network) = start_on(disk.clone()).await;
+    let chunk = store_one_chunk(&repair).await;
+    let (mut view, moved) = (ClusterView::clone(&repair.member.view()), group(2, [2, 3, 4]));
+    (view.groups[&GROUP], view.nodes[&ME].membership) = (moved.clone(), Membership::Evicted);
+    // With members down, the copy may be the last.
+    view.nodes[&NodeId(4)].up = false;
+    view.conditions.entry(NodeId(3)).or_default().groups_short.insert(GROUP);
+    control.set_view(view).await.unwrap();
+    let takers = [2, 3].map(|id| network.join(NodeId(id), Role::Storage));
+    takers[0].handle(|_, _: OfferCopies| async { true });
+    let store = repair.store.clone();
+    takers[1].handle(move |_, _: OfferCopies| {
+        let (store, disk) = (store.clone(), disk.clone());
+        async move {
+            // The fetch meets a bad read, and the node's own next try does not.
+            disk.fail_next_reads(1);
+            assert_eq!(store.check(GROUP, chunk).await, Err(StoreError::Damaged));
+            store.check(GROUP, chunk).await.is_ok()
+        }
+    });
+    repair.hand_over(GROUP, &moved).await.unwrap();
+    assert!(repair.store.has(GROUP, chunk));
+
+    takers[1].handle(|_, _: OfferCopies| async { true });
+    repair.hand_over(GROUP, &moved).await.unwrap();
+    assert!(!repair.store.has(GROUP, chunk));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_is_dropped_only_once_a_witness_has_read_its_own() {
+    let (repair, control, network) = start().await;
+    let witness = network.join(NodeId(2), Role::Storage);
+    let chunk = store_one_chunk(&repair).await;
     repair.store.mark_unopenable(GROUP, chunk, repair.store.entry(GROUP, chunk).unwrap().place());
 
     let (mut view, moved) = (ClusterView::clone(&repair.member.view()), group(2, [2, 3, 4]));

@@ -376,6 +376,24 @@ async fn a_bad_block_costs_a_start_only_the_copies_on_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_segment_that_an_io_error_leaves_unread_still_gives_its_other_copies() {
+    let node = Node::new().await;
+    let records = node.fill(8, 20_000).await;
+    node.store.drop_copies(&[(GROUP, id(7))]).await;
+    let file_name = node.store.segment_infos()[0].name.file_name();
+    node.disk.spoil_block_with(&file_name, 0, rustix::io::Errno::IO);
+    let mut disk = node.disk.crash();
+    for _ in 0..2 {
+        let node = Node::start(disk, view(1)).await;
+        tokio::time::sleep(Duration::from_mins(1)).await;
+        assert!(node.store.has_unread_segments(), "what the block holds is unknown");
+        node.assert_holds(&records[1..7]).await;
+        assert!(node.store.entry(GROUP, id(7)).is_none());
+        disk = node.disk.crash();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn fences_are_stored_on_a_disk_that_stays_completely_full() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;

@@ -278,3 +278,24 @@ fn a_node_gets_judgements_whichever_one_link_is_cut() {
         }
     });
 }
+
+#[test]
+fn repair_does_not_spread_a_forged_copy_that_claims_the_right_digest() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let [victim, holder, lacker] = &scene.nodes[..] else { unreachable!() };
+        scene.put_off_evictions().await;
+        [lacker, victim].iter().for_each(|node| scene.cluster.network.cut(node.id, holder.id));
+        let [theirs, ours] = [victim, lacker].map(|node| node.storage().unwrap().store);
+        let mut forged = theirs.read(chunk.group, chunk.id).await.unwrap();
+        forged.ciphertext = vec![7; forged.ciphertext.len()].into();
+        // The oracle must expect that it has no majority.
+        scene.cluster.rotted.lock().insert(chunk.id);
+        lose(victim, &chunk).await;
+        theirs.admit(forged, Admission::Repair).await.unwrap();
+        lose(lacker, &chunk).await;
+        let has_spread = until(LONG, || ours.has(chunk.group, chunk.id)).await;
+        assert!(!has_spread);
+    });
+}

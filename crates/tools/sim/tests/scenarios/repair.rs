@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
-use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
+use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::world::State;
 use keyfall_sim::{operator, oracle, simulate};
 use keyfall_types::Incarnation;
@@ -390,5 +390,22 @@ fn a_lost_node_beside_an_old_disk_holds_up_no_job_if_the_third_member_has_every_
         assert_eq!(scene.placement(chunk.group).0.iter().filter(|it| has(it, &chunk)).count(), 3);
         lost.start(cluster);
         scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_crashed_uploads_chunk_goes_before_the_next_scrub() {
+    simulate(async {
+        let mut shape = Shape::of(3);
+        shape.settings.scrub_every = LONG * 10_000;
+        let scene = Scene::shaped(shape).await;
+        let live = scene.put(&name(PLAIN_BUCKET, "live")).await;
+        let (chunk, _put) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes[0].crash(&scene.cluster, Crash::Kill);
+        scene.nodes[0].start(&scene.cluster);
+        scene.wait_until_all_serve().await;
+        let is_gone = || !scene.nodes.iter().any(|node| has(node, &chunk));
+        assert!(until(LONG * 3, is_gone).await);
+        assert!(scene.nodes.iter().all(|node| has(node, &live)));
     });
 }

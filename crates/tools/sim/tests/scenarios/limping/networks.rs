@@ -236,3 +236,20 @@ fn two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_th
         assert_job_ends(&scene).await;
     });
 }
+
+#[test]
+fn a_move_whose_targets_disk_hangs_opens_its_group_again_within_a_minute() {
+    simulate(async {
+        let scene = with_objects(6, None).await;
+        scene.put_off_evictions().await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "moved")).await;
+        let (members, others) = scene.placement(chunk.group);
+        let group = || scene.cluster.control.view().groups[&chunk.group].clone();
+        *others[0].stalled_until.lock() = Instant::now() + LONG * 1000;
+        let step = scene.step_to_move(chunk.group, members[0].id, others[0].id);
+        scene.take_steps(vec![step]).await;
+        eventually("the move", || group().moving.is_some()).await;
+        assert!(until(Duration::from_mins(1), || group().moving.is_none()).await);
+        assert!(!group().has_member(others[0].id));
+    });
+}
