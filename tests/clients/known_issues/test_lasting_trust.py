@@ -6,18 +6,15 @@ import json
 import shutil
 import ssl
 import threading
-from contextlib import closing
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
-import raw
-
 from .faults import WallClock
-from .lab import STORAGE, VOTERS, Lab, in_parallel
-from .scenes import acme, insist, lines
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import acme, insist
 from .test_former_key_nodes import evict
 from .test_keys_and_dates import sign_ahead
 from .test_procedures import back_up, restore
@@ -86,30 +83,6 @@ def test_an_evicted_node_learns_of_no_later_tenant(lab: Lab) -> None:
         return any(b"made-after-the-eviction" in file.read_bytes() for file in views)
 
     expect(not within(60, has_the_name), "the name is on its disk")
-
-
-@open_bug("flood-displaces-access-log")
-def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(lab: Lab) -> None:
-    bucket = acme(lab, 1)
-    lab.restart_with("storage-1", {})  # That closes the file with the record.
-    lab.order("settings", "set", "access_log_bytes=64KiB")
-
-    def is_logged() -> bool:
-        return any(it.get("operation") == "PutObject" for it in lines(lab, "access-log", "acme"))
-
-    def send_unsigned(_: int) -> None:
-        with closing(raw.connect(bucket.tenant)) as connection:
-            for _ in range(200):
-                connection.request("GET", "/data/0")
-                connection.getresponse().read()
-
-    def is_displaced() -> bool:
-        in_parallel(send_unsigned, range(4))
-        return not is_logged()
-
-    require(within(30, is_logged), "the write has no record")
-
-    expect(not within(60, is_displaced), "refused requests have displaced the tenant's record")
 
 
 def add_admin(lab: Lab) -> Path:

@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from http.client import HTTPResponse, IncompleteRead
 from urllib.parse import urlsplit
 from xml.etree import ElementTree
@@ -24,6 +25,7 @@ from cluster import MIB
 
 from .faults import FileFault, failing
 from .lab import Bucket, Lab
+from .scenes import lines
 from .verdicts import expect, require, within
 
 # With a second for each sync, its copy takes a quarter of a minute or more.
@@ -158,3 +160,29 @@ def test_a_long_copy_is_answered_and_logged_as_it_ended(lab: Lab) -> None:
             ElementTree.fromstring(broken.value.partial)
         assert b"<Code>NoSuchBucket</Code>" in broken.value.partial
         assert answer.headers["x-amz-request-id"] in lab.log("storage-1")
+
+
+def test_the_source_of_a_copy_that_still_runs_counts_as_read(lab: Lab) -> None:
+    """It has read its source before the revocation, so no read of a chunk is audited."""
+    slowness = failing(lab, "sync", "*/segments/*.seg", "hold")
+    lab.plan()
+    lab.up(slowness.env)
+    bucket = lab.bucket("acme")
+    bucket.must("PUT", "source", bytes(4 * MIB + 1))
+    lab.order("sweep", "pause", "acme")
+    leaked_at = datetime.now(UTC).isoformat()
+    slowness.begin()
+    copy = begin_copy(bucket, "/data/copy")
+    require(copy.status == 200, "it got no early answer")
+    # It exits 3, since the held disks cannot store the order.
+    revoked = lab.attempt("reprotect", "acme", "--yes", "--no-wait", "--leaked-at", leaked_at)
+    require("the fence holds" in revoked.stdout + revoked.stderr, "the key was not revoked")
+
+    [is_read] = [row["read"] for row in lines(lab, "exposure", "acme") if row["key"] == "source"]
+
+    expect(is_read, f"`read` is {is_read}")
+    slowness.end()
+    with suppress(IncompleteRead):
+        copy.read()
+    records = lines(lab, "access-log", "acme")
+    assert sum(it.get("operation") == "CopyObject" for it in records) == 1

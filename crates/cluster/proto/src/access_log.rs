@@ -20,6 +20,13 @@ pub const NO_TENANT: TenantId = TenantId(0);
 /// The outcome is not known, as when the client hung up first. Web servers use this number for that.
 pub const NO_ANSWER: u16 = 499;
 
+/// The status of a note that stands for refusals which have no records, from its `continues` to its
+/// `time`. It has an empty access key if they named any. Readers show it as a gap.
+pub const OMITTED: u16 = u16::MAX;
+
+/// The status of a note that a copy is reading its source. Its one record follows at its end.
+pub const COPYING: u16 = u16::MAX - 1;
+
 /// If its leader's clock is further ahead of the storage nodes', control counts reads from their time
 /// of a revocation. Gateways follow a leader that is up to twice as far ahead, so no read falls between.
 pub const TOLERATED_LEAD: Duration = Duration::from_secs(2);
@@ -182,6 +189,11 @@ pub const TOO_MUCH: &str = "the segment has more than was asked for";
 impl AccessFilter {
     /// `owner` is the tenant that the record is kept under.
     pub fn admits(&self, owner: TenantId, record: &AccessRecord) -> bool {
+        if record.status == OMITTED {
+            let from = record.continues.unwrap_or(record.time);
+            return (owner == self.tenant || record.access_key.is_some())
+                && self.window.overlaps(from, record.time);
+        }
         let fits = |(bucket, key): (Option<&String>, Option<&String>)| {
             self.bucket.as_ref().is_none_or(|wanted| bucket == Some(wanted))
                 && self.prefix.as_ref().is_none_or(|it| key.is_some_and(|key| key.starts_with(it)))

@@ -19,7 +19,7 @@ use crate::file::{self, Contents, Entry, OPEN};
 use crate::wire::{Offer, Sections, StoreBatches, Stored};
 
 /// The log takes no more than one part in this many of its volume.
-const VOLUME_SHARE: u64 = 20;
+pub const VOLUME_SHARE: u64 = 20;
 
 pub struct Holder {
     data_dir: Arc<dyn Disk>,
@@ -276,8 +276,7 @@ impl Holder {
         filter: &AccessFilter,
         in_turn: bool,
     ) -> io::Result<(Extent, Bytes)> {
-        let wanted =
-            |owner| owner == filter.tenant || owner == NO_TENANT && !filter.former_keys.is_empty();
+        let wanted = |owner| owner == filter.tenant || owner == NO_TENANT;
         let ((extent, sections), mut found) = (self.read(id, wanted, in_turn)?, Vec::new());
         for (owner, records) in &sections {
             for decoded in AccessRecord::all_in(records) {

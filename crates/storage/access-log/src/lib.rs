@@ -1,11 +1,13 @@
 //! The access log, on a storage node. See `journal/access-log.md` for the design.
 //!
 //! - `recorder` gathers this gateway's records, and sends them to three holders every two seconds;
+//! - `allowance` bounds those of its refusals;
 //! - `holder` keeps this node's copies of any gateway's segments, in the files that `file` describes;
 //! - `upkeep` closes, expires and mends those copies, as `placement` says.
 //!
 //! Key nodes read the log, through the calls in `keyfall_proto::access_log`.
 
+mod allowance;
 mod file;
 mod holder;
 mod placement;
@@ -17,11 +19,12 @@ mod wire;
 
 use std::sync::Arc;
 
-use keyfall_disk::Disk;
+use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::Net;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use allowance::Refusal;
 pub use recorder::{Download, Recorder};
 
 /// Below the data directory.
@@ -35,9 +38,12 @@ pub struct AccessLog {
 
 impl AccessLog {
     pub async fn start(net: Net, member: Member, data_dir: Arc<dyn Disk>) -> Self {
+        let volume = data_dir.clone();
+        let space = data_dir.run(Queue::Writes, move || volume.space()).await;
+        let most_bytes = space.map_or(u64::MAX, |it| it.total_bytes / holder::VOLUME_SHARE);
         let holder = holder::Holder::open(data_dir, member.clone()).await;
         holder.serve(&net);
-        let recorder = Recorder::new(net.clone(), member.clone());
+        let recorder = Recorder::new(net.clone(), member.clone(), most_bytes);
         let tasks = [
             tokio::spawn(recorder.clone().keep_flushing()),
             tokio::spawn(upkeep::Upkeep::new(holder, net, member).run()),

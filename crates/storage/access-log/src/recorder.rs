@@ -10,7 +10,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_proto::access_log::{AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId};
+use keyfall_proto::access_log::{
+    AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
+};
 use keyfall_proto::view::MAJORITY;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -18,6 +20,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::allowance::{Allowances, Refusal};
 use crate::placement::holders;
 use crate::wire::{Sections, StoreBatches, Stored};
 
@@ -35,6 +38,10 @@ const MAX_PENDING_BYTES: usize = 24 << 20;
 pub struct Recorder {
     net: Net,
     member: Member,
+    /// What the log may take of this node's volume.
+    most_bytes: u64,
+    started: Instant,
+    allowances: Mutex<Allowances>,
     pending: Mutex<Pending>,
     is_much_pending: Notify,
     /// Requests that have begun, and have no record yet.
@@ -55,6 +62,9 @@ struct Pending {
     overflowed_at: Option<Timestamp>,
     /// The last date that a record or a batch got.
     last_date: Timestamp,
+    /// The earliest and the latest time of the refusals that got no record, by the tenant that
+    /// is told of them, and by whether all the others are told too.
+    omitted: BTreeMap<(TenantId, bool), (Timestamp, Timestamp)>,
     /// The last record of each download that still runs.
     downloads: BTreeMap<u64, (TenantId, AccessRecord)>,
 }
@@ -81,6 +91,30 @@ impl Pending {
             self.last_date = now;
         }
         self.last_date
+    }
+
+    fn append(&mut self, tenant: TenantId, record: &AccessRecord) {
+        let section = self.sections.entry(tenant).or_default();
+        let before = section.len();
+        record.append_to(section);
+        (self.bytes, self.records) = (self.bytes + section.len() - before, self.records + 1);
+        self.cover(record.time);
+    }
+
+    fn cover(&mut self, time: Timestamp) {
+        let (earliest, latest) = self.times.unwrap_or((time, time));
+        self.times = Some((earliest.min(time), latest.max(time)));
+    }
+
+    /// The notes go in the batch that covers their time, so that no crash can lose them unseen.
+    fn note_omissions(&mut self) {
+        for ((tenant, is_for_all), (from, time)) in std::mem::take(&mut self.omitted) {
+            let (access_key, continues) = (is_for_all.then(String::new), Some(from));
+            let note =
+                AccessRecord { time, access_key, status: OMITTED, continues, ..Default::default() };
+            self.cover(from);
+            self.append(tenant, &note);
+        }
     }
 }
 
@@ -120,7 +154,7 @@ impl Segment {
 }
 
 impl Recorder {
-    pub(crate) fn new(net: Net, member: Member) -> Arc<Self> {
+    pub(crate) fn new(net: Net, member: Member, most_bytes: u64) -> Arc<Self> {
         let (lost_records, copies) = (Counter::default(), Gauge::default());
         let mut registry = member.metrics().lock();
         let help = "Records of this gateway's requests that no node has stored";
@@ -134,6 +168,9 @@ impl Recorder {
         let recorder = Arc::new(Self {
             net: net.clone(),
             member,
+            most_bytes,
+            started: Instant::now(),
+            allowances: Mutex::default(),
             pending,
             is_much_pending,
             running,
@@ -153,7 +190,7 @@ impl Recorder {
         recorder
     }
 
-    /// Call [`Self::record`] or [`Self::record_download`] once for each of these.
+    /// Call [`Self::record`], or one of the two methods after it, once for each of these.
     pub fn begin_request(&self) {
         self.running.fetch_add(1, SeqCst);
     }
@@ -164,6 +201,29 @@ impl Recorder {
             record.objects.iter_mut().for_each(|object| object.status = None);
         }
         self.end_request(&mut self.pending.lock(), tenant, &mut record);
+    }
+
+    /// The same, unless refusals of this kind have used up their allowance.
+    pub fn record_refusal(&self, tenant: TenantId, mut record: AccessRecord, kind: Refusal) {
+        let (view, pending) = (self.member.view(), &mut *self.pending.lock());
+        let log_bytes = view.settings.access_log_bytes.0.min(self.most_bytes);
+        let (mut allowances, keep) = (self.allowances.lock(), view.settings.access_log_keep.0);
+        // Nor may they take the memory that other records need while the holders are slow.
+        let fits = allowances.admit(kind, self.started.elapsed(), log_bytes, keep)
+            && pending.bytes < MAX_PENDING_BYTES / 2;
+        if fits || view.format < FormatVersion::V6 {
+            let before = pending.bytes;
+            self.end_request(pending, tenant, &mut record);
+            allowances.charge(kind, pending.bytes - before);
+            return;
+        }
+        let time = pending.date(self.member.common_clock());
+        self.running.fetch_sub(1, SeqCst);
+        // A stranger could name the keys of thousands of tenants, and so cause as many notes.
+        let told = if kind == Refusal::OverRate { tenant } else { NO_TENANT };
+        let span = pending.omitted.entry((told, kind == Refusal::Unverified));
+        let (from, to) = span.or_insert((time, time));
+        (*from, *to) = (time.min(*from), time.max(*to));
     }
 
     /// The same for an answer whose body has yet to be sent.
@@ -217,13 +277,8 @@ impl Recorder {
             self.lost_records.inc();
             return;
         }
-        let section = pending.sections.entry(tenant).or_default();
-        let (before, was_little) = (section.len(), pending.bytes < SEGMENT_BYTES);
-        record.append_to(section);
-        (pending.bytes, pending.records) =
-            (pending.bytes + section.len() - before, pending.records + 1);
-        let (earliest, latest) = pending.times.unwrap_or((record.time, record.time));
-        pending.times = Some((earliest.min(record.time), latest.max(record.time)));
+        let was_little = pending.bytes < SEGMENT_BYTES;
+        pending.append(tenant, record);
         if was_little && pending.bytes >= SEGMENT_BYTES {
             self.is_much_pending.notify_one();
         }
@@ -245,6 +300,7 @@ impl Recorder {
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
             let now = pending.date(self.member.common_clock());
+            pending.note_omissions();
             let downloads = std::mem::take(&mut pending.downloads);
             let is_idle = self.running.load(SeqCst) == 0 && downloads.is_empty();
             let next = Pending { last_date: now, downloads, ..Pending::default() };

@@ -11,8 +11,8 @@ use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Ten
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, TenantId, Timestamp};
 use tokio::time::sleep;
 
-use crate::AccessLog;
 use crate::placement::holders;
+use crate::{AccessLog, Refusal};
 
 const GATEWAY: NodeId = NodeId(1);
 const ACME: TenantId = TenantId(7);
@@ -101,7 +101,7 @@ impl Rig {
     /// The keys in the records that the node can read.
     async fn keys(&self, node: NodeId, tenant: TenantId) -> Vec<String> {
         let records = self.records(node, filter(tenant, ALWAYS)).await;
-        records.into_iter().map(|record| record.key.unwrap()).collect()
+        records.into_iter().filter_map(|record| record.key).collect()
     }
 
     async fn records(&self, node: NodeId, filter: AccessFilter) -> Vec<AccessRecord> {
@@ -241,6 +241,34 @@ async fn the_oldest_segments_go_at_the_size_limit_and_are_not_sent_again() {
         let extents = rig.extents(node).await;
         assert_eq!(Vec::from_iter(extents.iter().map(|it| it.id.number)), [2, 3, 4]);
         assert!(extents.windows(2).all(|pair| pair[1].from <= pair[0].to));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_concerns() {
+    for (kind, owner, told) in [
+        (Refusal::Unsigned, NO_TENANT, [false, false, true]),
+        (Refusal::Unverified, GLOBEX, [true, true, true]),
+        (Refusal::OverRate, GLOBEX, [false, true, false]),
+    ] {
+        let mut rig = Rig::new().await;
+        rig.change(|view| view.format = FormatVersion::V6);
+        rig.change(|view| view.settings.access_log_bytes.0 = 1 << 20);
+        rig.record_and_flush(ACME, "kept").await;
+        let recorder = &rig.nodes[&GATEWAY].0.recorder;
+        for _ in 0..4200 {
+            let key = Some(String::from_iter((0..1000).map(|_| rand::random_range('!'..='~'))));
+            recorder.begin_request();
+            recorder.record_refusal(owner, AccessRecord { key, ..AccessRecord::default() }, kind);
+        }
+        sleep(LONG).await;
+        assert_eq!(rig.keys(GATEWAY, ACME).await, ["kept"]);
+        assert!(!rig.keys(GATEWAY, owner).await.is_empty(), "the first have their records");
+        for (tenant, is_told) in [ACME, GLOBEX, NO_TENANT].into_iter().zip(told) {
+            let narrow = AccessFilter { prefix: Some("none".into()), ..filter(tenant, ALWAYS) };
+            let records = rig.records(GATEWAY, narrow).await;
+            assert_eq!(records.iter().any(|it| it.status == OMITTED), is_told, "{kind:?}");
+        }
     }
 }
 

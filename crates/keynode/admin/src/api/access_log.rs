@@ -106,8 +106,9 @@ async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError
 
 async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Result<Response, ApiError> {
     static UNSENT: Semaphore = Semaphore::const_new(UNSENT_BYTES);
+    let listed = |record: AccessRecord| (record.status != COPYING).then_some(record);
     let Page { items: mut records, gaps, next, turn } =
-        page(caller, tenant, search, RECORDS, Some).await?;
+        page(caller, tenant, search, RECORDS, listed).await?;
     // Leases share this runtime.
     let written = tokio::task::spawn_blocking(move || {
         let _turn = turn;
@@ -145,6 +146,8 @@ struct Page<T> {
 struct Found<T> {
     extent: Extent,
     items: Vec<T>,
+    /// Where refusals have no records.
+    omissions: Vec<Gap>,
     bytes: usize,
 }
 
@@ -185,6 +188,7 @@ async fn page<T: Send + 'static>(
         AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes: None };
     let segments = next_segments(net, &view, &cursor, window.searched()).await;
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
+    let mut omissions = Vec::new();
     let (mut taken, mut bytes, mut fullest, mut largest) = (0, 0, SEGMENT_RECORDS, 1);
     let has_room = |items: &[T], bytes| items.len() < size.items && bytes < size.bytes;
     while taken < segments.len()
@@ -205,6 +209,7 @@ async fn page<T: Send + 'static>(
             match segment {
                 Ok(found) => {
                     items.extend(found.items);
+                    omissions.extend(found.omissions);
                     bytes += found.bytes;
                     gaps.extend(cursor.cover(found.extent));
                 }
@@ -223,7 +228,8 @@ async fn page<T: Send + 'static>(
     }
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
-    let refusals = cursor.refusals().filter(|_| is_last).map(|gap| (gap, true));
+    let refusals = cursor.refusals().filter(|_| is_last).chain(Gap::joined(omissions));
+    let refusals = refusals.map(|gap| (gap, true));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
     let gaps = (gaps.into_iter().map(|gap| (gap, false)).chain(refusals))
         .filter(|&(Gap(_, from, to), _)| window.searched().overlaps(from, to))
@@ -286,11 +292,16 @@ async fn decode<T: Send + 'static>(
 ) -> Result<Found<T>, Unread> {
     let (extent, bytes) = read(net, copies, filter).await?;
     let picking = tokio::task::spawn_blocking(move || {
-        let mut items = Vec::new();
+        let (mut items, mut omissions) = (Vec::new(), Vec::new());
         for decoded in AccessRecord::all_in(&bytes) {
-            items.extend(pick(decoded.ok()?.0));
+            match decoded.ok()?.0 {
+                AccessRecord { status: OMITTED, continues, time, .. } => {
+                    omissions.push(Gap(extent.id.gateway, continues?, time));
+                }
+                record => items.extend(pick(record)),
+            }
         }
-        Some(Found { extent, items, bytes: bytes.len() })
+        Some(Found { extent, items, omissions, bytes: bytes.len() })
     });
     picking.await.ok().flatten().ok_or(Unread::Missing)
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 #[derive(Clone, Default)]
 pub(crate) struct Touched(Arc<Mutex<Touches>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Touches {
     /// The last version that it found, and when that was written.
     pub version: Option<(String, Timestamp)>,
@@ -38,6 +38,10 @@ impl Touched {
         if let Some(object) = self.0.lock().objects.get_mut(place) {
             object.status = Some(status);
         }
+    }
+
+    pub fn so_far(&self) -> Touches {
+        self.0.lock().clone()
     }
 
     pub fn take(&self) -> Touches {

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Frame, SizeHint};
-use keyfall_access_log::Download;
-use keyfall_proto::access_log::{AccessRecord, LoggedObject, NO_ANSWER, NO_TENANT};
-use keyfall_types::TenantId;
+use keyfall_access_log::{Download, Refusal};
+use keyfall_proto::access_log::{AccessRecord, COPYING, LoggedObject, NO_ANSWER, NO_TENANT};
+use keyfall_types::{FormatVersion, TenantId};
 use percent_encoding::percent_decode_str;
 use s3s::dto::CopySource;
 use s3s::path::{S3Path, parse_virtual_hosted_style};
@@ -30,6 +30,7 @@ const MAX_ID_BYTES: usize = 256;
 pub(super) struct PeerAddress(pub IpAddr);
 
 /// What a request asks for.
+#[derive(Clone)]
 pub(super) struct Target {
     operation: Option<String>,
     bucket: Option<String>,
@@ -55,6 +56,8 @@ pub(super) struct LogEntry {
     authorization: Option<HeaderValue>,
     copy_source: Option<HeaderValue>,
     announced_version: Option<String>,
+    /// It ends only once the copy has its record.
+    copying: Option<Download>,
     is_recorded: bool,
 }
 
@@ -73,6 +76,7 @@ impl LogEntry {
             authorization: headers.get(AUTHORIZATION).cloned(),
             copy_source: (request.method() == Method::PUT).then(|| copy_source(request)).flatten(),
             announced_version: None,
+            copying: None,
             is_recorded: false,
         }
     }
@@ -94,6 +98,28 @@ impl LogEntry {
     pub fn await_outcome(&mut self) {
         self.record.status = NO_ANSWER;
         self.announced_version = self.record.version_id.take();
+        if self.front.member.view().format >= FormatVersion::V6 {
+            self.copying = self.note_copying();
+        }
+    }
+
+    /// Has the copy's source count as read from now on.
+    fn note_copying(&self) -> Option<Download> {
+        let state = self.exchange.lock();
+        let (tenant, touched) = (state.tenant?, state.touched.as_ref()?.so_far());
+        let Target { operation, bucket, key } = state.target.clone()?;
+        let note = AccessRecord {
+            access_key: state.access_key.clone(),
+            operation,
+            bucket,
+            key,
+            status: COPYING,
+            modified: touched.version.map(|it| it.1),
+            objects: touched.objects,
+            ..AccessRecord::default()
+        };
+        self.front.recorder.begin_request();
+        Some(self.front.recorder.record_download(tenant, note))
     }
 
     pub fn note_outcome(&mut self, status: StatusCode) {
@@ -199,7 +225,17 @@ impl Drop for LogEntry {
     fn drop(&mut self) {
         if !self.is_recorded {
             let (tenant, record) = self.finish();
-            self.front.recorder.record(tenant, record);
+            let state = self.exchange.lock();
+            let refusal = match (state.tenant, &record.access_key) {
+                (Some(_), _) => state.is_over_rate.then_some(Refusal::OverRate),
+                (None, Some(_)) => Some(Refusal::Unverified),
+                (None, None) => Some(Refusal::Unsigned),
+            };
+            drop(state);
+            match refusal {
+                Some(kind) => self.front.recorder.record_refusal(tenant, record, kind),
+                None => self.front.recorder.record(tenant, record),
+            }
         }
     }
 }

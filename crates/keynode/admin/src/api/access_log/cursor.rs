@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use keyfall_proto::access_log::{Extent, GatewayLife, LogSegmentId};
+use keyfall_proto::access_log::{Extent, GatewayLife, HEARTBEAT, LogSegmentId};
 use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,19 @@ struct Progress {
 pub struct Gap(pub NodeId, pub Timestamp, pub Timestamp);
 
 impl Gap {
+    /// Joins those of a gateway that are close together, since a flood makes one for each batch.
+    pub fn joined(mut gaps: Vec<Self>) -> Vec<Self> {
+        gaps.sort_by_key(|gap| (gap.0, gap.1));
+        gaps.dedup_by(|next, last| {
+            let joins = next.0 == last.0 && next.1.since(last.2) < HEARTBEAT;
+            if joins {
+                last.2 = last.2.max(next.2);
+            }
+            joins
+        });
+        gaps
+    }
+
     fn between(gateway: NodeId, stored_to: Timestamp, end: Timestamp) -> Self {
         match stored_to <= end {
             true => Self(gateway, stored_to, end),
