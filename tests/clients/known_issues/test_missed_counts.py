@@ -76,8 +76,7 @@ def test_a_read_counts_though_every_clock_was_behind_since_the_founding(
     expect(marks(lab) != [False], "a version that was read is marked as unread")
 
 
-@open_bug("used-access-key-shows-as-unused")
-def test_a_keys_use_outlasts_a_crash_of_its_gateway_while_control_is_down(lab: Lab) -> None:
+def test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway(lab: Lab) -> None:
     lab.found("lease=30s")
     bucket = with_new_key(lab.bucket("acme"))
     # A wrong signature is no use of the key, but makes the gateway fetch its secret.
@@ -88,8 +87,10 @@ def test_a_keys_use_outlasts_a_crash_of_its_gateway_while_control_is_down(lab: L
 
     lab.up()
 
-    is_used = within(5, lambda: lab.admin("access-key", "list", "acme")[1]["last_used_at"])
-    expect(is_used, "it is listed as never used")
+    key = lab.admin("access-key", "list", "acme")[1]
+    expect(key["last_used_at"] or key["uses_unknown_until"], "it is listed as never used")
+    bucket.tenant.with_new_key()
+    assert lab.admin("access-key", "list", "acme")[2]["uses_unknown_until"] is None
 
 
 @open_bug("cut-off-refusals-are-in-no-gap")

@@ -223,5 +223,7 @@ impl StorageParts {
         }
         tokio::join!(self.access_log.stop(), self.gateway.report_key_uses(), self.ranges.stop());
         self.member.stop_cleanly().await;
+        // Control may have come back just now, and takes a clean stop to have lost no use.
+        self.gateway.report_key_uses().await;
     }
 }

@@ -267,9 +267,9 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
         }
         AccessCommand::List { tenant } => {
             let keys: Vec<AccessKeyInfo> = api.get(&tenant_path(&tenant, "/access-keys")).await?;
-            if let Some(restored) = keys.iter().find_map(|key| key.uses_unknown_until) {
+            if let Some(until) = keys.iter().filter_map(|key| key.uses_unknown_until).max() {
                 eprintln!(
-                    "Uses between the backup and the restore at {restored} are unknown here; see `keyfall access-log`."
+                    "A restore or the failure of a storage node may have lost uses from before {until}; see `keyfall access-log`."
                 );
             }
             let titles =

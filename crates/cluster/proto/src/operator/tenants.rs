@@ -43,7 +43,7 @@ pub struct AccessKeyInfo {
     /// It may have been used for up to twice [`NOTE_KEY_USE_EVERY`] after this.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub last_used_at: Option<Timestamp>,
-    /// Control was restored then, so it may have lost a use that came after `last_used_at`.
+    /// Control was restored then, or a gateway failed, so a use after `last_used_at` may be lost.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub uses_unknown_until: Option<Timestamp>,
 }

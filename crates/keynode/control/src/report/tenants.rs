@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use keyfall_proto::control::SweepProgress;
 use keyfall_proto::operator::{
-    AccessKeyInfo, KeyChange, KeyInfo, NodeSweep, Order, Phase, TenantStatus, TenantSummary,
+    AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
+    TenantSummary,
 };
 use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
@@ -35,13 +36,19 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
 
 /// Oldest first.
 pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
+    let (restored_at, lost_at) = (state.restored_at(), state.key_uses_lost_at());
+    let unknown_until = |access_key: &String, created_at: Timestamp| {
+        let used_at = state.key_uses.get(access_key).copied();
+        // A known use stands for those of the next hour.
+        let known_until = used_at.map_or(created_at, |at| at.plus(NOTE_KEY_USE_EVERY * 2));
+        let restore = restored_at.filter(|at| used_at.unwrap_or(created_at) < *at);
+        restore.max(lost_at.filter(|at| known_until < *at))
+    };
     let info = |(access_key, created_at): &(String, Timestamp)| AccessKeyInfo {
         access_key: access_key.clone(),
         rights: state.view.access_keys[access_key].rights.clone(),
         last_used_at: state.key_uses.get(access_key).copied(),
-        uses_unknown_until: state
-            .restored_at()
-            .filter(|restored| state.key_uses.get(access_key).unwrap_or(created_at) < restored),
+        uses_unknown_until: unknown_until(access_key, *created_at),
         created_at: *created_at,
         revision: state.view.revision,
     };

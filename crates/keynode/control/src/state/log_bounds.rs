@@ -14,6 +14,8 @@ use super::clocks::LAG_PRECISION;
 pub(super) struct Service {
     lease_ended_at: Timestamp,
     eviction: Option<Eviction>,
+    /// The end of the last of its earlier starts that did not stop cleanly.
+    crashed_at: Option<Timestamp>,
 }
 
 /// A node may run and hold leases after its eviction, but only refuses requests.
@@ -71,6 +73,27 @@ impl State {
         if self.format() >= FormatVersion::V6 {
             self.nodes[&id].service.lease_ended_at = self.latest_now();
         }
+    }
+
+    /// Call this just before a node's next start is noted.
+    pub(super) fn note_end_of_start(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V6 && self.has_unstopped_start(id) {
+            let ended = self.life_of(id).down_since.unwrap_or_else(|| self.latest_now());
+            self.nodes[&id].service.crashed_at = Some(ended);
+        }
+    }
+
+    fn has_unstopped_start(&self, id: NodeId) -> bool {
+        self.view.nodes[&id].start > Start(0) && !self.nodes[&id].stopped_cleanly
+    }
+
+    /// When a gateway last fell silent that may not have reported which access keys it had served.
+    pub fn key_uses_lost_at(&self) -> Option<Timestamp> {
+        let of_gateway = |id: NodeId| {
+            let present = self.life_of(id).down_since.filter(|_| self.has_unstopped_start(id));
+            present.max(self.nodes[&id].service.crashed_at)
+        };
+        self.view.gateways().filter_map(|(id, _)| of_gateway(*id)).max()
     }
 
     /// Call this just before the node is evicted.

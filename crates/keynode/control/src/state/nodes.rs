@@ -164,6 +164,7 @@ impl State {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
         }
+        self.note_end_of_start(id);
         if !self.is_same_disk(id, disk) {
             self.change_disk(id, disk, suspects_folder);
         } else if suspects_folder {

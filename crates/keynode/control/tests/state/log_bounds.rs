@@ -5,6 +5,7 @@ use std::time::Duration;
 use keyfall_control::report;
 use keyfall_control::state::{Command, KeyOrder, NewTenant};
 use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
+use keyfall_proto::lease::StopCleanly;
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership;
@@ -134,6 +135,30 @@ fn after_a_restore_a_keys_last_use_is_unknown_until_its_next() {
     world.pass(HOUR);
     world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
     assert!(!is_unknown(&world));
+}
+
+#[test]
+fn after_a_gateways_crash_a_keys_last_use_is_unknown_unless_it_was_recent() {
+    let is_unknown =
+        |world: &World| report::access_keys(&world.state, TENANT)[0].uses_unknown_until.is_some();
+    let mut world = World::new(3);
+    world.pass(HOUR);
+    let start = world.state.view.nodes[&NodeId(11)].start;
+    let stop = StopCleanly { start, counter: Default::default() };
+    world.apply(Command::Stop(NodeId(11), stop)).unwrap();
+    world.start(11);
+    assert!(!is_unknown(&world), "a clean stop loses none");
+    world.kill(11);
+    assert!(is_unknown(&world));
+    world.start(11);
+    assert!(is_unknown(&world));
+    world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
+    world.pass(HOUR / 2);
+    world.start(12);
+    assert!(!is_unknown(&world));
+    world.pass(HOUR);
+    world.start(12);
+    assert!(is_unknown(&world), "it started again before its lease had ended");
 }
 
 #[test]
