@@ -1,11 +1,13 @@
-# Buckets escape quota
+# Buckets escaped the quota
 
-**This is open.** It was left after [the fix for open uploads](open-uploads-escape-quota.md). It has no script.
+It was left after [the fix for open uploads](open-uploads-escape-quota.md), and a model found it by reading. It has no script.
 
-**How it shows.** A tenant at its quota can make any number of buckets, each with 1 MiB of lifecycle rules, and so fill the catalog.
+**How it showed.** A tenant at its quota could make any number of buckets, each with 1 MiB of lifecycle rules, and so fill the catalog.
 
-**The cause.** The census counts no bucket's rows, and no change of a bucket looks at the quota.
+**Cause.** The census counted no bucket's rows, and no change of a bucket looked at the quota or caused a count.
 
-**A proposed fix.** Count those rows as records, and refuse new buckets at the quota. Small lifecycle rules must still be taken then, since a tenant deletes with them. Nothing was tried yet.
+**Fix.** A bucket's home and settings count as records, and gateways report their changes. At the quota, a new bucket, tags and CORS rules are refused. Making a bucket that exists still succeeds, since clients such as rclone do that before anything else. Lifecycle rules are taken if they are small or do not grow, since a tenant deletes with them.
 
-**The test.** `test_a_tenant_at_its_quota_makes_no_bucket` is expected to fail.
+**Left.** At its quota, a tenant can still give each of its buckets 4 KiB of rules. A deleted bucket's small row does not count, since the tenant could never free it. A quota of objects alone limits no records until it is reached.
+
+**Tests.** `test_a_tenant_at_its_quota_makes_no_bucket` and `test_a_buckets_rules_count_for_the_quota`.

@@ -12,7 +12,11 @@ That left two faults. What the silent range held did not count, and no partial c
 
 **Cost.** Such a tenant is counted every 10 s meanwhile, if it writes or deletes.
 
-**Left.** A new leader remembers nothing, and a range that splits as it falls silent has no figure. A refusal then lasts as long as the silence. A delete just before the silence keeps that range's data from counting. An overwrite by a smaller object is not reported as a delete, so the larger one can still count.
+**A second fix.** A new leader remembers nothing, and a range that splits as it falls silent has no figure. A refusal then lasted as long as the silence, whatever the tenant deleted. Now the tenant's next delete has it judged by the figures that there are. `a_delete_ends_a_refusal_that_rests_on_a_range_whose_figure_is_lost` shows it.
+
+**Why no answer is exact.** What a range committed between its last count and its silence is known only to that range. Control must either refuse a tenant for data that may be gone, or admit one that may be full, and it admits. The expected failure and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody` tell it the same: a delete somewhere, and then silence. Reporting where each delete fell would send names to the key nodes, and help only tenants that delete in few ranges.
+
+**Left.** Without a figure, a silent range's data does not count. A delete just before the silence keeps that range's data from counting. An overwrite by a smaller object is not reported as a delete, so the larger one can still count.
 
 **Test.** `a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others`, `a_range_that_gives_no_count_holds_what_it_held` and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody`.
 

@@ -311,7 +311,7 @@ paths:
                 properties:
                   tenant: { type: string }
                   bytes: { type: integer }
-                  record_bytes: { type: integer, description: "What the catalog takes for delete markers and unfinished uploads. It counts for the quota beside `bytes`" }
+                  record_bytes: { type: integer, description: "What the catalog takes for buckets, delete markers and unfinished uploads. It counts for the quota beside `bytes`" }
                   objects: { type: integer }
                   quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: integer, x-absent-if-unset: true }, bytes_per_s: { type: integer, x-absent-if-unset: true } } }
         default: { $ref: "#/components/responses/Error" }
@@ -902,7 +902,7 @@ components:
         access_key: { type: string }
         rights: { $ref: "#/components/schemas/Rights" }
         last_used_at: { type: [string, "null"], format: date-time, description: Up to an hour early }
-        uses_unknown_until: { type: [string, "null"], format: date-time, description: "Control was restored then, and may have lost a later use than `last_used_at`" }
+        uses_unknown_until: { type: [string, "null"], format: date-time, description: "Control was restored then, or a storage node failed, so a later use than `last_used_at` may be lost" }
         created_at: { $ref: "#/components/schemas/Time" }
         revision: { type: integer }
     Key:

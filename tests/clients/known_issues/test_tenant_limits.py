@@ -15,7 +15,7 @@ from .faults import failing, mount_disk, take_space
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .scenes import Links, acme
 from .test_quotas import is_refused
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def versioned_bucket_with_short_days(lab: Lab, disk_mib: int = 0) -> Bucket:
@@ -29,10 +29,13 @@ def versioned_bucket_with_short_days(lab: Lab, disk_mib: int = 0) -> Bucket:
     return lab.bucket("acme", locked=True)
 
 
-def set_rules(bucket: Bucket, *rules: str) -> None:
+def document_of(*rules: str) -> bytes:
     text = "".join(f"<Rule><Status>Enabled</Status>{rule}</Rule>" for rule in rules)
-    body = f"<LifecycleConfiguration>{text}</LifecycleConfiguration>"
-    bucket.must("PUT", "?lifecycle", body.encode())
+    return f"<LifecycleConfiguration>{text}</LifecycleConfiguration>".encode()
+
+
+def set_rules(bucket: Bucket, *rules: str) -> None:
+    bucket.must("PUT", "?lifecycle", document_of(*rules))
 
 
 def noncurrent(days: int, condition: str = "") -> str:
@@ -100,7 +103,6 @@ def test_records_with_no_data_count_for_the_quota(lab: Lab, kind: str) -> None:
     assert ["x-amz-delete-marker" in it.headers for it in answers] == [True, False, False]
 
 
-@open_bug("buckets-escape-quota")
 def test_a_tenant_at_its_quota_makes_no_bucket(lab: Lab) -> None:
     bucket = acme(lab, 2)
     lab.order("tenant", "quota", "acme", "--bytes", "1000", "--objects", "1")
@@ -109,6 +111,23 @@ def test_a_tenant_at_its_quota_makes_no_bucket(lab: Lab) -> None:
     answer = raw.send_signed(bucket.tenant, "PUT", "/more")
 
     expect(answer.code == "QuotaExceeded", "it has one more", sign=answer.status == 200)
+    assert raw.send_signed(bucket.tenant, "PUT", "/data").status == 200
+    tags = b"<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+    assert bucket.send("PUT", "?tagging", tags).code == "QuotaExceeded"
+    set_rules(bucket, noncurrent(1))
+
+
+def test_a_buckets_rules_count_for_the_quota(lab: Lab) -> None:
+    bucket = acme(lab)
+    lab.order("tenant", "quota", "acme", "--bytes", "20kB")
+    rules = [noncurrent(1, f"<Prefix>{n:01000}</Prefix>") for n in range(40)]
+
+    set_rules(bucket, *rules[:30])
+
+    expect(within(20, lambda: is_refused(bucket)), "30 kB of rules fit in a quota of 20")
+    assert bucket.send("PUT", "?lifecycle", document_of(*rules)).code == "QuotaExceeded"
+    set_rules(bucket, *rules[:10])
+    expect(within(30, lambda: not is_refused(bucket)), "the rules that are gone still count")
 
 
 @pytest.mark.parametrize("commit_after", [0.3, 4])

@@ -339,6 +339,6 @@ export function usageSentence({ bytes: size, record_bytes, objects, quota }) {
     quota.requests_per_s ? `${quota.requests_per_s} requests/s` : [],
     quota.bytes_per_s ? `${bytes(quota.bytes_per_s)}/s` : [],
   ];
-  const records = record_bytes ? `, and ${bytes(record_bytes)} in records of delete markers and uploads` : "";
+  const records = record_bytes ? `, and ${bytes(record_bytes)} in records of buckets, delete markers and uploads` : "";
   return `${bytes(size)} in ${objects} object versions${records}. Quota: ${limits.flat().join(" and ") || "none"}.`;
 }

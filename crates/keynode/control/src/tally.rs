@@ -3,9 +3,13 @@
 use keyfall_proto::catalog::Span;
 use keyfall_proto::quota::Usage;
 
-/// In the order of their spans, which do not overlap.
+/// Its parts are in the order of their spans, which do not overlap.
 #[derive(Default)]
-pub struct Tally(Vec<Part>);
+pub struct Tally {
+    parts: Vec<Part>,
+    /// Since every range last gave a count.
+    has_deleted: bool,
+}
 
 struct Part {
     span: Span,
@@ -22,32 +26,39 @@ impl Tally {
         let part = |(span, usage)| Part { span, usage, is_silent: false, may_have_shrunk: false };
         let mut fresh: Vec<_> = found.into_iter().map(part).collect();
         fresh.dedup_by(|next, last| next.span.intersect(&last.span).is_some());
-        self.0.retain_mut(|old| {
+        self.parts.retain_mut(|old| {
             old.is_silent = true;
             let is_before =
                 |it: &Part| it.span.end.as_ref().is_some_and(|end| *end <= old.span.start);
             let next = fresh.get(fresh.partition_point(is_before));
             next.is_none_or(|next| next.span.intersect(&old.span).is_none())
         });
-        self.0.append(&mut fresh);
-        self.0.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+        self.parts.append(&mut fresh);
+        self.parts.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+    }
+
+    pub fn note_whole_count(&mut self, found: impl IntoIterator<Item = (Span, Usage)>) {
+        *self = Self::default();
+        self.note_count(found);
     }
 
     pub fn note_delete(&mut self) {
-        self.0.iter_mut().for_each(|part| part.may_have_shrunk |= !part.is_silent);
+        self.has_deleted = true;
+        self.parts.iter_mut().for_each(|part| part.may_have_shrunk |= !part.is_silent);
     }
 
     /// Leaves out what may have been deleted, so that nobody is refused for it.
     pub fn least(&self) -> Usage {
-        self.0.iter().filter(|part| !part.may_have_shrunk).map(|part| part.usage).sum()
+        self.parts.iter().filter(|part| !part.may_have_shrunk).map(|part| part.usage).sum()
     }
 
-    /// `None` if some of `whole` was never counted.
+    /// What a tenant at its quota is judged by. If some of `whole` was never counted, only a delete
+    /// casts doubt on the refusal, and then nobody is refused for what cannot be shown.
     pub fn most(&self, whole: &Span) -> Option<Usage> {
-        let starts = self.0.iter().map(|part| Some(&part.span.start));
-        let ends = self.0.iter().map(|part| part.span.end.as_ref());
+        let starts = self.parts.iter().map(|part| Some(&part.span.start));
+        let ends = self.parts.iter().map(|part| part.span.end.as_ref());
         let is_covered =
             starts.chain([whole.end.as_ref()]).eq([Some(&whole.start)].into_iter().chain(ends));
-        is_covered.then(|| self.0.iter().map(|part| part.usage).sum())
+        (is_covered || self.has_deleted).then(|| self.parts.iter().map(|part| part.usage).sum())
     }
 }

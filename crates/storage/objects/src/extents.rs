@@ -71,7 +71,7 @@ pub fn scan<'a>(rows: &'a dyn Rows, span: &Span) -> impl Iterator<Item = Extent>
 pub struct Census {
     pub chunks: Vec<ChunkRef>,
     pub counts: SurveyCounts,
-    /// Of the rows of delete markers, unfinished uploads and their parts.
+    /// Of the rows of buckets, delete markers, unfinished uploads and their parts.
     pub record_bytes: u64,
     /// It may start within an object, so no range may be cut there.
     pub rest: Option<Span>,
@@ -99,11 +99,11 @@ pub fn census(
     let span = &Span { start: name_at(&span.start), end };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.len)).sum();
     let (versions, marker_bytes) = exposed::count(rows, span, list, clock);
-    let uploads =
-        [Table::Uploads, Table::Parts].into_iter().flat_map(|it| scan_span(rows, it, span));
-    let upload_bytes: u64 = uploads.map(|(key, row)| (key.len() + row.len()) as u64).sum();
+    let tables = [Table::Homes, Table::Settings, Table::Uploads, Table::Parts];
+    let others = tables.into_iter().flat_map(|it| scan_span(rows, it, span));
+    let other_bytes: u64 = others.map(|(key, row)| (key.len() + row.len()) as u64).sum();
     let counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..versions };
-    Census { chunks, counts, record_bytes: marker_bytes + upload_bytes, rest }
+    Census { chunks, counts, record_bytes: marker_bytes + other_bytes, rest }
 }
 
 /// The writes released before `before`, among the first `max_rows` released ones in `span`.

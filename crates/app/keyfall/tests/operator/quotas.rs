@@ -33,7 +33,9 @@ async fn a_tenant_at_its_quota_stores_nothing_more_until_it_deletes() {
 
     acme.put("files", "b", vec![0; 2000].into()).await.unwrap();
     POLLING.until("the refusal", async || is_refused(&acme).await).await;
-    assert!(audited(&cluster, "cluster", "quota-reached").starts_with("3000 bytes"));
+    let with_bucket = 3000 + usage[0]["record_bytes"].as_u64().unwrap();
+    let reached = audited(&cluster, "cluster", "quota-reached");
+    assert!(reached.starts_with(&format!("{with_bucket} bytes")), "{reached}");
     other.put("files", "a", vec![0; 5000].into()).await.unwrap();
     acme.get("files", "b", None).await.unwrap();
     acme.delete("files", "b", None).await.unwrap();

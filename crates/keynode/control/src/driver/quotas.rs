@@ -142,7 +142,7 @@ impl Service {
         let is_exact = |found: &SurveyRecord| found.has_passed() && !found.has_overlap();
         let found =
             self.count_by_range(id, COUNT_WAIT).await?.filter(is_exact).ok_or_else(unanswered)?;
-        counts.tallies.lock().entry(id).or_default().note_count(by_span(&found));
+        counts.tallies.lock().entry(id).or_default().note_whole_count(by_span(&found));
         Ok(found.findings().map(usage_in).sum())
     }
 

@@ -55,7 +55,7 @@ async fn a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others() {
 
 /// A tenant with two ranges and a quota of 1,000 bytes, as one storage node sees it.
 struct Limited {
-    _cluster: Cluster,
+    cluster: Cluster,
     member: Member,
     id: TenantId,
     answered: BTreeSet<SurveyId>,
@@ -73,7 +73,7 @@ impl Limited {
         sleep(Duration::from_secs(2)).await;
         let member = cluster.member(STORAGE[1]).await;
         let id = *member.view().tenants.iter().find(|(_, it)| it.name == "full").unwrap().0;
-        Self { _cluster: cluster, member, id, answered: BTreeSet::new() }
+        Self { cluster, member, id, answered: BTreeSet::new() }
     }
 
     fn report(&self, added: u64, has_deleted: bool, uploading: u64) {
@@ -132,6 +132,21 @@ async fn a_range_that_gives_no_count_holds_what_it_held() {
     assert!(!tenant.is_refused_with([Some(100), None]).await);
     tenant.report(400, false, 0);
     assert!(tenant.is_refused_with([Some(500), None]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_a_refusal_that_rests_on_a_range_whose_figure_is_lost() {
+    let mut tenant = Limited::new().await;
+    // As an earlier leader noted it.
+    let usage = keyfall_proto::quota::Usage { bytes: 1200, objects: 1 };
+    let change = Administration::NoteUsage { tenant: "full".into(), usage };
+    tenant.cluster.call(Administer { order: order(), change }).await.unwrap();
+    tenant.report(100, false, 0);
+    assert!(tenant.is_refused_with([Some(600), None]).await);
+    tenant.report(0, true, 0);
+    assert!(!tenant.is_refused_with([Some(0), None]).await);
+    tenant.report(1000, false, 0);
+    assert!(tenant.is_refused_with([Some(1000), None]).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,6 +96,13 @@ impl Caller {
         let input = request.input;
         let bucket = self.bucket(&input.bucket);
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
+        // Many clients make their bucket anew before they list or delete anything.
+        if let Err(refusal) = self.backend.check_quota(self.tenant) {
+            match self.backend.home(&bucket).await {
+                Err(Failure::Refused(Refusal::NoSuchBucket)) => return Err(refusal),
+                home => drop(home?),
+            }
+        }
         let create = HomeChange::Create { object_lock }.by(self.author_with(&request.headers));
         match self.backend.change_bucket(self.warrant(), &bucket, create).await {
             Err(Failure::Refused(Refusal::BucketExists))
@@ -120,6 +127,14 @@ impl Caller {
     }
 
     pub(super) async fn configure(&self, bucket: &BucketName, change: HomeChange) -> S3Result {
+        let adds_data = match &change {
+            HomeChange::SetTags(tags) => !tags.is_empty(),
+            HomeChange::SetCors(rules) => !rules.is_empty(),
+            _ => false,
+        };
+        if adds_data {
+            self.backend.check_quota(self.tenant)?;
+        }
         Ok(self.backend.change_bucket(self.warrant(), bucket, change.by(self.author())).await?)
     }
 

@@ -24,6 +24,8 @@ use crate::panics::uncontained;
 
 const MAX_RULES: usize = 1000;
 const MAX_BYTES: usize = 1 << 20;
+/// A tenant at its quota may need rules to delete its data.
+const MAX_BYTES_AT_QUOTA: usize = 4 << 10;
 const MAX_ID_CHARS: usize = 255;
 const MAX_KEPT_VERSIONS: i32 = 100;
 const DAY_MS: u64 = 86_400_000;
@@ -86,6 +88,14 @@ impl Caller {
         let lifecycle = Lifecycle { rules, day, epoch: 0 };
         if lifecycle.bytes() > MAX_BYTES {
             return Err(s3_error!(MaxMessageLengthExceeded, "A bucket's rules may take 1 MiB."));
+        }
+        if lifecycle.bytes() > MAX_BYTES_AT_QUOTA
+            && let Err(refusal) = self.backend.check_quota(self.tenant)
+        {
+            let present: Lifecycle = self.backend.read(Query::Lifecycle(bucket.clone())).await?;
+            if lifecycle.bytes() > present.bytes() {
+                return Err(refusal);
+            }
         }
         let record = RecordLifecycleChange {
             tenant: self.tenant,

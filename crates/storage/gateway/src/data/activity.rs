@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_objects::ObjectChange;
+use keyfall_objects::{BucketName, HomeChange, ObjectChange};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::quota::{Activity, Usage};
 use keyfall_types::{TenantId, to_marked};
@@ -35,13 +35,13 @@ impl Backend {
     /// `None` if the tenant has no quota.
     pub(super) fn report_later(
         &self,
-        name: &ObjectName,
-        change: &ObjectChange,
+        tenant: TenantId,
+        activity: impl FnOnce() -> Activity,
     ) -> Option<Unreported<'_>> {
-        self.has_quota(name.tenant).then(|| Unreported {
+        self.has_quota(tenant).then(|| Unreported {
             backend: self,
-            tenant: name.tenant,
-            activity: activity_of(name, change),
+            tenant,
+            activity: activity(),
             is_settled: false,
         })
     }
@@ -81,7 +81,14 @@ fn report(member: &Member, tenant: TenantId, activity: Activity) {
     member.update_load(|load| load.activity.entry(tenant).or_default().add(activity));
 }
 
-fn activity_of(name: &ObjectName, change: &ObjectChange) -> Activity {
+pub(super) fn of_bucket(bucket: &BucketName, change: &HomeChange) -> Activity {
+    let bytes = (RECORD_BYTES + 2 * bucket.name.len() + to_marked(change).len()) as u64;
+    // A setting may replace a larger one.
+    let has_deleted = !matches!(change.without_author(), HomeChange::Create { .. });
+    Activity { added: Usage { bytes, objects: 0 }, has_deleted }
+}
+
+pub(super) fn of_object(name: &ObjectName, change: &ObjectChange) -> Activity {
     let record = (RECORD_BYTES + name.bucket.len() + name.key.len()) as u64;
     let (bytes, objects) = match change {
         ObjectChange::Put { body, .. } => (body.written.size(), 1),

@@ -11,7 +11,7 @@ use keyfall_proto::catalog::Position;
 use keyfall_types::{FormatVersion, TenantId};
 use s3s::{S3Result, s3_error};
 
-use super::{BUCKET_RETRIES, Backend, Failure, catalog_failure, uncontained};
+use super::{BUCKET_RETRIES, Backend, Failure, activity, catalog_failure, uncontained};
 use crate::error::{refused, unavailable};
 
 fn found(home: Result<Home, Failure>) -> Result<Option<Home>, Failure> {
@@ -50,8 +50,14 @@ impl Backend {
             let heard = self.catalog.newest_bucket_states(vec![bucket.span("")]);
             uncontained(pin!(heard)).await.map_err(catalog_failure)?;
         }
-        let home: Home =
-            self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
+        let unreported = self.report_later(bucket.tenant, || activity::of_bucket(bucket, &change));
+        let home = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await;
+        if let Some(unreported) = unreported
+            && !matches!(home, Err(Failure::Unknown(_)))
+        {
+            unreported.settle();
+        }
+        let home: Home = home?;
         // A range may have gone back unnoticed, so a setting that is repeated reaches all of them again.
         if home.installed && is_for_ranges {
             self.install(bucket, home.state).await.map_err(unfinished)?;
@@ -69,9 +75,12 @@ impl Backend {
         warrant: Warrant,
         bucket: &BucketName,
     ) -> Result<bool, Failure> {
-        let command = Command::Home(bucket.clone(), HomeChange::Delete);
-        let closed = self.write_in(warrant, bucket, command).await?;
-        self.follow_deletion(bucket, closed).await.map_err(unfinished)
+        let change = HomeChange::Delete;
+        let unreported = self.report_later(bucket.tenant, || activity::of_bucket(bucket, &change));
+        let closed = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
+        let is_gone = self.follow_deletion(bucket, closed).await.map_err(unfinished)?;
+        unreported.into_iter().for_each(activity::Unreported::settle);
+        Ok(is_gone)
     }
 
     /// The epoch after `closed` decides a deletion. Others may have taken the home past it.

@@ -142,7 +142,7 @@ impl Backend {
     ) -> Result<Changed, Failure> {
         // The range's leader looks again, but its view may be older than this one.
         change.note_exposure(self.member.view().exposure_to_note(name.tenant));
-        let unreported = self.report_later(&name, &change);
+        let unreported = self.report_later(name.tenant, || activity::of_object(&name, &change));
         let changed =
             self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;
         if let Some(unreported) = unreported
