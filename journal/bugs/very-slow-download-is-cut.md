@@ -11,3 +11,6 @@ now has eight timeouts for each step while half of both are free, and one as bef
 
 **Tests.** `test_a_download_at_3_kib_a_second_is_not_cut` was an expected failure, and passes. `a_slow_reader_is_served_and_a_trickle_is_not` keeps its numbers, but now on a crowded node.
 `a_reader_whose_progress_shows_late_is_served_unless_the_node_is_crowded` has the new limit.
+
+**Expected failure.** `test_a_download_at_3_kib_a_second_is_not_cut_on_a_crowded_node` shows what is left. It has no fix but a longer wait, which would let clients that read nothing hold a crowded node's buffers for as long.
+The cut past 240 GiB has no test, for its size. TLS 1.2 cannot change keys within an answer, so the only other choice is to use AES-GCM past its safe limit.

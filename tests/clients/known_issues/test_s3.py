@@ -2,22 +2,22 @@
 
 from __future__ import annotations
 
+import re
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from http.client import IncompleteRead
 
 import raw
 
-from .lab import Lab
-from .verdicts import expect, open_bug, require
+from .lab import Bucket, Lab
+from .verdicts import expect, open_bug, require, within
 
 BODY = b"123456789"
 ITS_CRC64NVME = "rosUhgp5mIg="
 
 
-def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
-    lab.found()
-    bucket, body, got = lab.bucket("acme"), bytes(8 << 20), b""
+def expect_a_slow_download_to_end(bucket: Bucket) -> None:
+    body, got = bytes(8 << 20), b""
     bucket.must("PUT", "key", body)
 
     with closing(raw.connect(bucket.tenant)) as connection, suppress(IncompleteRead, OSError):
@@ -29,6 +29,29 @@ def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
         got += response.read()
 
     expect(got == body, "the download was cut", sign=got)
+
+
+def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
+    lab.found()
+
+    expect_a_slow_download_to_end(lab.bucket("acme"))
+
+
+@open_bug("very-slow-download-is-cut", strict=False)
+def test_a_download_at_3_kib_a_second_is_not_cut_on_a_crowded_node(lab: Lab) -> None:
+    """It depends on the steps in which the client's kernel opens its window."""
+    lab.plan()
+    config = lab.config("storage-1")
+    config.write_text(re.sub(r"connections = \d+", "connections = 32", config.read_text()))
+    lab.up()
+    bucket = lab.bucket("acme")
+
+    with ExitStack() as crowd:
+        for _ in range(20):
+            connection = crowd.enter_context(closing(raw.connect(bucket.tenant)))
+            connection.request("HEAD", "/data", headers=raw.sign(bucket.tenant, "HEAD", "/data"))
+            connection.getresponse().read()
+        expect_a_slow_download_to_end(bucket)
 
 
 def test_a_right_crc64nvme_completes_an_upload_of_crc32_parts(lab: Lab) -> None:
@@ -56,7 +79,6 @@ def test_a_right_crc64nvme_completes_an_upload_of_crc32_parts(lab: Lab) -> None:
     expect(answer.code is None, f"it gets {answer.code}", sign=answer.status < 500)
 
 
-@open_bug("no-request-id-past-1000-headers")
 def test_a_refusal_of_over_1000_headers_has_a_request_id(lab: Lab) -> None:
     lab.found()
 
@@ -64,3 +86,19 @@ def test_a_refusal_of_over_1000_headers_has_a_request_id(lab: Lab) -> None:
 
     require(answer.status == 431, f"it got {answer.status}")
     expect("x-amz-request-id" in answer.headers, "the 431 has no request id")
+    assert within(10, lambda: answer.headers["x-amz-request-id"] in lab.log("storage-1"))
+
+
+def test_only_the_refusal_of_an_unparsed_request_is_amended(lab: Lab) -> None:
+    lab.found()
+    bucket, lookalike = lab.bucket("acme"), b"HTTP/1.1 400 Bad Request\r\n\r\n"
+    bucket.must("PUT", "key", lookalike)
+    headers = raw.sign(bucket.tenant, "GET", "/data/key")
+
+    with closing(raw.connect(bucket.tenant)) as connection:
+        connection.request("GET", "/data/key", headers=headers)
+        assert connection.getresponse().read() == lookalike
+        connection.request("GET", "/data/key", headers={"no token": "v"})
+        refusal = connection.getresponse()
+
+    expect("x-amz-request-id" in refusal.headers, "it has no id", sign=refusal.status == 400)

@@ -57,9 +57,13 @@ pub(super) struct ExchangeState {
     pub request_id: u64,
 }
 
+pub(super) fn request_id_text(id: u64) -> String {
+    format!("{id:016X}")
+}
+
 impl ExchangeState {
     pub fn request_id(&self) -> String {
-        format!("{:016X}", self.request_id)
+        request_id_text(self.request_id)
     }
 }
 

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use super::Front;
 use super::logging::PeerAddress;
 use super::slow_clients::{WriteTimeout, discard_rest};
+use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
 use crate::config::{MAX_HEADERS, TlsSource};
 use crate::panics::contain;
@@ -46,7 +47,7 @@ const TLS_RECORD_BYTES: u64 = 16 << 10;
 const TLS_12_RECORDS: u64 = 1 << 20;
 /// As good as for ever. hyper adds it to the time unchecked.
 const LONGEST_IDLE: Duration = Duration::from_hours(10 * 365 * 24);
-/// Past this hyper refuses a request by itself, and its answer has no id.
+/// Past this hyper refuses a request by itself, and its answer has no XML.
 const PARSED_HEADERS: usize = 10 * MAX_HEADERS;
 
 struct Server {
@@ -152,23 +153,26 @@ impl Server {
     ) -> io::Result<()> {
         let records_left = RecordsLeft::under(tls);
         let has_asked = AtomicBool::new(false);
+        let answers = Arc::<Answers>::default();
         let respond = |mut request: Request<Incoming>| async {
+            let answer = Answer::begin(&answers);
             request.extensions_mut().insert(peer);
             has_asked.store(true, Ordering::Relaxed);
             let mut response = self.front.handle(request.map(Into::into)).await;
             if records_left.end_with(&response) || self.stop.announced.load(Ordering::Relaxed) {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response)
+            Ok::<_, Infallible>(response.map(|body| answer.with(body)))
         };
         {
+            let identifying = Identifying::new(&mut stream, answers.clone());
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
                     .header_read_timeout(self.front.limits.idle_timeout.min(LONGEST_IDLE))
                     .max_headers(PARSED_HEADERS)
                     .max_buf_size(BUFFER_BYTES)
-                    .serve_connection(TokioIo::new(&mut stream), service_fn(respond))
+                    .serve_connection(TokioIo::new(identifying), service_fn(respond))
             );
             // This polls it only once it is woken. Each poll takes locks that all connections share.
             let mut closing = FuturesUnordered::from_iter([self.asked_to_close()]);

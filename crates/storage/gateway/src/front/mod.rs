@@ -12,6 +12,7 @@ mod key_watch;
 mod logging;
 mod signature;
 mod slow_clients;
+mod unparsed;
 mod write_headers;
 
 use std::io;

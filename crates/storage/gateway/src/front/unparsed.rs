@@ -1,0 +1,151 @@
+//! Gives a request id to the refusals that hyper writes itself, of requests that it cannot parse.
+//!
+//! hyper has no hook for those. They are all that it writes while no answer is under way.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use hyper::body::{Frame, SizeHint};
+use s3s::{Body, StdError};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::REQUEST_ID;
+use super::body::request_id_text;
+
+/// Of one connection.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// Those of which hyper has not yet taken the last byte.
+    open: AtomicUsize,
+    /// hyper may still have bytes of one in its buffer.
+    are_unflushed: AtomicBool,
+}
+
+/// A body that counts as open until it is dropped.
+pub(super) struct Answer {
+    body: Body,
+    answers: Arc<Answers>,
+}
+
+impl Answer {
+    /// Call this as soon as the request is there.
+    pub fn begin(answers: &Arc<Answers>) -> Self {
+        answers.open.fetch_add(1, Relaxed);
+        answers.are_unflushed.store(true, Relaxed);
+        Self { body: Body::empty(), answers: answers.clone() }
+    }
+
+    pub fn with(mut self, body: Body) -> Self {
+        self.body = body;
+        self
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        self.answers.open.fetch_sub(1, Relaxed);
+    }
+}
+
+impl hyper::body::Body for Answer {
+    type Data = Bytes;
+    type Error = StdError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
+        Pin::new(&mut self.body).poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+pub(super) struct Identifying<S> {
+    stream: S,
+    answers: Arc<Answers>,
+    /// What is left to send of a refusal. hyper flushes it, and writes nothing after it.
+    refusal: Bytes,
+}
+
+impl<S> Identifying<S> {
+    pub fn new(stream: S, answers: Arc<Answers>) -> Self {
+        Self { stream, answers, refusal: Bytes::new() }
+    }
+
+    fn take_if_refusal(&mut self, bytes: &[u8]) -> Option<usize> {
+        if self.answers.are_unflushed.load(Relaxed) {
+            return None;
+        }
+        let head = bytes.strip_suffix(b"\r\n\r\n")?;
+        let request_id = request_id_text(rand::random());
+        tracing::info!(request_id, "refused a request that cannot be parsed");
+        let end = format!("\r\n{REQUEST_ID}: {request_id}\r\n\r\n");
+        self.refusal = [head, end.as_bytes()].concat().into();
+        Some(bytes.len())
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Identifying<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Identifying<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        match slices.first().and_then(|first| self.take_if_refusal(first)) {
+            Some(taken) => Poll::Ready(Ok(taken)),
+            None => Pin::new(&mut self.stream).poll_write_vectored(cx, slices),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { stream, answers, refusal } = self.get_mut();
+        // hyper flushes only once its own buffer is empty.
+        if answers.open.load(Relaxed) == 0 {
+            answers.are_unflushed.store(false, Relaxed);
+        }
+        while !refusal.is_empty() {
+            match ready!(Pin::new(&mut *stream).poll_write(cx, refusal))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => refusal.advance(written),
+            }
+        }
+        Pin::new(stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
