@@ -1,11 +1,17 @@
-# An import copies a key that a client deleted before its first copy
+# An import copied a key that a client deleted before its first copy
 
-**This is open.** A model found it by reading, while it fixed `older-write-of-source-undoes-client.md`.
+A model found it by reading, while it fixed `older-write-of-source-undoes-client.md`. It has no script.
 
-**How it shows.** The source gets a new key, a client then deletes that key in Keyfall in a bucket without versioning, and a later run copies it. It takes clients that reach Keyfall before the last run, against the manual's order.
+**How it showed.** The source got a new key, a client then deleted that key in Keyfall in a bucket without versioning, and a later run copied it. It takes clients that reach Keyfall before the last run, against the manual's order.
 
-**The cause.** Only a key that has had an imported version keeps the date of a client's delete.
+**Cause.** Only a key that had had an imported version kept the date of a client's delete.
 
-**A proposed fix.** Keep a date for every delete while a bucket is being moved. That needs a sure end of the move, or the rows grow for good, and `--final` is not one: a bucket without rules never needs it. It was not tried.
+**Fix.** From format 6 each run marks its bucket as being moved, and every key that a client deletes meanwhile keeps the date, even one that Keyfall did not have. A run with `--final` ends that. So do 30 days without a run, since a bucket without rules never needs `--final`.
 
-**The test.** `test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted` is expected to fail.
+**What a first run does.** It copies whatever was deleted before it, as after a trial with the same bucket. The import is then the later order. The expected failure had no run before its delete, and now begins the move first.
+
+**Not chosen.** One date for each range needs no mark, but one deleted test object would keep every new key out. Reading the deletes from the access log would scan all of a busy tenant's log in each run.
+
+**Cost.** A row for each key that is deleted during a move, until its bucket is deleted. It counts for no quota. Each run changes the bucket's state once or twice.
+
+**Tests.** `test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it`, `test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted` and `a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move`.

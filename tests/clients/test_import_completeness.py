@@ -59,35 +59,49 @@ def expire_after(source: Source, days: int) -> Any:
     return rule
 
 
+def relay(request: BaseHTTPRequestHandler, store: Minio, added: tuple[str, ...] = ()) -> None:
+    link = http.client.HTTPConnection(store.url.removeprefix("http://"))
+    link.request(request.command, request.path, headers=dict(request.headers))
+    reply = link.getresponse()
+    request.send_response_only(reply.status)
+    for name, value in reply.getheaders():
+        if name.lower() != "x-amz-tagging-count":
+            request.send_header(name, value)
+    for name in added:
+        request.send_header(name, "ON")
+    request.end_headers()
+    request.wfile.write(reply.read())
+    link.close()
+
+
 @contextmanager
-def altered(store: Minio, answer: Callable[[str], bytes | None]) -> Iterator[Minio]:
-    """A proxy that counts no tags. `answer` may give another body for a path."""
+def serving(proxy: type[BaseHTTPRequestHandler], store: Minio) -> Iterator[Minio]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), proxy) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield Minio(f"http://127.0.0.1:{server.server_port}", store.s3)
+        finally:
+            server.shutdown()
+
+
+@contextmanager
+def altered(
+    store: Minio, answer: Callable[[str], bytes | None], added: tuple[str, ...] = ()
+) -> Iterator[Minio]:
+    """A proxy that counts no tags, and adds some headers. `answer` may give another body."""
 
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             if body := answer(self.path):
                 self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body)
                 return
-            link = http.client.HTTPConnection(store.url.removeprefix("http://"))
-            link.request(self.command, self.path, headers=dict(self.headers))
-            reply = link.getresponse()
-            self.send_response_only(reply.status)
-            for name, value in reply.getheaders():
-                if name.lower() != "x-amz-tagging-count":
-                    self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(reply.read())
-            link.close()
+            relay(self, store, added)
 
         def do_HEAD(self) -> None:
             self.do_GET()
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield Minio(f"http://127.0.0.1:{server.server_port}", store.s3)
-        finally:
-            server.shutdown()
+    with serving(Proxy, store) as proxy:
+        yield proxy
 
 
 @pytest.mark.parametrize("name", ["minio", "weed"])
@@ -259,6 +273,84 @@ def test_unusual_settings_are_named_and_hold_back_no_object(minio: Minio, tenant
         _, problems = proxy.run_import(tenant, source.option)
 
     assert [it["problem"].split()[1] for it in problems] == list(settings)
+    source.assert_same_in(tenant)
+
+
+@pytest.mark.parametrize("name", ["minio", "weed"])
+def test_these_sources_keep_no_redirect_that_could_be_reported(
+    name: str, request: pytest.FixtureRequest
+) -> None:
+    source = Source(request.getfixturevalue(name), locked=False)
+    source.put("a", WebsiteRedirectLocation="/b")
+
+    assert "WebsiteRedirectLocation" not in source.s3.get_object(Bucket=source.name, Key="a")
+
+
+def test_a_redirect_and_an_event_hold_are_named_until_each_is_accepted(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source, accepted = Source(minio, locked=False), list[str]()
+    source.put("a")
+    headers = ("x-amz-website-redirect-location", "x-amz-object-lock-event-hold")
+
+    with altered(minio, lambda _: None, headers) as proxy:
+        for name in ("event-hold", "website-redirect"):
+            [line] = proxy.run_import(tenant, source.option, *accepted)[1]
+            assert f"`--without {name}`" in line["problem"]
+            accepted.append(f"--without={name}")
+        assert proxy.run_import(tenant, source.option, "--verify", *accepted)[1] == []
+
+
+def test_an_import_goes_on_with_the_keys_that_its_profile_is_given_meanwhile(
+    tenant: Tenant, tmp_path: Path
+) -> None:
+    store, file = Minio(tenant.url, tenant.client()), tmp_path / "credentials"
+    source, renewed = Source(store, locked=False), tenant.with_new_key()
+    refusals: list[str] = []
+    source.put("a")
+
+    def write_profile(keys: Tenant) -> None:
+        lines = f"aws_access_key_id = {keys.access_key}\naws_secret_access_key = {keys.secret_key}"
+        file.write_text(f"[default]\n{lines}\n")
+
+    class Proxy(BaseHTTPRequestHandler):
+        """The source is busy until it sees the new key."""
+
+        def do_GET(self) -> None:
+            if renewed.access_key not in self.headers["Authorization"]:
+                if not refusals:
+                    write_profile(renewed)
+                refusals.append(self.path)
+                self.send_error(503)
+                return
+            relay(self, store)
+
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
+    write_profile(tenant)
+    env = dict.fromkeys(KEYS, "") | {"AWS_SHARED_CREDENTIALS_FILE": str(file)}
+    with serving(Proxy, store) as proxy:
+        counts, problems = proxy.run_import(tenant.cluster.new_tenant(), source.option, env=env)
+
+    assert (problems, counts["versions_copied"], bool(refusals)) == ([], 1, True)
+
+
+@pytest.mark.parametrize("is_over", [False, True])
+def test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it(
+    minio: Minio, tenant: Tenant, *, is_over: bool
+) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    minio.run_import(tenant, source.option, *["--final"] * is_over)
+    put_all(source, ["absent", "kept", "own"])
+    s3.put_object(Bucket=source.name, Key="own", Body=b"own")
+    for key in ("absent", "own"):
+        s3.delete_object(Bucket=source.name, Key=key)
+
+    _, problems = minio.run_import(tenant, source.option)
+
+    assert sorted(it["key"] for it in problems) == ([] if is_over else ["absent", "own"])
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
     source.assert_same_in(tenant)
 
 

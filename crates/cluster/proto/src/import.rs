@@ -17,6 +17,8 @@ pub const ETAG: &str = "x-amz-keyfall-import-etag";
 pub const AFTER: &str = "x-amz-keyfall-import-after";
 /// Optional. The version, or the bucket, is made even if a client has deleted it.
 pub const UNDELETE: &str = "x-amz-keyfall-import-undelete";
+/// `true` or `false`, in a `CreateBucket` that then only says whether the bucket is still being moved.
+pub const MOVING: &str = "x-amz-keyfall-import-moving";
 /// The error code for what would undo a client's change to an imported version or a bucket.
 pub const CHANGED_BY_CLIENT: &str = "ChangedByClient";
 /// How the id of an import's multipart upload ends, so that a later import can abort it.

@@ -133,6 +133,7 @@ fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
             config.lifecycle = (!new.rules.is_empty()).then_some(current + 1)
         }
         HomeChange::SetCors(_) => {}
+        HomeChange::SetMoveEnd(end) => config.moves_until = end,
         HomeChange::Delete => phase = Phase::Closed,
     }
     if config.object_lock && config.versioning != Versioning::Enabled {

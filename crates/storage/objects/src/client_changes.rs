@@ -116,7 +116,8 @@ impl Imported {
 }
 
 /// Clients have deleted or overwritten what the key had before this date, so also what the source
-/// wrote before it and no import has copied. Only a key that has had an imported version has one.
+/// wrote before it and no import has copied. Only a key that has had an imported version has one,
+/// or one that was deleted while its bucket was being moved.
 pub(crate) fn cleared_at(rows: &dyn Rows, at: &Position) -> Option<Timestamp> {
     load(rows, Table::ClientChanges, &at.0)
 }

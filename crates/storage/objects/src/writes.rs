@@ -144,8 +144,15 @@ impl<'a> Writer<'a> {
             self.rows.delete(Table::Current, &self.at.0);
             self.note_removal(&only, commit.author);
             self.release(&only, commit);
+        } else if commit.author == Author::Client && self.is_moving() {
+            // The source may have the key.
+            client_changes::note_cleared(self.rows, &self.at, self.clock.now);
         }
         Ok(self.report(None))
+    }
+
+    fn is_moving(&self) -> bool {
+        self.bucket.moves_until > Some(self.clock.now)
     }
 
     fn replaces_null(&self) -> bool {
@@ -280,7 +287,7 @@ impl<'a> Writer<'a> {
             if is_rules_alone {
                 return;
             }
-        } else if client_changes::cleared_at(self.rows, &self.at).is_none() {
+        } else if !self.is_moving() && client_changes::cleared_at(self.rows, &self.at).is_none() {
             return;
         }
         let is_in_place =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_proto::import::{CHANGED_BY_CLIENT, UNDELETE};
+use keyfall_proto::import::{CHANGED_BY_CLIENT, MOVING, UNDELETE};
 use keyfall_s3_client::{Client, Entry, Error, Method, Request, Response, element};
 
 use crate::history::id_of;
@@ -29,6 +29,7 @@ pub(crate) struct Side<'a> {
     /// A read's headers may be silent on tags that the version has.
     pub may_hide_tags: bool,
     pub may_hide_locks: bool,
+    pub left_out: &'a [String],
     bucket: &'a str,
     /// Some stores know nothing of versions.
     names_versions: bool,
@@ -66,6 +67,16 @@ async fn create(target: &Client, name: &str, undeletes: bool) -> Result<(), Fail
     }
 }
 
+/// While it is, Keyfall remembers the keys that clients delete, even those that no run has copied.
+pub(crate) async fn set_moving(target: Client, name: &str, is_moving: bool) -> Result<(), Failure> {
+    let request = Request::new(Method::PUT, name, "").header(MOVING, is_moving.to_string());
+    match target.send(request).await {
+        // The previous release refuses the header.
+        Err(error) if error.code() != "NotImplemented" => Err(Target(error)),
+        _ => Ok(()),
+    }
+}
+
 impl Bucket {
     /// Creates it, with the source's versioning and Object Lock. What Keyfall has set already stays.
     pub async fn prepare(import: Arc<Import>, target: Client, name: &str) -> Result<Self, Failure> {
@@ -80,6 +91,7 @@ impl Bucket {
             format!("<VersioningConfiguration>{status}</VersioningConfiguration>").into()
         });
         create(&target, name, import.options.undeletes).await?;
+        set_moving(target.clone(), name, true).await?;
         for (kind, wanted) in [(versioning, status), (locking, locks.map(|(_, it)| it.body.into()))]
         {
             if let Some(wanted) = wanted
@@ -107,6 +119,7 @@ impl Bucket {
             store: &self.import.source,
             may_hide_tags: true,
             may_hide_locks: self.has_locks,
+            left_out: &self.import.options.left_out,
             bucket: &self.name,
             names_versions: self.is_versioned,
         }
@@ -117,6 +130,7 @@ impl Bucket {
             store,
             may_hide_tags: false,
             may_hide_locks: false,
+            left_out: &[],
             bucket: &self.name,
             names_versions: true,
         }

@@ -49,7 +49,7 @@ fn has_md5_etag(headers: &HeaderMap) -> bool {
 }
 
 impl Append<'_> {
-    /// Returns a header of the version that Keyfall cannot keep, if it has one.
+    /// Returns something of the version that Keyfall cannot keep, if it has any.
     pub async fn run(&self) -> Result<Option<&'static str>, Failure> {
         if self.version.delete_marker {
             self.target

@@ -14,9 +14,12 @@ use crate::bucket::Side;
 const HOLD: &str = "x-amz-object-lock-legal-hold";
 const MODE: &str = "x-amz-object-lock-mode";
 const UNTIL: &str = "x-amz-object-lock-retain-until-date";
-/// Each shows that the version has something that Keyfall cannot keep.
-const NOT_CARRIED: [&str; 3] =
-    ["x-amz-missing-meta", "x-amz-object-lock-event-hold", "x-amz-website-redirect-location"];
+/// What a version may have that Keyfall cannot keep, and the header that shows it.
+pub(crate) const NOT_CARRIED: [(&str, &str); 3] = [
+    ("missing-meta", "x-amz-missing-meta"),
+    ("event-hold", "x-amz-object-lock-event-hold"),
+    ("website-redirect", "x-amz-website-redirect-location"),
+];
 /// How stores say that a version has no hold, or no retention.
 const NO_LOCK: [&str; 3] = [
     "NoSuchObjectLockConfiguration",
@@ -72,7 +75,9 @@ impl Description {
             retention: retention(mode.as_deref(), until.as_deref())?,
             not_carried: NOT_CARRIED
                 .into_iter()
-                .find(|name| text(headers, name).is_some_and(|it| it != "OFF")),
+                .filter(|(name, _)| side.left_out.iter().all(|it| it != name))
+                .find(|(_, header)| text(headers, header).is_some_and(|it| it != "OFF"))
+                .map(|(name, _)| name),
         })
     }
 

@@ -33,7 +33,7 @@ enum State {
     Unknown,
     /// An earlier run has copied it.
     Present,
-    /// With a header that it had to do without.
+    /// With what it had to do without.
     Copied(Option<&'static str>),
     Failed(Failure),
 }
@@ -143,8 +143,10 @@ impl Key {
                 return Err(Failure::not_carried("its bytes differ"));
             } else if wanted.metadata != held.metadata {
                 return Err(Failure::not_carried("its metadata differs"));
-            } else if let Some(header) = wanted.not_carried {
-                return Err(Failure::not_carried(format!("it was copied without its {header}")));
+            } else if let Some(lost) = wanted.not_carried {
+                return Err(Failure::not_carried(format!(
+                    "it was copied without its {lost}. To accept that, give `--without {lost}`"
+                )));
             }
         }
         import.counts.lock().versions_verified += u64::from(import.options.verifies);

@@ -26,12 +26,16 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, set_moving};
 use crate::listing::Store;
-pub use crate::profile::{public_roots, source_client};
-pub use crate::settings::setting_names;
+pub use crate::profile::{follow_profile, public_roots, source_client};
 
 const BUCKETS_AT_ONCE: usize = 4;
+
+/// What an import can be told to do without.
+pub fn dispensable() -> impl Iterator<Item = &'static str> {
+    settings::setting_names().chain(description::NOT_CARRIED.map(|(name, _)| name))
+}
 
 pub struct Import {
     source: Client,
@@ -53,7 +57,7 @@ pub struct Options {
     pub is_final: bool,
     /// Versions that clients have deleted in Keyfall are copied again.
     pub undeletes: bool,
-    /// The buckets' settings that the operator can do without.
+    /// What the operator can do without, of all that is [`dispensable`].
     pub left_out: Vec<String>,
     pub parallel: usize,
 }
@@ -134,6 +138,9 @@ impl Import {
         keys.try_for_each_concurrent(self.options.parallel, import_key).await?;
         cross_check::versions(&bucket).await?;
         settings::carry_all(&bucket).await?;
+        if self.options.is_final && !bucket.has_problems() {
+            bucket.note(None, self.patiently(|target| set_moving(target, name, false)).await)?;
+        }
         self.counts.lock().buckets += 1;
         Ok(())
     }

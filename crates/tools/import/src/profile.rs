@@ -2,9 +2,11 @@
 //!
 //! It asks no metadata service, and runs no program.
 
+use std::convert::Infallible;
 use std::env;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use configparser::ini::Ini;
@@ -14,6 +16,8 @@ use keyfall_s3_client::{Client, Credentials, Endpoint};
 /// Where Debian, Red Hat and the others keep the certificates of public CAs.
 const ROOT_FILES: [&str; 3] =
     ["/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem"];
+
+const REREAD_EVERY: Duration = Duration::from_secs(1);
 
 fn variable(name: &str) -> Option<String> {
     env::var(name).ok().filter(|value| !value.is_empty())
@@ -39,7 +43,23 @@ fn read_file(path_variable: &str, usual_name: &str) -> Result<Ini> {
     Ok(file)
 }
 
-pub fn source_client(url: &str) -> Result<Client> {
+#[derive(PartialEq)]
+struct Profile {
+    access_key: String,
+    secret_key: String,
+    session_token: Option<String>,
+    region: String,
+    ca_bundle: Option<String>,
+}
+
+impl Profile {
+    fn credentials(&self) -> Credentials {
+        let keys = Credentials::new(&self.access_key, &self.secret_key);
+        keys.with_session_token(self.session_token.as_deref()).in_region(&self.region)
+    }
+}
+
+fn read_profile() -> Result<Profile> {
     let profile = variable("AWS_PROFILE").unwrap_or("default".into());
     let files = [
         read_file("AWS_SHARED_CREDENTIALS_FILE", "credentials")?,
@@ -51,21 +71,40 @@ pub fn source_client(url: &str) -> Result<Client> {
         })
     };
     let keys_in = |setting: &dyn Fn(&str) -> Option<String>| {
-        let keys =
-            Credentials::new(&setting("aws_access_key_id")?, &setting("aws_secret_access_key")?);
-        Some(keys.with_session_token(setting("aws_session_token").as_deref()))
+        let (id, secret) = (setting("aws_access_key_id")?, setting("aws_secret_access_key")?);
+        Some((id, secret, setting("aws_session_token")))
     };
     let keys = keys_in(&|name| variable(&name.to_uppercase())).or_else(|| keys_in(&in_profile));
-    let keys = keys.with_context(|| {
+    let (access_key, secret_key, session_token) = keys.with_context(|| {
         format!("the source needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or keys in the profile {profile:?}")
     })?;
     let region = variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION"));
     let region = region.or_else(|| in_profile("region")).unwrap_or("us-east-1".into());
-    let roots = match variable("AWS_CA_BUNDLE").or_else(|| in_profile("ca_bundle")) {
+    let ca_bundle = variable("AWS_CA_BUNDLE").or_else(|| in_profile("ca_bundle"));
+    Ok(Profile { access_key, secret_key, session_token, region, ca_bundle })
+}
+
+/// Gives `source` the profile's present keys, since temporary ones may end before an import does.
+pub async fn follow_profile(source: Client) -> Infallible {
+    let mut last = None;
+    loop {
+        tokio::time::sleep(REREAD_EVERY).await;
+        let read = read_profile().ok();
+        // A file that is being rewritten may be read in part, but not twice alike.
+        if let Some(profile) = read.as_ref().filter(|_| read == last) {
+            source.renew(profile.credentials());
+        }
+        last = read;
+    }
+}
+
+pub fn source_client(url: &str) -> Result<Client> {
+    let profile = read_profile()?;
+    let roots = match &profile.ca_bundle {
         Some(path) => read_text(path.as_ref())
             .with_context(|| format!("cannot read the CA bundle {path}"))?
             .into(),
         None => public_roots(),
     };
-    Ok(Client::new(Endpoint::with_ca(url, Some(&roots))?, keys.in_region(&region)))
+    Ok(Client::new(Endpoint::with_ca(url, Some(&roots))?, profile.credentials()))
 }

@@ -1,11 +1,13 @@
 //! Sending a request and reading its answer, under one deadline.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::HeaderMap;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use parking_lot::RwLock;
 use tokio::time::{Instant, timeout_at};
 
 use crate::endpoint::Connection;
@@ -15,7 +17,7 @@ use crate::{Credentials, Endpoint, Error, Request, xml};
 #[derive(Clone)]
 pub struct Client {
     endpoint: Endpoint,
-    credentials: Credentials,
+    credentials: Arc<RwLock<Credentials>>,
     timeout: Duration,
 }
 
@@ -40,7 +42,13 @@ pub struct Download {
 
 impl Client {
     pub fn new(endpoint: Endpoint, credentials: Credentials) -> Self {
+        let credentials = Arc::new(credentials.into());
         Self { endpoint, credentials, timeout: Duration::from_secs(30) }
+    }
+
+    /// Its clones get them too.
+    pub fn renew(&self, credentials: Credentials) {
+        *self.credentials.write() = credentials;
     }
 
     /// Sets the time allowed for each request, bodies included. The default is 30 s.
@@ -56,10 +64,11 @@ impl Client {
     /// Like [`send`](Self::send), but returns once the headers are in.
     pub async fn download(&self, request: Request) -> Result<Download, Error> {
         let (started, timeout) = (Instant::now(), self.timeout);
-        let transcript = self.credentials.transcript.as_ref();
+        let credentials = self.credentials.read().clone();
+        let transcript = credentials.transcript.as_ref();
         let note_reply = transcript.map(|it| it.begin(self.endpoint.authority(), &request));
         let request =
-            self.credentials.sign(request, self.endpoint.authority(), jiff::Timestamp::now())?;
+            credentials.sign(request, self.endpoint.authority(), jiff::Timestamp::now())?;
         let sent = timeout_at(started + timeout, self.endpoint.send(request)).await;
         let (response, connection) = sent.map_err(|_| Error::TimedOut(timeout))??;
         let (head, body) = response.into_parts();

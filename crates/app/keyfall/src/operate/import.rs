@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 use keyfall_admin::bodies::{Done, NewAccessKey, TenantCredentials};
-use keyfall_import::{Counts, Import, Options, Problem, setting_names};
+use keyfall_import::{Counts, Import, Options, Problem, dispensable, follow_profile};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::KeyTerms;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
@@ -41,8 +41,8 @@ pub struct Args {
     /// Also copy again the buckets and versions that clients or rules have deleted in Keyfall
     #[arg(long)]
     undelete: bool,
-    /// A setting of the buckets that need not be in Keyfall as it is in the source
-    #[arg(long, value_name = "SETTING", value_delimiter = ',', value_parser = PossibleValuesParser::new(setting_names()))]
+    /// A setting of the buckets or versions that need not be in Keyfall as it is in the source
+    #[arg(long, value_name = "SETTING", value_delimiter = ',', value_parser = PossibleValuesParser::new(dispensable()))]
     without: Vec<String>,
     /// How many keys are copied at once
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -69,9 +69,10 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         left_out: without,
         parallel: parallel.into(),
     };
-    let import = Import::new(source, targets, options, move |it| name(&it, out));
+    let import = Import::new(source.clone(), targets, options, move |it| name(&it, out));
     let outcome = tokio::select! {
         outcome = import.run(buckets) => outcome,
+        never = follow_profile(source) => match never {},
         never = show_progress(&import) => match never {},
         _ = interrupt.recv() => Err(anyhow!("it was interrupted")),
         _ = terminate.recv() => Err(anyhow!("it was told to stop")),

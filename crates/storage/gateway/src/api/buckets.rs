@@ -95,6 +95,10 @@ impl Caller {
         }
         let input = request.input;
         let bucket = self.bucket(&input.bucket);
+        if let Some(is_moving) = request.headers.get(keyfall_proto::import::MOVING) {
+            self.set_moving(&bucket, is_moving == "true").await?;
+            return Ok(S3Response::new(CreateBucketOutput::default()));
+        }
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
         // Many clients make their bucket anew before they list or delete anything.
         if let Err(refusal) = self.backend.check_quota(self.tenant) {

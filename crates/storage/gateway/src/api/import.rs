@@ -1,7 +1,9 @@
 //! The headers with which `keyfall import` gives a version the id, date and ETag that it had elsewhere.
 
+use std::time::Duration;
+
 use http::HeaderMap;
-use keyfall_objects::{Author, Commit, Etag, Origin};
+use keyfall_objects::{Author, BucketName, Commit, Etag, HomeChange, Origin};
 use keyfall_proto::import::{AFTER, ETAG, MODIFIED, UNDELETE, VERSION_ID, version_named};
 use keyfall_types::{FormatVersion, Timestamp};
 use s3s::{S3Result, s3_error};
@@ -9,7 +11,20 @@ use s3s::{S3Result, s3_error};
 use super::Caller;
 use super::convert::{self, number_header, text_header};
 
+/// A move that nobody ends must not make every delete leave a row for ever.
+const LONGEST_PAUSE_OF_A_MOVE: Duration = Duration::from_hours(30 * 24);
+
 impl Caller {
+    pub(super) async fn set_moving(&self, bucket: &BucketName, is_moving: bool) -> S3Result {
+        if !self.rights.imports() {
+            return Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."));
+        } else if self.backend.member.view().format < FormatVersion::V6 {
+            return Ok(());
+        }
+        let end = is_moving.then(|| Timestamp::now().plus(LONGEST_PAUSE_OF_A_MOVE));
+        self.configure(bucket, HomeChange::SetMoveEnd(end)).await
+    }
+
     pub(super) fn author(&self) -> Author {
         match self.rights.imports() {
             _ if self.backend.member.view().format < FormatVersion::V6 => Author::Other,

@@ -51,6 +51,7 @@ fn taken_by(operation: &str) -> &'static [&'static str] {
         "CreateBucket" => &[
             "x-amz-acl x-amz-bucket-namespace x-amz-bucket-object-lock-enabled \
             x-amz-object-ownership",
+            keyfall_proto::import::MOVING,
             keyfall_proto::import::UNDELETE,
         ],
         "PutBucketAcl" | "PutObjectAcl" => &["x-amz-acl"],

@@ -54,6 +54,10 @@ pub struct BucketConfig {
     /// The epoch of the bucket's [`crate::Lifecycle`], if that has rules. Only the home has those.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub lifecycle: Option<u64>,
+    /// Until then an import may bring any key, so each key keeps the date of a client's delete.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v6")]
+    pub moves_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,6 +75,8 @@ pub enum HomeChange {
     Adopt(BucketState),
     #[serde(with = "keyfall_types::only_v6")]
     Authored((Author, Box<HomeChange>)),
+    #[serde(with = "keyfall_types::only_v6")]
+    SetMoveEnd(Option<Timestamp>),
 }
 
 impl HomeChange {

@@ -113,6 +113,22 @@ fn an_older_write_of_the_source_undoes_no_clients_tags_or_delete() {
 }
 
 #[test]
+fn a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move() {
+    for (end, outcome) in [(Some(3001), UNDOES), (Some(3000), Ok(())), (None, Ok(()))] {
+        for exists in [false, true] {
+            let mut ranges = Ranges::with_bucket(false);
+            ranges.change_bucket(HomeChange::SetMoveEnd(end.map(Timestamp))).unwrap();
+            if exists {
+                ranges.put("a", Lock::default()).unwrap();
+            }
+            ranges.delete_as_client(None, 3000);
+            assert_eq!(ranges.import_as(Author::Import, "null", 2000), outcome);
+            ranges.import_as(Author::Import, "null", 4000).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up() {
     let mut ranges = Ranges::with_bucket(true);
     ranges.import_as(Author::Import, FIRST, 1000).unwrap();
