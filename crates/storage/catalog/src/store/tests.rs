@@ -257,6 +257,26 @@ fn deletes_free_a_volume_that_rows_and_then_another_program_have_filled() {
 }
 
 #[test]
+fn views_from_before_and_during_a_reclaiming_keep_their_rows() {
+    let (disk, _ballast, store, model) = filled_and_deleted(3);
+    let (before, mut views) = (run_bytes(&disk), vec![store.view()]);
+    let check = |view: &Arc<Layers>| {
+        let rows = view.scan(Vec::new()..vec![0xFF]).map(Result::unwrap);
+        assert!(rows.eq(model.clone()));
+    };
+    store.begin_reclaiming();
+    while store.is_reclaiming() {
+        store.write_back().unwrap();
+        store.empty_cache();
+        views.push(store.view());
+        views[views.len() - 2..].iter().for_each(check);
+    }
+    assert!(run_bytes(&disk) < before - (1 << 20), "nothing was reclaimed");
+    store.empty_cache();
+    views.iter().for_each(check);
+}
+
+#[test]
 fn without_its_reserve_a_merge_goes_on_only_while_its_output_fits() {
     for one_in in [1, 3] {
         let (disk, _ballast, store, model) = filled_and_deleted(one_in);
