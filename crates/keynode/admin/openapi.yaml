@@ -398,7 +398,7 @@ paths:
               required: [tenants, action]
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
-                action: { enum: [pause, resume, limit] }
+                action: { enum: [pause, resume, resume-without-backup, limit] }
                 bytes_per_s: { type: [integer, "null"], description: "For `limit`, on each node. Null lifts the limit" }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
 
@@ -560,6 +560,13 @@ paths:
                     rotated: { type: [object, "null"], properties: { fingerprint: { type: string }, key_files: { type: integer }, old_key_remains: { type: boolean } } }
                     error: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/root-keys/{fingerprint}:
+    get:
+      summary: Which key node has this root key, which is then no backup key
+      parameters: [{ name: fingerprint, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: "The node, or null", content: { application/json: { schema: { type: object, properties: { node: { type: [string, "null"] }, all_answered: { type: boolean } } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/backup:
     post:
       summary: Control's state, for `keyfall backup create`. It holds no key and no secret
@@ -571,7 +578,7 @@ paths:
     get:
       summary: The registered backups
       responses:
-        "200": { description: One for each place, content: { application/json: { schema: { type: array, items: { type: object, properties: { place: { type: string }, finished_at: { type: [string, "null"] }, lacks_keys: { type: boolean }, holds_destroyed_keys: { type: boolean } } } } } } }
+        "200": { description: One for each place, content: { application/json: { schema: { type: array, items: { type: object, properties: { place: { type: string }, finished_at: { type: [string, "null"] }, lacks_keys: { type: boolean }, holds_destroyed_keys: { type: boolean }, automatic: { type: boolean } } } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that a backup is finished, or with `null` forget it

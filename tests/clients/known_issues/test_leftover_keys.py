@@ -77,7 +77,27 @@ def test_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
     done = lab.attempt("backup", "create", lab.scratch / "backup", *node)
 
     expect(
-        done.returncode and "change its first word" in done.stderr,
+        done.returncode and "is a node's root key" in done.stderr,
         "the next rotation would leave nothing that opens the backup",
     )
     expect(lab.admin("backup", "list") == [], "the refused place is registered")
+
+
+def test_a_copy_of_another_voters_root_key_is_no_backup_key(lab: Lab) -> None:
+    acme(lab)
+    copy = shutil.copy(lab.home("key-2") / "root.key", lab.scratch / "copy")
+    node = ("--node", lab.config("key-1"), "--backup-key", copy)
+
+    done = lab.attempt("backup", "create", lab.scratch / "backup", *node)
+
+    expect(done.returncode and "root key of key-2" in done.stderr, "a voter has the backup key")
+
+
+def test_a_backup_key_of_release_0_2_starts_a_folder_and_has_a_public_key(lab: Lab) -> None:
+    acme(lab)
+    key = lab.scratch / "old.key"
+    key.write_text(f"keyfall-root-key-1 {'a7' * 32}\n")
+
+    for command in (("create", lab.scratch / "new", "--node", lab.config("key-1")), ("public-key",)):
+        done = lab.attempt("backup", *command, "--backup-key", key)
+        expect(not done.returncode, done.stderr)

@@ -96,7 +96,7 @@ fn patience_with_sweeps(
     sweeps: &[(TenantId, SweepProgress)],
 ) -> Option<Duration> {
     let able = sweeps.iter().filter(|(_, sweep)| sweep.stuck.is_empty() && !sweep.lacks_keys);
-    let steerings = able.filter_map(|(id, _)| Some(view.tenants.get(id)?.steering));
+    let steerings = able.filter_map(|(id, _)| Some(view.tenants.get(id)?.pace()));
     let mut running = steerings.filter(|steering| !steering.paused).peekable();
     running.peek()?;
     if running.any(|steering| steering.limit_bytes_per_s.is_none()) {

@@ -12,6 +12,7 @@ mod metrics;
 mod page;
 pub mod printable;
 mod probes;
+mod root_keys;
 mod tokens;
 mod webhook;
 
@@ -34,6 +35,7 @@ pub use api::bodies;
 pub use api::webhook::{NewWebhook, WebhookCredentials, WebhookInfo};
 pub use metrics::LOG_LINES_DROPPED;
 pub use probes::{FORMER_KEY_NODES_PATH, Health, trust_fingerprint};
+pub use root_keys::root_key_use;
 pub use tokens::Admins;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

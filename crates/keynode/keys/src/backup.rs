@@ -72,10 +72,7 @@ impl BackupKey<'_> {
                                backup key apart";
                     return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
                 }
-                // An earlier release's backup key looks like a root key, and goes on serving its folders.
-                if listed.is_empty() {
-                    roots.as_backup_key()?;
-                }
+                roots.as_backup_key()?;
                 let keys =
                     backup.check_opened(read(files, roots.clone(), Reading::Synced).await?)?;
                 let seal = move |name, key: &_| SealedFile::under(roots.current(), name, key);

@@ -145,6 +145,11 @@ impl RootKeyFile {
         format!("{}.used-by-", self.name)
     }
 
+    fn markers(&self) -> io::Result<Vec<String>> {
+        let prefix = self.marker_prefix();
+        Ok(self.reader.list()?.into_iter().filter(|name| name.starts_with(&prefix)).collect())
+    }
+
     fn own_marker(&self) -> Option<String> {
         self.user.map(|node| format!("{}{node}", self.marker_prefix()))
     }
@@ -165,9 +170,8 @@ impl RootKeyFile {
 
     /// The key may be all that opens another node's files.
     fn refuse_if_shared(&self) -> io::Result<()> {
-        let (prefix, own) = (self.marker_prefix(), self.own_marker());
-        let mut users = self.reader.list()?;
-        users.retain(|name| name.starts_with(&prefix) && Some(name) != own.as_ref());
+        let (mut users, own) = (self.markers()?, self.own_marker());
+        users.retain(|name| Some(name) != own.as_ref());
         // A command does not know which marker is its node's.
         let sign = if users.len() > usize::from(own.is_none()) {
             format!("remove {} if that node is gone", users.join(" or "))
@@ -405,16 +409,26 @@ impl RootKeys {
         self.keys.iter().any(|it| it.fingerprint() == key)
     }
 
-    pub fn as_backup_key(&self) -> io::Result<&KeyMaterial> {
-        match &self.entries[0].line {
-            Line::Backup(key) => Ok(key),
-            _ => Err(io::Error::other(format!(
-                "{} is marked as a node's root key, which a rotation erases; keep the backup key apart. If it is a \
-                 backup key that an earlier release made, change its first word to `{}`",
+    /// Refuses a file that a node has run on.
+    pub(crate) fn as_backup_key(&self) -> io::Result<&KeyMaterial> {
+        let Entry { material, line } = &self.entries[0];
+        if !matches!(line, Line::Backup(_))
+            && let Some(marker) = self.file.markers()?.first()
+        {
+            return Err(io::Error::other(format!(
+                "{} is a node's root key, which a rotation erases; keep the backup key apart. If \
+                 no node uses it, remove {marker}",
                 self.file.path().display(),
-                BACKUP_PREFIX.trim()
-            ))),
+            )));
         }
+        Ok(material)
+    }
+
+    /// Checks a backup key as far as its file can tell. One from before release 0.3.0 looks like a
+    /// root key, so its fingerprint is returned, to be looked for on the key nodes.
+    pub fn check_as_backup_key(&self) -> io::Result<Option<Fingerprint>> {
+        let key = fingerprint(self.as_backup_key()?);
+        Ok((!matches!(self.entries[0].line, Line::Backup(_))).then_some(key))
     }
 
     pub(crate) fn materials(&self) -> impl Iterator<Item = &KeyMaterial> {

@@ -18,8 +18,9 @@ use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CountCombinedKeys, CustodianUnwrap, DataKey, Envelope,
-    KeyError, Keys, MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, Purpose,
-    RotateRootKey, Secret, ShareKeys, Sharers, SharesReply, Unwrap, UnwrapPath, UnwrapReply,
+    HasRootKey, KeyError, Keys, MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey,
+    OtherKeysFolder, Purpose, RotateRootKey, Secret, ShareKeys, Sharers, SharesReply, Unwrap,
+    UnwrapPath, UnwrapReply,
 };
 use keyfall_proto::operator::WebhookSecret;
 use keyfall_proto::standing::Work;
@@ -136,6 +137,7 @@ impl KeyService {
                 Ok(node_sealing_key(&held.material, caller.node))
             }
         });
+        self.on(net, async |keys, _, HasRootKey(key)| Ok(keys.0.ring.has_root_key(key).await));
         self.on(net, async |keys, _, RotateRootKey| {
             keys.0.ring.rotate_root_key().await.map_err(KeyError::unavailable)
         });

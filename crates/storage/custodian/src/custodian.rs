@@ -48,7 +48,7 @@ fn orders_for(
 ) -> Option<(Orders, Steering)> {
     let (fenced, newest) = (fenced.tenants.get(&tenant)?, newest.tenants.get(&tenant)?);
     let revoked = fenced.revoked_versions().collect();
-    Some((Orders { job: fenced.job?, revoked }, newest.steering))
+    Some((Orders { job: fenced.job?, revoked }, newest.pace()))
 }
 
 async fn follow_jobs(all: Arc<AllSweeps>) {

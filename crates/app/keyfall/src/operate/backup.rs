@@ -6,11 +6,12 @@ use std::fs::{File, TryLockError};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::Admins;
-use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
+use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup, RootKeyUse};
 use keyfall_audit::{chains_within, copy_chains};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
@@ -30,11 +31,15 @@ use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
 use rustix::process::geteuid;
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::Session;
 use crate::client::ClientConfig;
 use crate::setup::hosts::check_owner;
 use crate::{exit, output};
+
+/// A public key may be wanted before the cluster runs.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -124,7 +129,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             noting_new_key(&places.backup_key, create(&places, offline, session)).await
         }
         Command::PublicKey { backup_key } => {
-            noting_new_key(&backup_key, async { print_public_key(&backup_key, session) }).await
+            noting_new_key(&backup_key, print_public_key(&backup_key, session)).await
         }
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
@@ -149,7 +154,23 @@ async fn noting_new_key(key: &Path, command: impl Future<Output = Result<()>>) -
     outcome
 }
 
-fn print_public_key(backup_key: &Path, session: &Session) -> Result<()> {
+/// Asks the key nodes, if they can be reached. A key that cannot be read is reported where it is used.
+async fn refuse_root_key(path: &Path, session: &Session) -> Result<()> {
+    let Ok(file) = RootKeys::load(path) else { return Ok(()) };
+    let (Some(key), Ok(api)) = (file.check_as_backup_key()?, session.api()) else { return Ok(()) };
+    let found = timeout(LOOKUP_PATIENCE, api.get(&format!("/root-keys/{key}"))).await;
+    if let Ok(Ok(RootKeyUse { node: Some(node), .. })) = found {
+        bail!(
+            "{} is the root key of {}, which a rotation erases; keep the backup key apart",
+            path.display(),
+            output::plain(&node)
+        );
+    }
+    Ok(())
+}
+
+async fn print_public_key(backup_key: &Path, session: &Session) -> Result<()> {
+    refuse_root_key(backup_key, session).await?;
     let key = public_backup_key(backup_key)?;
     session.out.report(&json!({ "public_key": key }), || key.to_string())
 }
@@ -227,11 +248,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         eprintln!("Cannot lock {} ({error}), so let no two runs overlap.", dir.display());
     }
     // A place that is registered and then refused would be named in certificates.
-    if !dir.join("keys").try_exists()?
-        && let Ok(key) = RootKeys::load(&places.backup_key)
-    {
-        key.as_backup_key()?;
-    }
+    refuse_root_key(&places.backup_key, session).await?;
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
     let (backup, is_registered) = if offline {

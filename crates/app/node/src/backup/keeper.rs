@@ -1,18 +1,20 @@
-//! A voter keeps its backup current. It only follows control, so no order ever waits for it.
+//! A voter keeps its backup current. No order waits for it, but a sweep waits for its new key.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, Threads};
 use keyfall_keys::{BackupKey, KeyName, KeyRing, KeySource, PublicKey};
 use keyfall_member::Member;
+use keyfall_net::Net;
 use keyfall_proto::operator::{
-    BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, Order, RecordBackup,
+    BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, ListBackups, Order, RecordBackup,
 };
 use keyfall_types::FormatVersion;
 use tokio::time::{sleep, timeout};
@@ -23,25 +25,30 @@ use super::{AuditPass, Folder, Updated, belongs_to_a_node, place};
 use crate::{Node, NodeConfig};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const RELEASE_RETRY: Duration = Duration::from_secs(1);
 const SLOW_AFTER: Duration = Duration::from_secs(30);
 /// Not that of the data directory, so a backup that hangs does not make the node sick.
 const BACKUP_DISK: u8 = 1;
 /// Each renewal of the lease carries it.
 const MAX_CAUSE_CHARS: usize = 1000;
 
-/// `None` unless the node is a voter with a `[backup]` table.
+const USE_A_BACKUP_KEY: &str = "which a rotation erases; make a backup key with `keyfall backup \
+                                public-key`, and give a new `backup.dir`";
+
+/// `None` unless the node is a voter.
 pub(crate) async fn keep_current(
     config: &NodeConfig,
     node: &Node,
+    net: &Net,
 ) -> Result<Option<AbortOnDropHandle<()>>> {
-    let (Some(backup), Node::Key(parts), Some(control)) = (&config.backup, node, node.control())
-    else {
-        return Ok(None);
+    let (Node::Key(parts), Some(control)) = (node, node.control()) else { return Ok(None) };
+    let Some(backup) = &config.backup else {
+        let release = release_backups(parts.member.clone(), config.name.clone());
+        return Ok(Some(AbortOnDropHandle::new(tokio::spawn(release))));
     };
     ensure!(
         !parts.ring.has_root_key(backup.public_key.fingerprint).await,
-        "`backup.public_key` belongs to this node's root key, which a rotation erases; make a backup \
-         key with `keyfall backup public-key`, and give a new `backup.dir`"
+        "`backup.public_key` belongs to this node's root key, {USE_A_BACKUP_KEY}"
     );
     // Voters may share a volume whose locks do not reach from one host to another.
     let dir = backup.dir.join(&config.name);
@@ -50,6 +57,8 @@ pub(crate) async fn keep_current(
         dir,
         node: Arc::new(config.clone()),
         public_key: backup.public_key,
+        is_key_apart: AtomicBool::new(false),
+        net: net.clone(),
         member: parts.member.clone(),
         ring: parts.ring.clone(),
         thread: Threads::new("backup", 1, || keyfall_disk::work_for_disk(BACKUP_DISK))?,
@@ -57,11 +66,35 @@ pub(crate) async fn keep_current(
     Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
 }
 
+/// The voter has no `[backup]` table, so no sweep is to wait for a backup that it once kept.
+async fn release_backups(member: Member, name: String) {
+    _ = member.watch().wait_for(|view| view.format >= FormatVersion::V6).await;
+    let release = async || {
+        for backup in member.call_control(ListBackups).await? {
+            if backup.automatic && backup.place.starts_with(&format!("{name}:")) {
+                record(&member, &name, backup.place, BackupStep::Keep(false)).await?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    while release().await.is_err() {
+        sleep(RELEASE_RETRY).await;
+    }
+}
+
+async fn record(member: &Member, voter: &str, place: String, step: BackupStep) -> Result<()> {
+    let order = Order::by(format!("key:{voter}"));
+    Ok(member.call_control(RecordBackup { order, place, step }).await?)
+}
+
 struct Keeper {
     node: Arc<NodeConfig>,
     dir: PathBuf,
     place: String,
     public_key: PublicKey,
+    /// Every key node has said that the backup key is not its root key.
+    is_key_apart: AtomicBool,
+    net: Net,
     member: Member,
     ring: KeyRing,
     thread: Threads,
@@ -125,9 +158,16 @@ impl Keeper {
         // A restored control may have yet to learn of keys that the folder has.
         let is_current = self.member.call_control(CheckCurrent).await;
         is_current.context("control is not ready")?;
+        self.check_key_is_apart().await?;
         let (began, node, dir) = (Instant::now(), self.node.clone(), self.dir.clone());
         let folder = self.apart(async move || lock(&node, dir)).await?;
         self.record(BackupStep::Begin).await?;
+        if self.member.view().format >= FormatVersion::V6 {
+            let known = self.member.call_control(ListBackups).await?;
+            if !known.iter().any(|it| it.place == self.place && it.automatic) {
+                self.record(BackupStep::Keep(true)).await?;
+            }
+        }
         let state = self.member.read_control_state().await?;
         let (ring, public_key) = (self.ring.clone(), self.public_key);
         let update = async move || {
@@ -144,12 +184,21 @@ impl Keeper {
         Ok(updated)
     }
 
+    async fn check_key_is_apart(&self) -> Result<()> {
+        if !self.is_key_apart.load(Ordering::Relaxed) {
+            let found =
+                keyfall_admin::root_key_use(&self.net, &self.member, self.public_key.fingerprint)
+                    .await;
+            if let Some(node) = found.node {
+                bail!("`backup.public_key` belongs to the root key of {node}, {USE_A_BACKUP_KEY}");
+            }
+            self.is_key_apart.store(found.all_answered, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     async fn record(&self, step: BackupStep) -> Result<()> {
-        let order = Order::by(format!("key:{}", self.node.name));
-        Ok(self
-            .member
-            .call_control(RecordBackup { order, place: self.place.clone(), step })
-            .await?)
+        record(&self.member, &self.node.name, self.place.clone(), step).await
     }
 
     /// The folder may hang, and must then hold no thread that the node needs.

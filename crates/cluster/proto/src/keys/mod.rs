@@ -332,6 +332,10 @@ pub struct RootKeyRotated {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MayHaveForgottenKeys;
 
+/// Whether the asked key node has a root key with this fingerprint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasRootKey(pub Fingerprint);
+
 requests! {
     MayHaveForgottenKeys => ControlResult<bool>, "control.may-have-forgotten-keys", Consensus, [Key], OPEN_TO_EVICTED;
     MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
@@ -340,6 +344,7 @@ requests! {
     ReportKnownKeys => ControlResult<Revision>, "control.known-keys", Foreground, [Storage];
     FindFingerprints => ControlResult<Vec<Option<Fingerprint>>>, "control.fingerprints", Foreground, [Storage], OPEN_TO_EVICTED;
     RotateRootKey => Result<RootKeyRotated, KeyError>, "keys.rotate-root", Background, [Key];
+    HasRootKey => Result<bool, KeyError>, "keys.has-root", Foreground, [Key];
     PrepareKeys => Result<Vec<Fingerprint>, KeyError>, "keys.prepare", Foreground, [Key];
     Mint => MintReply, "keys.mint", Foreground, [Storage, Custodian];
     Bulk<Mint> => MintReply, "keys.mint-bulk", Background, [Storage, Custodian];

@@ -42,6 +42,9 @@ pub enum BackupStep {
     Finish(Revision),
     /// The operator has destroyed it, or its backup key.
     Forget,
+    /// Whether the voter that the place names keeps it current by itself.
+    #[serde(with = "keyfall_types::only_v6")]
+    Keep(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct BackupInfo {
     pub finished_at: Option<Timestamp>,
     pub lacks_keys: bool,
     pub holds_destroyed_keys: bool,
+    /// A voter keeps it current, so sweeps wait until some backup has their key.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub automatic: bool,
 }
 
 /// A backup that a voter keeps current by itself.

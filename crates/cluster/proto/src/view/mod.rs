@@ -424,6 +424,9 @@ pub struct Tenant {
     pub is_name_taken: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub written_off: Vec<crate::write_off::WrittenOff>,
+    /// Voters keep backups, and none has the active version yet. So no sweep moves data under it.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub awaits_backup: bool,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.
@@ -443,6 +446,15 @@ pub struct LiveKey {
 }
 
 impl Tenant {
+    /// The operator's steering, and the pause for a backup.
+    pub fn pace(&self) -> Steering {
+        Steering { paused: self.steering.paused || self.is_held_for_backup(), ..self.steering }
+    }
+
+    pub fn is_held_for_backup(&self) -> bool {
+        self.awaits_backup && self.job.is_some() && !self.is_emptied()
+    }
+
     pub fn is_emptied(&self) -> bool {
         self.deletion == Some(Deletion::Emptied)
     }

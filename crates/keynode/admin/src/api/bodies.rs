@@ -151,6 +151,7 @@ pub struct Destroy {
 pub enum SweepAction {
     Pause,
     Resume,
+    ResumeWithoutBackup,
     Limit,
 }
 
@@ -231,6 +232,13 @@ pub struct ArchiveAudit {
 }
 
 /// Has either `rotated` or `error`.
+#[derive(Serialize, Deserialize)]
+pub struct RootKeyUse {
+    /// A key node that has this root key.
+    pub node: Option<String>,
+    pub all_answered: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct RootKeyRotation {
     pub node: String,

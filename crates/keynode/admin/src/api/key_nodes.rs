@@ -90,10 +90,19 @@ pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<D
     Ok(Json(Done {}))
 }
 
-pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer<FoundKey> {
+fn parse_fingerprint(text: &str) -> Result<keyfall_types::Fingerprint, ApiError> {
     let invalid = |_| ApiError::new(ErrorCode::Invalid, "a fingerprint has 32 hexadecimal digits");
-    let found =
-        caller.control(FindKey { fingerprint: fingerprint.parse().map_err(invalid)? }).await;
+    text.parse().map_err(invalid)
+}
+
+pub async fn find_root_key(caller: Caller, Path(key): Path<String>) -> Answer<bodies::RootKeyUse> {
+    Ok(Json(
+        crate::root_key_use(&caller.node.net, caller.member()?, parse_fingerprint(&key)?).await,
+    ))
+}
+
+pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer<FoundKey> {
+    let found = caller.control(FindKey { fingerprint: parse_fingerprint(&fingerprint)? }).await;
     let is_hidden = match &found {
         Ok(found) => caller.check_tenant(&found.tenant).is_err(),
         Err(error) => caller.grant.tenant.is_some() && error.code != ErrorCode::Unavailable,

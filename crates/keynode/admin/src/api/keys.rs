@@ -164,7 +164,13 @@ pub async fn destroy(
 pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Done> {
     let steer = match body.action {
         SweepAction::Pause => Steer::Pause,
-        SweepAction::Resume => Steer::Resume,
+        SweepAction::ResumeWithoutBackup
+            if caller.member()?.view().format >= keyfall_types::FormatVersion::V6 =>
+        {
+            Steer::ResumeWithoutBackup(())
+        }
+        // Before format 6 no sweep waits for a backup.
+        SweepAction::Resume | SweepAction::ResumeWithoutBackup => Steer::Resume,
         SweepAction::Limit => Steer::Limit(body.bytes_per_s),
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };

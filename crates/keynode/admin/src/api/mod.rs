@@ -75,6 +75,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
         .route("/rebuild-ranges", post(nodes::rebuild_ranges))
         .route("/rotate-root-keys", post(key_nodes::rotate_root_keys))
+        .route("/root-keys/{fingerprint}", get(key_nodes::find_root_key))
         .route("/backup", post(key_nodes::back_up_control))
         .route("/backups", get(key_nodes::backups).post(key_nodes::end_backup))
         .route("/keys/{fingerprint}", get(key_nodes::find_key))

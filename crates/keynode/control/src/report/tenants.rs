@@ -151,11 +151,11 @@ impl Reporter {
         // An evicted node may report too, but a job waits only for members.
         reports.retain(|(node, _)| !state.jobs.contains_key(&id) || !state.view.is_evicted(*node));
         let nodes =
-            self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.steering);
+            self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.pace());
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };
-        let seconds_left = self.seconds_left(&nodes).filter(|_| !tenant.steering.paused);
+        let seconds_left = self.seconds_left(&nodes).filter(|_| !tenant.pace().paused);
         let times = nodes.iter().filter_map(|node| seconds_for(node.bytes_left, node.bytes_per_s));
         let end = self.now.plus(Duration::from_secs(times.max().unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);

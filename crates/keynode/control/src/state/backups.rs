@@ -22,6 +22,9 @@ pub struct BackupRecord {
     is_open: bool,
     /// The latest destruction of a key that it may hold.
     destruction: Revision,
+    /// The voter that its place names keeps it current.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    is_kept: bool,
 }
 
 impl BackupRecord {
@@ -63,6 +66,7 @@ impl State {
             finished_at: record.finished_at,
             lacks_keys: record.revision < newest_key,
             holds_destroyed_keys: record.holds_destroyed_keys(),
+            automatic: record.is_kept,
         };
         self.backups.iter().map(info).collect()
     }
@@ -90,8 +94,7 @@ impl State {
 
     /// Whether the loss of every key node would cost a key.
     pub fn has_keys_without_backup(&self) -> bool {
-        let newest = self.backups.values().map(|backup| backup.revision).max();
-        newest.unwrap_or_default() < self.newest_key_revision()
+        self.newest_backup() < self.newest_key_revision()
     }
 
     pub fn progress(&self) -> Progress {
@@ -141,6 +144,7 @@ impl State {
             |state: &Self| state.backups.get(&place).map(BackupRecord::holds_destroyed_keys);
         let before = holds_destroyed(self);
         self.take_backup_step(record)?;
+        self.end_waits_for_backup();
         // Certificates name this backup as holding their keys, and only this entry says that it ended.
         if (before, holds_destroyed(self)) == (Some(true), Some(false))
             && self.format() >= FormatVersion::V5
@@ -148,6 +152,37 @@ impl State {
             self.audit(&actor, "erase-from-backup", About::Cluster, place);
         }
         Ok(())
+    }
+
+    /// Whether some backup can be expected to get each new key unasked.
+    fn has_kept_backup(&self) -> bool {
+        let voters = || self.view.key_voters().map(|id| self.view.nodes[&id].name.as_str());
+        self.backups.iter().any(|(place, record)| {
+            let keeper = place.split_once(':').map(|(name, _)| name);
+            record.is_kept && record.finished_at.is_some() && voters().any(|it| Some(it) == keeper)
+        })
+    }
+
+    /// The tenant has a new active version. A sweep would leave its data under that alone, and so
+    /// make every backup useless until one has the key.
+    pub(super) fn await_backup(&mut self, id: TenantId) {
+        if self.jobs.contains_key(&id) && self.has_kept_backup() {
+            self.tenant_mut(id).awaits_backup = true;
+        }
+    }
+
+    fn end_waits_for_backup(&mut self) {
+        let (newest, is_kept) = (self.newest_backup(), self.has_kept_backup());
+        let waiting = self.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);
+        for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
+            if !is_kept || self.tenants[&id].active().created_revision <= newest {
+                self.tenant_mut(id).awaits_backup = false;
+            }
+        }
+    }
+
+    fn newest_backup(&self) -> Revision {
+        self.backups.values().map(|backup| backup.revision).max().unwrap_or_default()
     }
 
     fn take_backup_step(&mut self, record: RecordBackup) -> ControlResult<()> {
@@ -169,11 +204,12 @@ impl State {
                     record.is_open = false;
                 }
             }
+            (BackupStep::Keep(is_kept), Some(record)) => record.is_kept = is_kept,
             (BackupStep::Forget, Some(_)) => {
                 self.backups.remove(&place);
                 self.audit(&order.actor, "forget-backup", About::Cluster, place);
             }
-            (BackupStep::Finish(_) | BackupStep::Forget, None) => {
+            (BackupStep::Finish(_) | BackupStep::Keep(_) | BackupStep::Forget, None) => {
                 let why = format!("no backup is known at {place:?}; see `keyfall backup list`");
                 return Err(ControlError::NotFound(why));
             }

@@ -132,6 +132,7 @@ impl State {
         tenant.active = version;
         tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
         self.publish_history(id);
+        self.await_backup(id);
     }
 
     fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
@@ -148,6 +149,7 @@ impl State {
             (kept.is_empty().then_some(fresh.version), false);
         self.add_version(order, id, fresh);
         self.open_job(id);
+        self.await_backup(id);
     }
 
     fn prune(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
