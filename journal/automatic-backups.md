@@ -16,11 +16,11 @@ And X25519 does not resist a quantum computer, as the AES of a backup by hand do
 
 ## What waits for what
 
-Nothing waits for a backup. To hold the destruction until a backup has the new key gains nothing, since the old ciphertext is gone by then.
+At first nothing waited for a backup; [the sweep now does](bugs/job-waits-for-no-backup.md). To hold the destruction until a backup has the new key gains nothing, since the old ciphertext is gone by then.
 To hold the sweep would let a full volume keep a leaked key useful.
 
 The backup must keep the old key until the destruction, so the certificate always names it. To hold the certificate until the erasure would make a job's end
-depend on the folder. Control instead audits `erase-from-backup`. A full folder keeps the destroyed key: erasure comes last, so that the folder restores wherever an update stops.
+depend on the folder. Control instead audits `erase-from-backup`. Erasure comes last, so that the folder restores wherever an update stops, but [a full folder is erased all the same](bugs/full-backup-keeps-destroyed-key.md).
 
 ## Traps
 

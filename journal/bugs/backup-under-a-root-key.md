@@ -10,6 +10,6 @@ External scripts: `repro/open/restore-backup_under_root_key_opens_with_nothing`.
 
 **Not chosen.** A check in the voter alone. It knows neither the other voters' root keys nor its own earlier ones.
 
-**Cost.** An earlier release's backup key needs its first word changed before `backup public-key` takes it. It still makes and restores backups as it is.
+**Cost.** An earlier release's backup key needed its first word changed, [until a later fix](old-backup-key-starts-no-folder.md).
 
 **Test.** `test_a_root_key_is_no_backup_key_nor_the_reverse` failed before the fix.

@@ -10,6 +10,6 @@ Found by a model-run test of recent fixes, as what was left of `repro/open/resto
 
 **Not chosen.** Going by the marker beside a root key, which a copy on another host lacks. Demanding the mark for existing folders too, which would stop the updates of every earlier release's backup.
 
-**Cost.** An earlier release's backup key needs its first word changed before it starts a new folder.
+**Cost.** An earlier release's backup key needed its first word changed, [until a later fix](old-backup-key-starts-no-folder.md).
 
 **Test.** `test_another_voters_root_key_is_no_backup_key` failed before the fix.

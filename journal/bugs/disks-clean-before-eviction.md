@@ -20,3 +20,5 @@ Found by a model that followed the manual.
 **Test.** `the_disks_are_not_called_clean_before_the_eviction_of_one_that_never_reported` failed before the fix.
 
 **Expected failure.** `a_certificate_of_format_4_dates_clean_disks_after_the_eviction_that_it_waited_for` shows what is left. This release still signs the early time while the format is 4.
+
+That has no fix: the earlier release's voters sign the same text, and a signed certificate never changes.

@@ -16,4 +16,15 @@ The node now also judges each volume by its last note, of whichever incarnation.
 
 **Test.** `an_erasure_says_nothing_of_a_volume_that_was_missing_or_old` showed three false addenda and no outstanding disk before the change. `a_disk_that_starts_anew_without_a_folder_stays_outstanding` failed too.
 
-**Expected failure.** `test_erasing_a_copy_of_a_volume_does_not_vouch_for_the_original` shows what is left. An evicted node starts on a `cp -a` of its `segments/`, and the certificate gets an addendum.
+## A copy of the files passed for the volume
+
+**How it showed.** An evicted node started on a `cp -a` of its `segments/`, and the certificate got an addendum.
+
+**Fix.** From format 6 the data directory notes the time of birth of the superblocks in `segments/` and the catalog's log, as it did for `keys/`. A node on a copy runs as before, and has control record a former folder.
+That time is known even if the superblock does not read. So `segments/` whose superblock does not read now stop the start unless it is the file that was noted, and a stranger's are never opened.
+
+**Cost.** A node that was moved by copying is listed as outstanding, which is true until the original is erased.
+
+**No fix is possible** for a clone of the whole device, which is equal in every bit. Each certificate says so.
+
+**Tests.** `test_erasing_a_copy_of_a_volume_does_not_vouch_for_the_original`, `test_segments_that_were_moved_by_copying_serve_and_the_original_is_listed` and `test_a_strangers_segments_whose_superblock_does_not_read_stop_the_start`.

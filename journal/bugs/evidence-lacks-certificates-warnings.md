@@ -9,6 +9,6 @@ Found by a model-run review.
 
 **Fix.** The export writes both into `caveats.txt`, which the receipt covers and `evidence verify` prints. `certificate show --json` prints them on standard error, since its output must still verify.
 
-**Left.** The admin API's signed form has no place for unsigned text. Its page to print has the warnings.
+**The admin API's** signed form has no place for unsigned text, so the answer has the warnings in a `Keyfall-Warning` header. The test is `test_the_api_warns_of_what_an_old_certificate_leaves_out`.
 
 **Test.** `every_released_format_is_read_back_and_comes_to_be_sealed` named those three commands before the fix. It also demands that a certificate of format 5 gets no such warning.

@@ -8,8 +8,9 @@ Script: `backup_audit_update`.
 
 **Fix.** It checks the owner of each volume first, as a start does, and writes nothing.
 
-**Left.** It asks no voter, so a whole data directory of a namesake in another cluster is told only by an earlier backup in the same folder.
+**A namesake's whole data directory** from another cluster is refused because the node's root key opens none of its keys. With that cluster's root key too, nothing on the host differs but its identity, and the result is a true backup of that cluster, which a restore refuses beside this one's disks.
 
 **Test.** `an_offline_backup_refuses_a_strangers_volume`, which failed with the check switched off.
 
-**Expected failure.** `test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock` shows what is left. A data directory of format 4 has no superblocks, so its backup takes another cluster's chains. In a directory of format 6 the same volume was refused.
+**Volumes with no superblock.** A data directory of format 4 has none, so its backup still took another cluster's chains, and `backup restore` wrote to such volumes. Both commands now judge them by the tenants that they name, as a start does.
+The tests are `test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock` and `test_a_restore_writes_to_no_volume_of_another_cluster_that_has_no_superblock`.

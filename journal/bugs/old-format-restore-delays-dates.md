@@ -6,7 +6,8 @@ Open. Script: `t6keys-old_format_restore_delays_every_date.py`. The cost of [the
 
 **Cause.** The steady clock resumes from the backup. Nodes raise it to their last reading, but they store one only from format 4. By the code, nothing makes up the lag later.
 
-**Not tried.** The operator's confirmation after such a restore could vouch for the date as well. A recent backup keeps the lag small.
+**Why it stays.** No disk of that format has a reading of the steady clock, so the only witnesses of the missed time are wall clocks. To trust them is [the bug that ended retentions early](clock-ahead-at-restore.md).
+The operator's confirmation could vouch for the date, but would let one admin's order end every `COMPLIANCE` retention, which no admin may do. Late is the safe side, and a recent backup keeps the lag small.
 
 **Test.** `test_a_restore_from_before_format_4_does_not_delay_a_destruction` is expected to fail. It restores the stored cluster of format 3, with wall clocks set to the moment at which that one stopped.
 The destruction was 36 s late with the backup from 37 s before that moment, and 1 s late with the last one. Only the script shows the retentions.

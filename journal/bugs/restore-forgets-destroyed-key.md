@@ -10,8 +10,9 @@ A model-run test of recent changes found it, with `repro/open/review-restore_for
 
 **Cost.** About 25 bytes in the view for each destroyed version in a tenant's history.
 
-**What is left.** The history has a tenant's latest 16 versions and those of its last job, since every node stores the view. An earlier version is still forgotten, and so is any if control was lost before format 6. `key find` then says that a restore may be the reason.
+**Its reach.** The history has a tenant's latest 16 versions and those of its last job, since every node stores the view. It also keeps up to 256 destroyed versions that were made after the newest backup, which costs nothing while backups are current.
+A restore from an older backup than the newest, or after more jobs than that, can still forget one, and so can any if control was lost before format 6: no disk then has its fingerprint. `key find` says that a restore may be the reason.
 
 **Tests.** `test_a_version_that_was_destroyed_since_the_backup_stays_listed` and `a_version_that_was_made_and_destroyed_since_the_backup_keeps_its_fingerprint_and_dates`.
 
-**Expected failure.** `test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since` shows what is left.
+`test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since` covers the versions beyond the latest 16.

@@ -18,3 +18,5 @@ The reverse was wrong too: a node that the backup had as erased stayed so, thoug
 **Tests.** `a_drained_node_that_ran_until_control_was_lost_is_listed_unless_its_last_start_was_empty`, `a_node_that_left_after_the_backup_is_called_unerased_only_if_it_was` and `an_erasure_in_the_backup_does_not_count_for_a_node_that_has_rejoined_and_left_again`.
 
 **Expected failure.** `a_node_that_was_drained_in_format_5_after_the_backup_is_not_called_unerased` shows what is left.
+
+That has no fix: in format 5 only the lost control knew that the drain had ended. The error is on the safe side, and the node's next start, or `certificate disk-destroyed`, corrects it.

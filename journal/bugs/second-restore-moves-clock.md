@@ -41,4 +41,7 @@ Two restores that both ran in format 4 have no such note, and are not corrected.
 **Tests.** `a_disk_of_an_era_that_a_restore_did_not_hear_starts_only_under_a_clock_that_gained_nothing` and `a_reading_from_before_a_setback_does_not_undo_it_in_the_next_restore` fail when no restore makes the note.
 `a_late_disk_of_the_era_that_was_heard_leaves_the_clock_alone` guards the other side. They measure the clock, and set no retention.
 
-**Expected failure.** `two_restores_in_format_4_gain_no_time` shows what is left. It too measures the clock, on the state machine.
+**Two restores in format 4.** As the format rises to 6, control now makes the missing note, with the present reading. That is no lower than the one that the restore took up, so a disk of an unheard era sets the clock back by at least the gain.
+Later periods then end late by up to the time between that restore and the upgrade. The test is `two_restores_in_format_4_gain_no_time_for_a_disk_that_comes_after_the_upgrade`.
+
+**Expected failure.** `two_restores_in_format_4_gain_no_time` shows what is left: a disk that turns up while the format is still 4. Both releases must apply its command alike, and the disk's reading is gone once its node has started, so nothing can correct that later.

@@ -38,10 +38,12 @@ A peer's `audit/` is still taken, and that is no fault. It has copies of the sam
 - A shared root key goes unnoticed until the format rises, and for good if the other node left or changed its root key before its own upgrade. The stamps must also be equal or one apart.
   The volume is then in effect an exact copy, and from format 5 the certificate's sentence on exact copies names this case. A certificate of format 4 must keep the earlier release's words, so the commands that show or verify it add the sentence, marked as unsigned.
 - Another cluster's `audit/` passes if neither cluster has ever had a tenant and no other key node serves.
-- `backup restore` and `backup create --offline` do not judge such volumes.
 - A node's own volume can be refused: after two crashes within a stamp, or if only the data directory went back. The message says how to vouch for it.
 
 **Tests.** In `old_formats/strangers.rs`. All five failed on the code before the fix: two with a certificate that listed nothing, and three because the node did not refuse.
 The last of them also upgrades with two voters' `audit/` exchanged, and gets a clean certificate.
 
 **Expected failure.** `test_a_certificate_of_format_4_lists_a_volume_that_a_peers_replaced` shows what is left.
+
+**Why the rest has no fix.** Two nodes with one root key have equal key files, and a certificate of format 4 must have the earlier release's words, since its voters sign it too. A root key that was replaced before the upgrade has left no trace.
+The audits of two clusters that never had a tenant name nothing that is either's own. A stamp that is two ahead is just what a peer's volume shows, so to take it would trade a refusal with a way out for a false certificate.

@@ -24,4 +24,19 @@ The last part has `stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write
 `most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost` used to wait until both stand-ins were witnesses, and now waits until they have every copy.
 The two new tests were seen to fail with the fix switched off. The script still holds.
 
-**Expected failure.** `test_no_write_is_acknowledged_on_bare_mount_points_alone` shows what is left. Two of three nodes miss their mounts in turn, the third stops, and a write gets 200.
+## A write could still lie on stand-ins alone
+
+**How it showed.** Two of three nodes missed their mounts in turn, the third stopped, and a write got 200. On further disks, a timer of ten minutes allowed the same.
+
+**Cause.** Nothing told a bare mount point from a new disk, which must be refilled with no operator.
+
+**Fix.** From format 6 a node reports how many folders lie between the top of its file system and its segments. A new disk is mounted where the old one was, and has the same number. A bare mount point has a higher one, also behind a bind mount.
+Control marks such a node, and gateways acknowledge no chunk without a copy on an unmarked one. Only `node resume`, or the disk's return, ends the mark. The timer still makes stand-ins witnesses, but no longer decides where a write may lie.
+
+**Not chosen.** To hold every second new disk for an operator, which would end unaided refills. To refuse the start, as key nodes do: the node could not serve its share while the mount is mended.
+
+**Cost.** A node that is really moved to a deeper, empty folder gets a warning until it is resumed.
+
+**Left.** A wrong disk at the right depth, or a renamed folder, looks like a new disk. A range's commit, such as a delete, may be on two stand-ins alone. The guard above covers the first, and the range waits for its voters in the second.
+
+**Tests.** `test_no_write_is_acknowledged_on_bare_mount_points_alone`, `a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_it` and `a_group_whose_only_mounted_disk_is_silent_comes_last_and_one_with_none_is_closed`.

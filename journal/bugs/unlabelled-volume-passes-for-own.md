@@ -48,3 +48,8 @@ So does `roll`, with images of both volumes. A node whose root key is lost at th
 
 **Tests that changed.** Control's two tests of a volume without a superblock now give it an empty one, so that they still reach the checks of its contents.
 The test of a torn audit expects an empty superblock after a restore, where it expected none.
+
+## A voter's own volume from before the upgrade
+
+The change of bb8133ba is back, with the step that it lacked: the voter first reads whose log is in `control/`, and opens nothing for writing unless it is its own. That ends the cost above for `control/` and `audit/`.
+The tests are `test_a_voter_catches_up_from_its_own_volume_of_before_the_upgrade`, `test_an_upgraded_voter_refuses_another_clusters_volume`, and `test_an_upgraded_voter_refuses_another_voters_control_of_before_the_upgrade`, which compares every byte.

@@ -582,7 +582,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that a backup is finished, or with `null` forget it
-      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] }, copy_on_write: { type: boolean } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

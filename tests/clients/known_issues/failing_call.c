@@ -58,7 +58,8 @@ static bool spoils(const char *call, int descriptor) {
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t from) {
     off64_t bad = atoll(getenv("FAULT_OFFSET"));
-    if (from <= bad && bad < from + (off64_t)length && spoils("read", descriptor)) return -1;
+    bool is_covered = bad < 0 || (from <= bad && bad < from + (off64_t)length);
+    if (is_covered && spoils("read", descriptor)) return -1;
     return syscall(SYS_pread64, descriptor, buffer, length, from);
 }
 

@@ -84,7 +84,7 @@ def failing(
     effect: Literal["error", "lag", "stall", "hold", "hang", "kill"],
     offset: int = 0,
 ) -> FileFault:
-    """`files` is a pattern for whole paths. A read fails only if it covers `offset`.
+    """`files` is a pattern for whole paths. A read fails if it covers `offset`, or that is -1.
 
     A call is held only once the files have `offset` bytes in all, and goes on when the fault ends.
     """

@@ -92,7 +92,6 @@ def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab) -> None:
     expect(is_read(), "an object that is older than the backup is lost")
 
 
-@open_bug("restore-forgets-destroyed-key")
 def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: Lab) -> None:
     acme(lab)
     backup = back_up(lab, "backup")
@@ -103,3 +102,14 @@ def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: 
 
     versions = [key["version"] for key in lab.admin("key", "list", "acme")]
     expect(2 in versions, f"the versions are {versions}", sign=20 in versions)
+
+
+def test_a_restore_lists_a_backup_that_was_begun_after_the_restored_one(lab: Lab) -> None:
+    acme(lab)
+    older, newer = back_up(lab, "older"), back_up(lab, "newer")
+    lab.order("reprotect", "acme", "--yes")
+
+    restore_and_start(lab, older)
+
+    holding = [it["place"] for it in lab.admin("backup", "list") if it["holds_destroyed_keys"]]
+    expect(f"key-1:{newer}" in holding, f"only {holding} are said to hold a destroyed key")

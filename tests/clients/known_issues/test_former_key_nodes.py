@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import shutil
 
+import pytest
+
 from cluster import run
 
 from .lab import Lab
 from .stored import unpack_format
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def evict(lab: Lab, name: str) -> None:
@@ -79,20 +81,63 @@ def test_an_evicted_key_node_erases_its_keys_after_a_start_without_them(lab: Lab
     expect(not list(data.glob("keys/*.key")), "its key files stay")
 
 
-@open_bug("unlabelled-volume-passes-for-own")
-def test_a_voter_catches_up_from_its_own_volume_of_before_the_upgrade(lab: Lab) -> None:
+def upgrade_and_put_back(lab: Lab, source: str, folders: list[str]) -> None:
+    """Leaves key-3 down, with the folders that `source` had before the upgrade."""
     unpack_format(lab, 4)
     lab.order("pki", "renew", "--dir", lab.directory)
-    folder, image = lab.data("key-3") / "control", lab.scratch / "image"
-    run("cp", "-a", folder, image)
+    image = lab.scratch / "image"
+    run("cp", "-a", lab.data(source), image)
     lab.up()
     require(within(30, lambda: not (lab.data("key-3") / "member").exists()), "it has format 4")
     lab.dev("stop", "key-3")
-    shutil.rmtree(folder)
-    image.rename(folder)
+    for folder in folders:
+        shutil.rmtree(lab.data("key-3") / folder)
+        (image / folder).rename(lab.data("key-3") / folder)
+
+
+@pytest.mark.parametrize("folders", ["control", "audit", "control+audit"])
+def test_a_voter_catches_up_from_its_own_volume_of_before_the_upgrade(
+    lab: Lab, folders: str
+) -> None:
+    upgrade_and_put_back(lab, "key-3", folders.split("+"))
 
     lab.start("key-3")
 
     within(30, lambda: lab.process("key-3")["pid"] is None or lab.member("key-3")["up"])
     is_refused = "with no superblock" in lab.log("key-3")
     expect(lab.member("key-3")["up"], "it refuses the volume", sign=is_refused)
+    expect(not is_refused, "it refuses the volume")
+    lab.settle()
+
+
+def test_an_upgraded_voter_refuses_another_voters_control_of_before_the_upgrade(lab: Lab) -> None:
+    upgrade_and_put_back(lab, "key-2", ["control"])
+
+    def contents() -> dict[str, bytes]:
+        files = (lab.data("key-3") / "control").rglob("*")
+        return {str(it): it.read_bytes() for it in files if it.is_file()}
+
+    before = contents()
+
+    run_to_its_end(lab, "key-3")
+
+    expect(contents() == before, "it wrote to another voter's volume")
+
+
+@pytest.mark.parametrize("folder", ["control", "audit"])
+def test_an_upgraded_voter_refuses_another_clusters_volume(lab: Lab, folder: str) -> None:
+    lab.found()
+    lab.order("tenant", "create", "stranger")
+    require(within(30, lambda: lab.audit("stranger")), "its audit names no tenant")
+    lab.dev("down")
+    strangers = (lab.data("key-3") / folder).rename(lab.scratch / "strangers")
+    (strangers / "superblock").unlink()
+    shutil.rmtree(lab.directory)
+    upgrade_and_put_back(lab, "key-3", [])
+    shutil.rmtree(lab.data("key-3") / folder)
+    strangers = strangers.rename(lab.data("key-3") / folder)
+
+    run_to_its_end(lab, "key-3")
+
+    require(f"{folder} holds" in lab.log("key-3"), "it ended for another reason")
+    expect(not (strangers / "superblock").exists(), "it claimed the volume")

@@ -98,6 +98,7 @@ def test_a_backup_key_of_release_0_2_starts_a_folder_and_has_a_public_key(lab: L
     key = lab.scratch / "old.key"
     key.write_text(f"keyfall-root-key-1 {'a7' * 32}\n")
 
-    for command in (("create", lab.scratch / "new", "--node", lab.config("key-1")), ("public-key",)):
+    create = ("create", lab.scratch / "new", "--node", lab.config("key-1"))
+    for command in (create, ("public-key",)):
         done = lab.attempt("backup", *command, "--backup-key", key)
         expect(not done.returncode, done.stderr)

@@ -11,10 +11,9 @@ from cluster import MIB, run
 from .lab import VOTERS, Lab
 from .stored import unpack_format
 from .test_procedures import back_up, restore
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
-@open_bug("swapped-keys-folder-is-certified-erased")
 def test_a_keys_folder_that_was_swapped_before_format_4_is_listed(lab: Lab) -> None:
     unpack_format(lab, 3)
     lab.order("pki", "renew", "--dir", lab.directory)

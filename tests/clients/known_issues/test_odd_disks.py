@@ -12,7 +12,6 @@ from .test_long_copies import LARGE, begin_copy, found_on_slow_disks
 from .verdicts import expect, open_bug, require, within
 
 
-@open_bug("two-stand-in-disks")
 def test_no_write_is_acknowledged_on_bare_mount_points_alone(lab: Lab) -> None:
     lab.plan()
     for name in STORAGE:
@@ -28,6 +27,11 @@ def test_no_write_is_acknowledged_on_bare_mount_points_alone(lab: Lab) -> None:
     is_stored = within(30, lambda: bucket.send("PUT", "key", bytes(9000)).status == 200)
 
     expect(not is_stored, "the write is on no real disk")
+    warned = [it["node"] for it in lab.admin("status")["warnings"] if it["kind"] == "mount-missing"]
+    expect(warned == list(STORAGE[:2]), f"status warns of {warned}")
+    lab.order("node", "resume", "storage-1")
+    is_stored = within(30, lambda: bucket.send("PUT", "key", bytes(9000)).status == 200)
+    expect(is_stored, "the operator's word does not count")
 
 
 def test_an_unreadable_copy_of_a_deleted_object_holds_up_no_job(lab: Lab) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -16,7 +17,7 @@ from .stored import start_in_format, unpack_and_renew
 from .test_departed_nodes import backup, key_files
 from .test_erasure_on_devices import mount_device
 from .test_former_key_nodes import evict, run_to_its_end
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, need, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
 
@@ -60,7 +61,6 @@ def test_a_key_node_rotates_a_root_key_file_that_it_took_over(lab: Lab) -> None:
     expect(old not in (lab.home("key-4") / "root.key").read_text(), "it keeps the old key")
 
 
-@open_bug("full-backup-keeps-destroyed-key")
 def test_a_destroyed_key_is_erased_from_a_full_backup_folder(lab: Lab) -> None:
     acme(lab)
     medium, leaked = lab.scratch / "medium", lab.admin("key", "list", "acme")[0]["fingerprint"]
@@ -76,7 +76,6 @@ def test_a_destroyed_key_is_erased_from_a_full_backup_folder(lab: Lab) -> None:
     expect(not is_kept, "the backup keeps the key", sign="space" in done.stderr)
 
 
-@open_bug("erasure-vouches-for-missing-volume")
 def test_erasing_a_copy_of_a_volume_does_not_vouch_for_the_original(lab: Lab) -> None:
     acme(lab, 20, zones="abcd")
     lab.dev("stop", "storage-4")
@@ -108,7 +107,6 @@ def test_an_evicted_key_node_reports_a_late_erasure(lab: Lab) -> None:
     expect(within(3, lambda: has_addendum(lab)), "its erased disk stays outstanding")
 
 
-@open_bug("offline-backup-copies-strangers-audit")
 def test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock(lab: Lab) -> None:
     other = Lab(lab.scratch / "other", tls=False)
     acme(other)
@@ -138,3 +136,81 @@ def test_a_certificate_of_format_4_lists_a_volume_that_a_peers_replaced(lab: Lab
     insist(lab, "certificate", "show", "paused")
     disks = lab.admin("certificate", "show", "paused")["disks_outstanding"]
     expect(any(it["node"] == "key-2" for it in disks), "the volume with the key is not listed")
+
+
+def test_segments_that_were_moved_by_copying_serve_and_the_original_is_listed(lab: Lab) -> None:
+    bucket = acme(lab, 5)
+    lab.dev("stop", "storage-3")
+    segments = lab.data("storage-3") / "segments"
+    run("cp", "-a", segments.rename(lab.scratch / "original"), segments)
+
+    lab.up()
+
+    bucket.must("GET", "0")
+    expect(outstanding_after_a_job(lab) == ["storage-3"], "the original is not listed")
+
+
+def test_a_restore_writes_to_no_volume_of_another_cluster_that_has_no_superblock(lab: Lab) -> None:
+    other = Lab(lab.scratch / "other", tls=False)
+    acme(other)
+    other.dev("down")
+    unpack_and_renew(lab, 4)
+    folder = lab.scratch / "backup"
+    require(not backup(lab, "create", folder, "key-1", "--offline").returncode, "no backup")
+
+    for name in ("audit", "keys"):
+        volume = lab.data("key-1") / name
+        own = volume.rename(lab.scratch / name)
+        (other.data("key-1") / name).rename(volume)
+        (volume / "superblock").unlink()
+        before = set(volume.iterdir())
+        said = backup(lab, "restore", folder, "key-1").stderr
+        is_refused = f"the {name} of another cluster" in said
+        expect(is_refused and set(volume.iterdir()) == before, f"it took the {name}: {said}")
+        shutil.rmtree(volume)
+        own.rename(volume)
+
+
+def test_the_api_warns_of_what_an_old_certificate_leaves_out(lab: Lab) -> None:
+    unpack_and_renew(lab, 4)
+    lab.up()
+
+    connection, headers = lab.connect("key-1"), {"Authorization": f"Bearer {lab.token}"}
+    connection.request("GET", "/v1/tenants/finished/certificate", headers=headers)
+
+    warning = connection.getresponse().getheader("Keyfall-Warning", "")
+
+    expect("may be too early" in warning, "the API gives no warning")
+
+
+def test_a_backup_on_btrfs_is_not_said_to_have_erased_a_key(lab: Lab) -> None:
+    need(shutil.which("mkfs.btrfs") and "btrfs" in Path("/proc/filesystems").read_text(), "btrfs")
+    acme(lab)
+    medium, image = lab.scratch / "medium", lab.scratch / "image"
+    run("truncate", "--size=200M", image)
+    run("mkfs.btrfs", "--quiet", image)
+    run("mount", "--mkdir", "-o", "loop", image, medium)
+    require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no backup")
+    lab.order("reprotect", "acme", "--yes")
+
+    done = backup(lab, "create", medium / "backup", "key-1")
+
+    expect("copy-on-write" in done.stderr, "the command gives no warning")
+    require(within(30, lambda: "-from-backup" in lab.order("audit", "list")), "nothing is audited")
+    expect("erase-from-backup" not in lab.order("audit", "list"), "the key is called erased")
+
+
+def test_a_strangers_segments_whose_superblock_does_not_read_stop_the_start(lab: Lab) -> None:
+    lab.found()
+    for name in ("storage-1", "storage-2"):
+        lab.dev("stop", name)
+    segments = lab.data("storage-1") / "segments"
+    segments.rename(lab.scratch / "own")
+    (lab.data("storage-2") / "segments").rename(segments)
+    fault = failing(lab, "read", segments / "superblock", "error", offset=-1)
+    fault.begin()
+
+    lab.start("storage-1", env=fault.env)
+
+    has_ended = within(30, lambda: lab.process("storage-1")["pid"] is None)
+    expect(has_ended and "segments/superblock" in lab.log("storage-1"), "it runs on them")

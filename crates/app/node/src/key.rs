@@ -52,7 +52,9 @@ impl KeyParts {
             keyfall_control::refuse_orders_until_open(&net);
         }
         let applicant = Applicant::new(net.clone(), config.clone()).await?;
-        applicant.check_cluster().await?;
+        applicant
+            .check_cluster_and(unlabelled::claim_old_images(&config.volumes, net.me(), config.kind))
+            .await?;
         unlabelled::refuse_other_clusters(&net, &applicant, config.kind).await?;
         drop(applicant);
         let volumes = config.volumes.clone();

@@ -111,7 +111,7 @@ pub(crate) async fn serve(
         net.handle(move |_, AskS3Listener| std::future::ready(answer));
     }
     let member = node.member();
-    let backup = crate::backup::keep_current(config, &node, &net).await?;
+    let backup = crate::backup::keep_current(config, &node, net).await?;
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");

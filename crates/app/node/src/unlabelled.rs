@@ -1,19 +1,44 @@
-//! Keeps a key node from opening another cluster's `keys/` or `audit/` that has no superblock.
+//! Judges by their contents whose a key node's volumes are, if they have no superblock.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_audit::refuse_other_clusters_audit;
+use keyfall_audit::{is_this_clusters_audit, refuse_other_clusters_audit};
 use keyfall_control::Control;
-use keyfall_keys::{refuse_other_clusters_keys, wait_until_unopened_has_left};
-use keyfall_member::{Applicant, Member, VolumeKind};
+use keyfall_keys::{has_had_format_4, refuse_other_clusters_keys, wait_until_unopened_has_left};
+use keyfall_member::{Applicant, Member, VolumeKind, Volumes};
 use keyfall_net::Net;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{Backoff, NodeId};
 use tokio::time::sleep;
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(100), Duration::from_secs(5));
+
+/// A voter's `control/` or `audit/` may go back to before the upgrade, when it had no superblock.
+/// This claims those that show this cluster, and a log that shows this node.
+pub(crate) async fn claim_old_images(
+    volumes: &Volumes,
+    me: NodeId,
+    kind: NodeKind,
+) -> io::Result<()> {
+    if kind != NodeKind::KeyVoter || volumes.is_format_4() || volumes.mark().is_none() {
+        return Ok(());
+    }
+    let kinds = [VolumeKind::Control, VolumeKind::Audit];
+    let [control, audit] = volumes.run(move |it| kinds.map(|kind| it.is_unlabelled(kind))).await;
+    if !control && !audit || !has_had_format_4(volumes).await {
+        return Ok(());
+    }
+    let Some(view) = Control::stored_view(volumes).await? else { return Ok(()) };
+    if control && Control::stored_owner(volumes).await == Some(me) {
+        volumes.run(|it| it.claim(VolumeKind::Control)).await?;
+    }
+    if audit && is_this_clusters_audit(volumes, Arc::new(view)).await? {
+        volumes.run(|it| it.claim(VolumeKind::Audit)).await?;
+    }
+    Ok(())
+}
 
 /// Call it before the node registers, which writes its name in those volumes.
 pub(crate) async fn refuse_other_clusters(

@@ -113,6 +113,12 @@ pub trait Disk: Send + Sync + 'static {
     fn is_mount(&self, _name: &str) -> bool {
         false
     }
+    /// How many folders lead from the top of its file system to a subfolder, which need not exist yet.
+    /// A bare mount point lies deeper than the top of the volume that belongs on it.
+    fn depth_of(&self, _name: &str) -> Option<u32> {
+        None
+    }
+
     /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
     /// copied. `None` if that is not known.
     fn file_id(&self, _name: &str) -> Option<u64> {

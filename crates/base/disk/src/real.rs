@@ -120,6 +120,18 @@ fn is_mount_in(dir: &Path, path: &Path) -> bool {
     inner.is_dir() && (inner.dev() != outer.dev() || is_root)
 }
 
+/// A bind mount, as containers and systemd make them, may show any folder of its file system.
+fn depth_in_file_system(dir: &Path) -> Option<u32> {
+    let dir = dir.canonicalize().ok()?;
+    let stat = rustix::fs::statx(CWD, &dir, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+    let mounts = fs::read("/proc/self/mountinfo").ok()?;
+    let (mounts, id) = (String::from_utf8_lossy(&mounts), format!("{} ", stat.stx_mnt_id));
+    let mut fields = mounts.lines().find(|line| line.starts_with(&id))?.split(' ').skip(3);
+    let (shown, mount_point) = (Path::new(fields.next()?), Path::new(fields.next()?));
+    let [shown, mount_point, dir] = [shown, mount_point, &dir].map(|it| it.iter().count() as u32);
+    (shown + dir).checked_sub(mount_point + 1)
+}
+
 struct Pools {
     disk: u8,
     reads: Threads,
@@ -379,6 +391,11 @@ impl Disk for RealDisk {
 
     fn is_mount(&self, name: &str) -> bool {
         is_mount_in(&self.dir, &self.dir.join(name))
+    }
+
+    fn depth_of(&self, name: &str) -> Option<u32> {
+        depth_in_file_system(&self.dir.join(name))
+            .or_else(|| Some(depth_in_file_system(&self.dir)? + 1))
     }
 
     /// Its time of birth where there is one, since a copy on another volume may get the same inode.

@@ -33,6 +33,8 @@ pub use error::{NoSpace, OpenError, RaftError, Stalled};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};
-pub use machine::{Applied, Entry, Factory, Machine, Position as LogPosition, SnapshotStream};
+pub use machine::{
+    Applied, Entry, Factory, Machine, Position as LogPosition, SnapshotStream, log_owner,
+};
 pub use proof::{note_start, pass_on_clean_stop, pass_on_first_start, take_first_start};
 pub use replica::vouch::LogTail;

@@ -12,6 +12,14 @@ use crate::engine::{self, LogId, StoredMembership};
 use crate::wal::read_log;
 use crate::{GroupKey, HostConfig, OpenError, ReplicaId};
 
+/// The node whose replica of `group` is in that log, which is only read.
+pub async fn log_owner(
+    config: &HostConfig,
+    group: GroupKey,
+) -> Result<Option<keyfall_types::NodeId>, OpenError> {
+    Ok(read_log(config, group).await?.map(|log| log.id.node))
+}
+
 /// A committed command.
 #[derive(Clone, Debug)]
 pub struct Entry {

@@ -145,7 +145,16 @@ impl Applicant {
     /// Refuses volumes of another cluster than the voters'. Call it before anything opens them.
     /// If any has run, this waits for a voter, and on a voter for another.
     pub async fn check_cluster(&self) -> Result<(), JoinError> {
+        self.check_cluster_and(std::future::ready(Ok(()))).await
+    }
+
+    /// As [`Self::check_cluster`], and runs `vouch` before a volume with no superblock is refused.
+    pub async fn check_cluster_and(
+        &self,
+        vouch: impl Future<Output = io::Result<()>>,
+    ) -> Result<(), JoinError> {
         check_cluster(self.finder.net(), self.volumes(), &self.voters()).await?;
+        vouch.await?;
         Ok(self.volumes().run(Volumes::claim_unlabelled).await?)
     }
 
@@ -158,6 +167,7 @@ impl Applicant {
     /// So no key is destroyed on their word while the node waits for the volume. A new incarnation
     /// waits for none until it has stamped it, so control then lists the volume as outstanding.
     pub async fn look_at_stamp(&mut self, kind: VolumeKind) {
+        self.forgoes_folder |= self.volumes().run(move |it| it.is_a_copy(kind)).await;
         // A stamp that does not read now may do so at that check.
         if !self.volumes().run(move |it| it.is_as_last_noted(kind)).await {
             self.suspects_folder = true;

@@ -46,6 +46,6 @@ pub use square::{Square, SquareCache};
 pub use steady::SteadyClock;
 pub use volumes::{
     KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
-    claim_file, is_about_a_stranger, read_disk_mark,
+    claim_file, is_about_a_stranger, is_unlabelled, read_disk_mark, refuse_unlabelled,
 };
 pub use voter_roll::{GetVoterRoll, RolledNode, VoterRoll, witnesses};

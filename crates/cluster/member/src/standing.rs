@@ -47,6 +47,7 @@ pub(crate) struct Reports {
     is_nearly_full: bool,
     catalog_only: bool,
     log_handed_over_at: Option<Revision>,
+    lacks_log: bool,
     volume_bytes: Option<u64>,
     /// Of each sweep that should be moving, and under `None` of all together.
     sweeps_stand: BTreeMap<Option<TenantId>, Stand>,
@@ -172,6 +173,11 @@ impl Member {
         self.shared.reports.lock().log_handed_over_at = Some(revision);
     }
 
+    /// The node is not settled while it may lack its part of the access log.
+    pub fn report_lacks_log(&self, lacks: bool) {
+        self.shared.reports.lock().lacks_log = lacks;
+    }
+
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
     pub fn report_replicas_waiting(&self, waiting: bool) {
         self.shared.reports.lock().replicas_waiting = waiting;
@@ -293,6 +299,8 @@ impl Shared {
             empty_at: reports.empty_at,
             catalog_only: reports.catalog_only,
             log_handed_over_at: reports.log_handed_over_at,
+            lacks_log: reports.lacks_log,
+            segments_depth: self.volumes.as_ref().and_then(crate::Volumes::segments_depth),
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()

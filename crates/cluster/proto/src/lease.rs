@@ -64,7 +64,8 @@ pub struct Register {
     /// The host key's signature of [`host_challenge`] for `nonce`.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub host_proof: HostProof,
-    /// The disk's incarnation has yet to stamp a suspect folder, and so takes whichever is there.
+    /// The disk's incarnation has yet to stamp a suspect folder, and so takes whichever is there. Or
+    /// a copy is in a folder's place.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub forgoes_folder: bool,
 }

@@ -99,6 +99,12 @@ pub struct Standing {
     /// `None` if it keeps no such log.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub log_handed_over_at: Option<Revision>,
+    /// Other nodes may have files of the access log that it should hold and lacks.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub lacks_log: bool,
+    /// How many folders lead from the top of their file system to its segments, if that is known.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub segments_depth: Option<u32>,
 }
 
 impl Standing {

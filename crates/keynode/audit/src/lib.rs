@@ -34,4 +34,6 @@ pub use backup::{
 pub use entry::{Counted, Release, Share};
 pub use proof::note_start;
 pub use reserve::Reserve;
-pub use unlabelled::refuse_other_clusters_audit;
+pub use unlabelled::{
+    is_this_clusters_audit, refuse_audit_of_other_tenants, refuse_other_clusters_audit,
+};

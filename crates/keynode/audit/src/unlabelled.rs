@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::Disk;
-use keyfall_member::{VolumeKind, Volumes};
+use keyfall_member::{VolumeKind, Volumes, is_unlabelled, refuse_unlabelled};
 use keyfall_net::Net;
 use keyfall_proto::view::ClusterView;
 use tokio::time::{Instant, sleep};
@@ -30,9 +30,8 @@ pub async fn refuse_other_clusters_audit(
     volumes: &Volumes,
     view: &Arc<ClusterView>,
 ) -> io::Result<()> {
-    let known = view.clone();
-    let found = volumes.run(move |it| Contents::read(&it.data_dir().folder(FOLDER)?, &known));
-    let Contents { chains, names_tenants, names_this_cluster } = found.await?;
+    let Contents { chains, names_tenants, names_this_cluster } =
+        Contents::of(volumes, view.clone()).await?;
     if chains.is_empty() || names_this_cluster {
         return Ok(());
     }
@@ -56,6 +55,33 @@ pub async fn refuse_other_clusters_audit(
     Err(volumes.refuse_unlabelled(VolumeKind::Audit, what))
 }
 
+/// Whether the volume names a tenant or an archived chain of `view`. Changes nothing.
+pub async fn is_this_clusters_audit(volumes: &Volumes, view: Arc<ClusterView>) -> io::Result<bool> {
+    Ok(Contents::of(volumes, view).await?.names_this_cluster)
+}
+
+/// For a command, which can ask no key node. Blocks, and changes nothing.
+pub fn refuse_audit_of_other_tenants(
+    data_dir: &dyn Disk,
+    node: &str,
+    view: &ClusterView,
+) -> io::Result<()> {
+    let is_there = data_dir.list_folders()?.iter().any(|name| name == FOLDER);
+    if !is_there || view.tenants.is_empty() || !is_unlabelled(data_dir, VolumeKind::Audit) {
+        return Ok(());
+    }
+    let found = Contents::read(&data_dir.folder(FOLDER)?, view)?;
+    if found.names_tenants && !found.names_this_cluster {
+        return Err(refuse_unlabelled(
+            data_dir,
+            node,
+            VolumeKind::Audit,
+            "the audit of another cluster",
+        ));
+    }
+    Ok(())
+}
+
 #[derive(Default)]
 struct Contents {
     /// Those that have a sound entry.
@@ -65,6 +91,10 @@ struct Contents {
 }
 
 impl Contents {
+    async fn of(volumes: &Volumes, view: Arc<ClusterView>) -> io::Result<Self> {
+        volumes.run(move |it| Self::read(&it.data_dir().folder(FOLDER)?, &view)).await
+    }
+
     /// Stops at the first sign of this cluster. Blocks.
     fn read(folder: &Arc<dyn Disk>, view: &ClusterView) -> io::Result<Self> {
         let (mut found, mut copies) = (Self::default(), Vec::new());

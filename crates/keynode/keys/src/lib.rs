@@ -32,4 +32,4 @@ pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key, public_backup_key};
 pub use roster::{KeyName, live_keys};
 pub use service::KeyService;
-pub use unlabelled::refuse_other_clusters_keys;
+pub use unlabelled::{has_had_format_4, refuse_other_clusters_keys};

@@ -8,7 +8,7 @@ use keyfall_proto::control::RootAtUpgrade;
 use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{KeyFiles, RootId};
+use crate::files::{FOLDER, KeyFiles, RootId};
 use crate::root::RootKeys;
 use crate::roster::{KeyName, Roster};
 
@@ -20,6 +20,11 @@ struct RootFile(RootAtUpgrade);
 impl Format for RootFile {
     const MAGIC: [u8; 4] = *b"KFRU";
     const VERSION: u16 = 5;
+}
+
+/// False also if the node's `keys/` has been replaced since.
+pub async fn has_had_format_4(volumes: &Volumes) -> bool {
+    volumes.run(|it| it.data_dir().open_to_read(&format!("{FOLDER}/{ROOT_FILE}")).is_ok()).await
 }
 
 /// For a volume with no superblock. `view` may be old, since a tenant's id is random and is never forgotten.

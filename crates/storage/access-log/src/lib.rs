@@ -3,11 +3,13 @@
 //! - `recorder` gathers this gateway's records, and sends them to three holders every two seconds;
 //! - `allowance` bounds those of its refusals;
 //! - `holder` keeps this node's copies of any gateway's segments, in the files that `file` describes;
-//! - `upkeep` closes, expires and mends those copies, as `placement` says.
+//! - `upkeep` closes, expires and mends those copies, as `placement` says;
+//! - `fetching` keeps the node from settling until it has its copies.
 //!
 //! Key nodes read the log, through the calls in `keyfall_proto::access_log`.
 
 mod allowance;
+mod fetching;
 mod file;
 mod holder;
 mod placement;
@@ -33,7 +35,7 @@ const FOLDER: &str = "access-log";
 /// Its work ends when it is dropped.
 pub struct AccessLog {
     pub recorder: Arc<Recorder>,
-    tasks: [AbortOnDropHandle<()>; 2],
+    tasks: [AbortOnDropHandle<()>; 3],
 }
 
 impl AccessLog {
@@ -44,9 +46,13 @@ impl AccessLog {
         let holder = holder::Holder::open(data_dir, member.clone()).await;
         holder.serve(&net);
         let recorder = Recorder::new(net.clone(), member.clone(), most_bytes);
+        let askers = Arc::new(fetching::Askers::default());
+        askers.serve(&net, member.clone());
+        member.report_lacks_log(true);
         let tasks = [
+            tokio::spawn(fetching::keep_whole(net.clone(), member.clone())),
             tokio::spawn(recorder.clone().keep_flushing()),
-            tokio::spawn(upkeep::Upkeep::new(holder, net, member).run()),
+            tokio::spawn(upkeep::Upkeep::new(holder, net, member, askers).run()),
         ];
         Self { recorder, tasks: tasks.map(AbortOnDropHandle::new) }
     }

@@ -35,6 +35,7 @@ struct Rig {
     network: Network,
     reader: Net,
     view: ClusterView,
+    nets: BTreeMap<NodeId, Net>,
     disks: BTreeMap<NodeId, MemoryDisk>,
     nodes: BTreeMap<NodeId, (AccessLog, FakeHandle)>,
 }
@@ -56,8 +57,14 @@ impl Rig {
         let view = ClusterView { nodes, format: FormatVersion::V5, ..ClusterView::default() };
         let network = Network::new(1);
         let reader = network.join(NodeId(9), Role::Key);
-        let mut rig =
-            Self { network, reader, view, disks: BTreeMap::new(), nodes: BTreeMap::new() };
+        let mut rig = Self {
+            network,
+            reader,
+            view,
+            nets: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+        };
         for id in 1..=6 {
             rig.start(NodeId(id), MemoryDisk::new(1 << 30)).await;
         }
@@ -67,9 +74,9 @@ impl Rig {
     async fn start(&mut self, id: NodeId, disk: MemoryDisk) {
         self.nodes.remove(&id).into_iter().for_each(|_| self.network.crash(id));
         let (member, handle) = Member::fake(id, self.view.clone());
-        let log =
-            AccessLog::start(self.network.join(id, Role::Storage), member, Arc::new(disk.clone()))
-                .await;
+        let net = self.network.join(id, Role::Storage);
+        let log = AccessLog::start(net.clone(), member, Arc::new(disk.clone())).await;
+        self.nets.insert(id, net);
         self.disks.insert(id, disk);
         self.nodes.insert(id, (log, handle));
         self.change(|view| view.nodes[&id].start.0 += 1);
@@ -200,6 +207,35 @@ async fn a_damaged_copy_gives_an_error_and_is_replaced() {
     rig.disks[&node].flip_bit(&name, bytes.len() - 20, 0);
     assert_eq!(rig.keys(node, ACME).await.len(), 0);
     sleep(Duration::from_mins(11)).await;
+    assert_eq!(rig.keys(node, ACME).await, ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_that_nobody_reads_is_replaced() {
+    let rig = Rig::new().await;
+    rig.record(ACME, "kept");
+    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+    sleep(LONG).await;
+    let node = rig.holders()[1];
+    let (name, bytes) =
+        rig.disks[&node].files().into_iter().find(|it| it.0.contains("/1-")).unwrap();
+    rig.disks[&node].flip_bit(&name, bytes.len() - 20, 0);
+    sleep(Duration::from_mins(75)).await;
+    assert_eq!(rig.keys(node, ACME).await, ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_says_that_it_has_offered_its_files_only_once_the_asker_has_them() {
+    let mut rig = Rig::new().await;
+    rig.record(ACME, "kept");
+    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+    sleep(LONG).await;
+    let node = rig.holders()[1];
+    rig.start(node, MemoryDisk::new(1 << 30)).await;
+    let asked = crate::wire::HasOffered(rig.view.revision);
+    while !rig.nets[&node].call(GATEWAY, asked.clone(), LONG).await.unwrap() {
+        sleep(Duration::from_millis(1)).await;
+    }
     assert_eq!(rig.keys(node, ACME).await, ["kept"]);
 }
 

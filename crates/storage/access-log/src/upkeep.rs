@@ -14,6 +14,7 @@ use keyfall_types::{NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::fetching::Askers;
 use crate::file::Entry;
 use crate::holder::Holder;
 use crate::placement::holders;
@@ -25,8 +26,10 @@ const EXTENTS_PER_OFFER: usize = 4096;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Follows each file that is copied or rewritten, which holds that work to some tens of MB a second.
 const PAUSE: Duration = Duration::from_millis(50);
-/// After so many rounds, a damaged file or a full holder no longer keeps a node from leaving.
-const MOST_FAILED_ROUNDS: u32 = 6;
+/// After so many rounds, a damaged file or a full holder no longer keeps a node from leaving or settling.
+pub const MOST_FAILED_ROUNDS: u32 = 6;
+/// Between two readings of all files, which take one file in each round.
+const SCRUB_PAUSE: Duration = Duration::from_hours(1);
 
 /// The deleted tenants of which this node's files have no record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub struct Upkeep {
     level: BTreeMap<(NodeId, NodeId), Level>,
     /// The nodes that were leaving as the last round began, and the rounds that have failed since that changed.
     leaving: (Vec<NodeId>, u32),
+    askers: Arc<Askers>,
+    /// The last file that was read for damage, and when the next is due.
+    scrub: (Option<LogSegmentId>, Instant),
 }
 
 fn leaving(view: &ClusterView) -> Vec<NodeId> {
@@ -63,17 +69,23 @@ fn leaving(view: &ClusterView) -> Vec<NodeId> {
 }
 
 impl Upkeep {
-    pub fn new(holder: Arc<Holder>, net: Net, member: Member) -> Self {
+    pub fn new(holder: Arc<Holder>, net: Net, member: Member, askers: Arc<Askers>) -> Self {
         member.report_log_handed_over(Revision(0));
         let (purged, unchanged, level, leaving) = Default::default();
-        Self { holder, net, member, purged, unchanged, level, leaving }
+        let scrub = (None, Instant::now() + SCRUB_PAUSE);
+        Self { holder, net, member, purged, unchanged, level, leaving, askers, scrub }
     }
 
     pub async fn run(mut self) {
         let (mut was_failing, mut views) = (false, self.member.watch());
         loop {
-            let change =
-                async { views.wait_for(|view| leaving(view) != self.leaving.0).await.is_ok() };
+            let change = async {
+                tokio::select! {
+                    biased;
+                    changed = views.wait_for(|view| leaving(view) != self.leaving.0) => changed.is_ok(),
+                    () = self.askers.has_new.notified() => true,
+                }
+            };
             if timeout(TICK, change).await == Ok(false) {
                 return;
             }
@@ -107,9 +119,10 @@ impl Upkeep {
     }
 
     async fn tick(&mut self, view: &ClusterView) -> io::Result<()> {
-        let entries = self.holder.entries();
+        let (entries, askers) = (self.holder.entries(), self.askers.waiting());
         if entries.is_empty() {
             self.end_round(view, true);
+            self.askers.end_round(view, &askers, |_| !self.holder.is_loaded());
             return Ok(());
         } else if self.member.is_evicted() {
             // The other holders have replaced this node since it began to leave.
@@ -121,9 +134,32 @@ impl Upkeep {
         let expired = self.holder.in_turn(Holder::expire).await;
         let closed = self.close_finished(view, &entries).await;
         let purged = self.purge(view).await;
-        let handed_over = self.hand_over(view).await;
-        self.end_round(view, matches!(handed_over, Ok(true)) && closed.is_ok());
+        let mut unserved = BTreeSet::new();
+        let handed_over = self.hand_over(view, &mut unserved).await;
+        self.end_round(view, handed_over.is_ok() && unserved.is_empty() && closed.is_ok());
+        for asker in askers.iter().copied().filter(|it| view.is_fit(*it)) {
+            if self.offer_open_copies(view, asker).await.is_err() {
+                unserved.insert(asker);
+            }
+        }
+        self.askers
+            .end_round(view, &askers, |node| handed_over.is_err() || unserved.contains(&node));
+        self.scrub_a_file(&entries).await;
         handed_over.and(expired).and(closed).and(purged)
+    }
+
+    /// A file that does not read counts as lacking, so another holder sends it again.
+    async fn scrub_a_file(&mut self, entries: &[Entry]) {
+        let ((last, due), now) = (self.scrub, Instant::now());
+        if now < due {
+            return;
+        }
+        let mut closed = entries.iter().filter(|it| !it.is_open).map(|it| it.extent.id);
+        let next = closed.find(|id| Some(*id) > last);
+        self.scrub = (next, if next.is_some() { now } else { now + SCRUB_PAUSE });
+        if let Some(id) = next {
+            _ = self.holder.in_turn(move |holder| holder.read(id, |_| true, true).map(drop)).await;
+        }
     }
 
     fn end_round(&mut self, view: &ClusterView, has_succeeded: bool) {
@@ -193,9 +229,12 @@ impl Upkeep {
     }
 
     /// Gives each gateway's holders what they lack. A node that is none of them then drops its copies.
-    /// Returns whether every holder that is fit has taken them.
-    async fn hand_over(&mut self, view: &ClusterView) -> io::Result<bool> {
-        let mut is_whole = true;
+    /// Notes the holders that are fit, and have not taken them all.
+    async fn hand_over(
+        &mut self,
+        view: &ClusterView,
+        unserved: &mut BTreeSet<NodeId>,
+    ) -> io::Result<()> {
         let mut closed = Vec::from_iter(
             self.holder.entries().iter().filter(|it| !it.is_open).map(|it| it.extent),
         );
@@ -221,7 +260,7 @@ impl Upkeep {
                     }
                     Err(error) => {
                         tracing::debug!(%peer, %error, "cannot hand the access log over");
-                        is_whole = false;
+                        unserved.insert(peer);
                     }
                 }
             }
@@ -233,7 +272,14 @@ impl Upkeep {
                 self.holder.in_turn(remove).await?;
             }
         }
-        Ok(is_whole)
+        Ok(())
+    }
+
+    /// A gateway sends its open segment anew only with its next batch, which an idle one is slow to make.
+    async fn offer_open_copies(&self, view: &ClusterView, peer: NodeId) -> io::Result<()> {
+        let open = self.holder.entries().into_iter().filter(|it| it.is_open).map(|it| it.extent);
+        let is_due = |it: &Extent| holders(view, it.id.gateway, |_| true).contains(&peer);
+        self.offer(peer, &Vec::from_iter(open.filter(is_due))).await
     }
 
     async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<()> {

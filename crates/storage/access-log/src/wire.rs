@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keyfall_net::requests;
 use keyfall_proto::access_log::{Extent, LogSegmentId};
-use keyfall_types::TenantId;
+use keyfall_types::{Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 /// Each tenant's encoded records, in the order in which they were made.
@@ -37,7 +37,13 @@ pub enum Stored {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Offer(pub Vec<Extent>);
 
+/// Whether the node has offered the caller its files, under a view of this revision or later. If not,
+/// it does so now.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HasOffered(pub Revision);
+
 requests! {
+    HasOffered => bool, "access-log.has-offered", Background, [Storage];
     StoreBatches => Result<Stored, String>, "access-log.store", Background, [Storage];
     Offer => Vec<LogSegmentId>, "access-log.offer", Background, [Storage];
 }

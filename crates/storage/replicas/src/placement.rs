@@ -37,9 +37,14 @@ pub fn choose_group<'a>(
         }
         let mut scores =
             group.members.map(|one| if counts(&one) { score(one.node) } else { Score::Silent });
+        // Bare mount points alone make no majority.
+        let mounted = group.members.iter().zip(scores);
+        let mounted =
+            mounted.filter(|(one, _)| counts(one) && !view.condition(one.node).is_unmounted);
+        let Some(best_mounted) = mounted.map(|(_, score)| score).min() else { continue };
         scores.sort();
         // First the member that completes the majority, then the last.
-        let rank = (scores[MAJORITY - 1], scores[COPIES - 1]);
+        let rank = (scores[MAJORITY - 1].max(best_mounted), scores[COPIES - 1]);
         if best.is_none_or(|(best, _, _)| rank < best) {
             best = Some((rank, id, group));
         }
@@ -104,6 +109,16 @@ mod tests {
     fn a_healthy_group_comes_first_and_two_live_members_will_do() {
         assert_eq!(chosen(&view([group([1, 2, 3]), group([2, 3, 4])]), 1), Some(2));
         assert_eq!(chosen(&view([group([1, 2, 3])]), 1), Some(1));
+    }
+
+    #[test]
+    fn a_group_whose_only_mounted_disk_is_silent_comes_last_and_one_with_none_is_closed() {
+        let mut view = view([group([1, 2, 3]), group([2, 3, 4])]);
+        let bare = keyfall_proto::view::Condition { is_unmounted: true, ..Default::default() };
+        view.conditions.extend([1, 2].map(|id| (NodeId(id), bare.clone())));
+        assert_eq!(chosen(&view, 3), Some(2));
+        view.conditions.extend([3, 4].map(|id| (NodeId(id), bare.clone())));
+        assert_eq!(chosen(&view, 0), None);
     }
 
     #[test]

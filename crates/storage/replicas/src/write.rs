@@ -117,21 +117,26 @@ impl Inner {
     ) -> Result<(), ReplicaError> {
         // A node that is being evicted gets neither the record nor its key.
         let takers = group.members.into_iter().filter(|one| !view.is_denied_keys(one.node));
-        let witnesses = takers.clone().filter(|one| one.filled).count();
+        let witnesses = takers.clone().filter(|one| one.filled);
         let mut calls: FuturesUnordered<_> = takers
             .map(|member| {
                 let (net, put) = (self.net.clone(), put.clone());
                 async move { (member, net.call(member.node, put, CALL_TIMEOUT).await) }
             })
             .collect();
-        let (mut synced, mut failures_allowed) = (0, witnesses - MAJORITY);
-        while synced < MAJORITY {
+        let (mut synced, mut failures_allowed) = (0, witnesses.clone().count() - MAJORITY);
+        // A mended mount hides what was written beneath it, so one copy must be elsewhere.
+        let is_mounted = |node| !view.condition(node).is_unmounted;
+        let mut mounted_left = witnesses.filter(|one| is_mounted(one.node)).count();
+        let mut has_mounted_copy = false;
+        while synced < MAJORITY || !has_mounted_copy {
             let (member, outcome) = calls.next().await.expect("enough witnesses are left");
             let error = match outcome {
                 // Rule 11: a disk that is being refilled counts toward no majority.
                 _ if !member.filled => continue,
                 Ok(Ok(())) => {
                     synced += 1;
+                    has_mounted_copy |= is_mounted(member.node);
                     continue;
                 }
                 Ok(Err(error @ (StoreError::Fenced(newer) | StoreError::GroupChanged(newer)))) => {
@@ -143,7 +148,9 @@ impl Inner {
                 Err(error) => unavailable(error),
             };
             self.net.note_refusal(member.node);
-            failures_allowed = failures_allowed.checked_sub(1).ok_or(error)?;
+            mounted_left -= usize::from(is_mounted(member.node));
+            failures_allowed =
+                failures_allowed.checked_sub(1).filter(|_| mounted_left > 0).ok_or(error)?;
         }
         if !calls.is_empty() {
             self.let_trail(group, put.record.header.chunk.len, calls.count()).await;

@@ -276,8 +276,10 @@ impl Api {
                         error.message
                     }
                     answer => {
-                        if let Some(Ok(text)) =
-                            response.headers().get(WARNING_HEADER).map(|it| it.to_str())
+                        // The commands show a certificate's warnings beside the lines they are about.
+                        if !request.uri().path().ends_with("/certificate")
+                            && let Some(Ok(text)) =
+                                response.headers().get(WARNING_HEADER).map(|it| it.to_str())
                         {
                             eprintln!("Warning: {text}");
                             self.was_warned.store(true, Ordering::Relaxed);

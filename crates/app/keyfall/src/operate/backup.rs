@@ -18,14 +18,13 @@ use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{
     BackupKey, KeyName, KeyPlace, KeySource, RootKeys, live_keys, public_backup_key, restore_keys,
 };
-use keyfall_member::{check_volumes, claim_file, read_disk_mark};
+use keyfall_member::{VolumeKind, check_volumes, claim_file, read_disk_mark};
 use keyfall_node::backup::{
     AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
     place, resolved,
 };
 use keyfall_node::{NodeConfig, claim_data_dir};
 use keyfall_proto::grant::{Grant, Role};
-use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::BackupInfo;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
@@ -134,7 +133,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
         Command::Forget { place } => {
-            let forget = EndBackup { place, finished_at_revision: None };
+            let forget = EndBackup { place, finished_at_revision: None, copy_on_write: false };
             let done: Done = session.api()?.post("/backups", &forget).await?;
             session.out.report(&done, || "Certificates and `keyfall status` no longer name it.")
         }
@@ -210,10 +209,10 @@ fn lock_stopped(node: &NodeConfig) -> Result<(TcpListener, File)> {
 }
 
 /// Checks the directory as a start does. No node would ever erase keys that lie beneath a mount.
-fn claim_for_restore(
+async fn claim_for_restore(
     node: &NodeConfig,
     control: bool,
-    cluster: Option<ClusterId>,
+    backup: Option<&Backup>,
 ) -> Result<(TcpListener, File)> {
     let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
     ensure!(
@@ -222,7 +221,15 @@ fn claim_for_restore(
         dir.display()
     );
     let (lock, volumes) = claim_data_dir(node)?;
-    cluster.map_or(Ok(()), |cluster| volumes.check_cluster(cluster))?;
+    if let Some(backup @ Backup(state)) = backup {
+        state.cluster.map_or(Ok(()), |cluster| volumes.check_cluster(cluster))?;
+        refuse_strangers_audit(node, backup)?;
+        // A backup from before the first key knows none of the node's own.
+        let may_judge = volumes.is_format_4() && state.view.credential_key.is_some();
+        if may_judge && volumes.is_unlabelled(VolumeKind::Keys) {
+            keyfall_keys::refuse_other_clusters_keys(&volumes, &state.view).await?;
+        }
+    }
     volumes.claim_unlabelled()?;
     volumes.note_mounts()?;
     volumes.note_stand_in_for_keys()?;
@@ -259,9 +266,21 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)
     };
     let (keys, key) = (KeySource::Files(keys_of(&config)), BackupKey::File(&places.backup_key));
+    if offline {
+        refuse_strangers_audit(&config, &backup)?;
+    }
+    let format = backup.0.format();
     let updated = folder.update(backup, keys, key, AuditPass::Whole).await?;
+    if updated.is_copy_on_write {
+        eprintln!(
+            "Warning: {} is on a copy-on-write file system, whose free blocks keep destroyed keys. \
+             Use ext4 or XFS, or else replace the folder and its backup key after each leak.",
+            dir.display()
+        );
+    }
     if is_registered && updated.revision.is_some() {
-        let finish = EndBackup { place, finished_at_revision: updated.revision };
+        let copy_on_write = updated.is_copy_on_write && format >= FormatVersion::V6;
+        let finish = EndBackup { place, finished_at_revision: updated.revision, copy_on_write };
         session.api()?.post::<Done>("/backups", &finish).await?;
     }
     updated.check_whole()?;
@@ -274,6 +293,12 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
             dir.display()
         )
     })
+}
+
+/// Format 4 left no superblock that names the owner.
+fn refuse_strangers_audit(node: &NodeConfig, Backup(state): &Backup) -> Result<()> {
+    let data_dir = RealDisk::read_only(&node.data_dir)?;
+    Ok(keyfall_audit::refuse_audit_of_other_tenants(&data_dir, &node.name, &state.view)?)
 }
 
 fn committed_keys(Backup(state): &Backup) -> Vec<KeyName> {
@@ -293,7 +318,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             bail!("{error:#}; restore control from another backup, and then this one's keys")
         }
         Err(error) if is_damage(&error) => {
-            let _claim = claim_for_restore(&config, control, None)?;
+            let _claim = claim_for_restore(&config, control, None).await?;
             let keys = restore_keys(places.backup(), keys_of(&config), None, Vec::new(), |_| false)
                 .await?;
             let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
@@ -328,7 +353,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         );
     }
     // A node that runs would go on writing to the same audit files.
-    let _claim = claim_for_restore(&config, control, backup.0.cluster)?;
+    let _claim = claim_for_restore(&config, control, Some(&backup)).await?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens, session)?;
         name_restorer(&mut backup, tokens, session)?;

@@ -86,10 +86,7 @@ fn an_offline_backup_of_an_old_format_replaces_no_other() {
     let before = state();
     let (code, said) = cluster.try_run(&format!("{} --offline", create("backup")));
     assert!(code == 1 && said.contains("too old to show") && state() == before, "{code}: {said}");
-    let another = format!("{} --offline", create("another"));
-    let (code, said) = cluster.try_run(&another);
-    assert!(code == 1 && said.contains("change its first word"), "{code}: {said}");
-    cluster.run(&another.replace("backup.key", "another.key"));
+    cluster.run(&format!("{} --offline", create("another")));
     cluster.dev("up");
     cluster.run(&create("backup"));
 }

@@ -255,7 +255,7 @@ async fn answers_match_the_description() {
     check_administration(&mut check);
     check("GET", "/v1/s3-endpoints", Value::Null, 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
-    check("GET", "/v1/root-keys/{fingerprint}", Value::Null, 200);
+    check("GET", "/v1/root-keys/{fingerprint}", Value::Null, 400);
     check("POST", "/v1/backup", Value::Null, 200);
     check("POST", "/v1/backup", json!({ "place": "key-1:/b" }), 200);
     check("POST", "/v1/backups", json!({ "place": "key-1:/b", "finished_at_revision": 1 }), 200);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_audit::{Copied, copy_chains, erase_chains_within, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
-use keyfall_disk::{Format, RealDisk};
+use keyfall_disk::{Disk, Format, RealDisk};
 use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
 use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
@@ -57,6 +57,8 @@ pub struct Updated {
     pub live_keys: Vec<KeyName>,
     pub erased_keys: usize,
     pub audit_entries: u64,
+    /// The file system keeps the old bytes of what is overwritten, so erased keys may remain.
+    pub is_copy_on_write: bool,
     gaps: Vec<String>,
 }
 
@@ -105,9 +107,31 @@ impl Folder {
         })
     }
 
+    /// A full volume does not keep a destroyed key, though the state that stays there still names it.
+    pub async fn update(
+        &self,
+        backup: Backup,
+        keys: KeySource<'_>,
+        backup_key: BackupKey<'_>,
+        pass: AuditPass,
+    ) -> Result<Updated> {
+        let destroyed = destroyed(&backup);
+        match self.update_in_order(backup, keys, backup_key, pass).await {
+            Err(error) if is_lack_of_space(&error) => {
+                Err(match erase_from_backup(&self.dir, destroyed).await {
+                    Ok(erased @ 1..) => error.context(format!(
+                        "{erased} destroyed key(s) were erased, but the rest is not up to date"
+                    )),
+                    _ => error,
+                })
+            }
+            updated => updated,
+        }
+    }
+
     /// What a state refers to is there before it, and stays until it is replaced. So the folder can
     /// be restored wherever this stops.
-    pub async fn update(
+    async fn update_in_order(
         &self,
         mut backup: Backup,
         keys: KeySource<'_>,
@@ -184,7 +208,15 @@ impl Folder {
             )
         }));
         let audit_entries = audit.entries.values().sum();
-        Ok(Updated { revision, live_keys: live, erased_keys, audit_entries, gaps })
+        let is_copy_on_write = !RealDisk::read_only(&dir.join("keys"))?.overwrites_in_place()?;
+        Ok(Updated {
+            revision,
+            live_keys: live,
+            erased_keys,
+            audit_entries,
+            is_copy_on_write,
+            gaps,
+        })
     }
 
     /// An entry is committed on any two key nodes, so this one may get it later. Waits a while for all
@@ -282,6 +314,12 @@ pub fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
             .then(|| format!("a certificate names entries {first} to {entries} of chain {chain}"))
     });
     Some(damaged.chain(absent).collect::<Vec<_>>().join("; ")).filter(|gaps| !gaps.is_empty())
+}
+
+fn is_lack_of_space(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    let cause = error.downcast_ref::<io::Error>();
+    cause.is_some_and(|it| matches!(it.kind(), StorageFull | QuotaExceeded))
 }
 
 pub fn is_damage(error: &anyhow::Error) -> bool {

@@ -176,7 +176,8 @@ impl Keeper {
         };
         let (updated, _locked) = self.apart(update).await?;
         if let Some(revision) = updated.revision {
-            self.record(BackupStep::Finish(revision)).await?;
+            let format = self.member.view().format;
+            self.record(BackupStep::finish(revision, updated.is_copy_on_write, format)).await?;
         }
         let (keys, erased_keys) = (updated.live_keys.len(), updated.erased_keys);
         let took_ms = began.elapsed().as_millis() as u64;

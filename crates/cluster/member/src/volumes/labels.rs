@@ -21,12 +21,19 @@ fn unstamped(node_kind: NodeKind) -> &'static [VolumeKind] {
     }
 }
 
-fn is_unlabelled(data_dir: &dyn Disk, kind: VolumeKind) -> bool {
+/// See [`Volumes::is_unlabelled`].
+pub fn is_unlabelled(data_dir: &dyn Disk, kind: VolumeKind) -> bool {
     let file = format!("{}/{SUPERBLOCK_FILE}", kind.path(Incarnation::FIRST));
     data_dir.open_to_read(&file).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
 }
 
-fn refusal(data_dir: &dyn Disk, name: &str, kind: VolumeKind, what: &str) -> io::Error {
+/// See [`Volumes::refuse_unlabelled`].
+pub fn refuse_unlabelled(
+    data_dir: &dyn Disk,
+    name: &str,
+    kind: VolumeKind,
+    what: &str,
+) -> io::Error {
     let folder = data_dir.path().join(kind.path(Incarnation::FIRST));
     io::Error::other(Stranger(format!(
         "{} holds {what}; mount {kind} of this node, {name}, there, or an empty volume. If this is \
@@ -51,7 +58,7 @@ pub(super) fn check_unlabelled(
             Ok(true) if is_format_4 => {}
             Ok(true) => {
                 let what = format!("{kind} of an unknown node, with no superblock");
-                return Err(refusal(data_dir, name, kind, &what));
+                return Err(refuse_unlabelled(data_dir, name, kind, &what));
             }
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => unused.push(kind),
@@ -81,16 +88,21 @@ impl Volumes {
 
     /// The error for an [unlabelled](Self::is_unlabelled) volume that holds `what`.
     pub fn refuse_unlabelled(&self, kind: VolumeKind, what: &str) -> io::Error {
-        refusal(&*self.0.data_dir, &self.0.root.lock().owner.name, kind, what)
+        refuse_unlabelled(&*self.0.data_dir, &self.0.root.lock().owner.name, kind, what)
     }
 
     /// A key node calls this before it writes to `control/` or `audit/`. It claims those that are unused.
     pub fn claim_unlabelled(&self) -> io::Result<()> {
         let (data_dir, name) = (&*self.0.data_dir, self.0.root.lock().owner.name.clone());
         for kind in check_unlabelled(data_dir, &name, self.0.node_kind, self.is_format_4())? {
-            data_dir.folder(&kind.path(Incarnation::FIRST))?.replace_file(SUPERBLOCK_FILE, &[])?;
+            self.claim(kind)?;
         }
         Ok(())
+    }
+
+    /// Says that an [unlabelled](Self::is_unlabelled) volume is this node's.
+    pub fn claim(&self, kind: VolumeKind) -> io::Result<()> {
+        self.0.data_dir.folder(&kind.path(Incarnation::FIRST))?.replace_file(SUPERBLOCK_FILE, &[])
     }
 
     pub(super) fn label_audit_after_format_4(&self) {

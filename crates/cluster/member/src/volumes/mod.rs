@@ -25,6 +25,7 @@ use keyfall_proto::view::NodeKind;
 use parking_lot::Mutex;
 
 pub(crate) use self::cluster_check::check_cluster;
+pub use self::labels::{is_unlabelled, refuse_unlabelled};
 pub use self::ownership::is_about_a_stranger;
 use self::root::RootFile;
 pub(crate) use self::stamping::StampedVolume;
@@ -47,6 +48,7 @@ struct Inner {
     /// What its volumes said together as they were opened. An empty data directory knows less.
     claimed: Owner,
     is_format_4: AtomicBool,
+    segments_depth: Option<u32>,
 }
 
 impl Volumes {
@@ -65,7 +67,23 @@ impl Volumes {
         root.owner.name = name.into();
         let is_format_4 = file.is_format_4().into();
         let (root, root_file) = (Mutex::new(root), Mutex::new(file));
-        Ok(Self(Arc::new(Inner { data_dir, node_kind, root, root_file, claimed, is_format_4 })))
+        let segments = VolumeKind::Segments.path(keyfall_types::Incarnation::FIRST);
+        let segments_depth =
+            data_dir.depth_of(&segments).filter(|_| node_kind == NodeKind::Storage);
+        Ok(Self(Arc::new(Inner {
+            data_dir,
+            node_kind,
+            root,
+            root_file,
+            claimed,
+            is_format_4,
+            segments_depth,
+        })))
+    }
+
+    /// See [`Disk::depth_of`].
+    pub(crate) fn segments_depth(&self) -> Option<u32> {
+        self.0.segments_depth
     }
 
     pub fn data_dir(&self) -> &Arc<dyn Disk> {

@@ -89,9 +89,14 @@ pub(super) fn check_all(
     }
     for wanted in volumes_of(node_kind).iter().copied() {
         let path = wanted.path(incarnation);
+        let note = root.and_then(|root| root.disk.notes.get(&wanted));
+        let may_be_own =
+            || has_run && !note.is_some_and(|it| it.is_of_another_file(data_dir, wanted));
         let found = match read(data_dir, &path) {
             // A node whose segments do not read still serves its ranges. Each stamp checks them again.
-            Err(error) if is_refusal(&error) && wanted == VolumeKind::Segments && has_run => None,
+            Err(error) if is_refusal(&error) && wanted == VolumeKind::Segments && may_be_own() => {
+                None
+            }
             read => read.map_err(data_dir.naming(&format!("{path}/{SUPERBLOCK_FILE}")))?,
         };
         let found = found.map(|it| (it.owner, it.kind));

@@ -42,9 +42,14 @@ impl Stamp {
 }
 
 impl Note {
-    fn judge(self, reading: Reading, file: Option<u64>) -> Age {
+    /// That shows even if the superblock does not read.
+    pub(super) fn is_of_another_file(self, data_dir: &dyn Disk, kind: VolumeKind) -> bool {
+        let name = format!("{}/{SUPERBLOCK_FILE}", kind.path(self.stamp.incarnation));
+        self.file.zip(data_dir.file_id(&name)).is_some_and(|(noted, file)| noted != file)
+    }
+
+    fn judge(self, reading: Reading) -> Age {
         match reading {
-            _ if self.file.zip(file).is_some_and(|(noted, file)| noted != file) => Age::Behind,
             Reading::Missing => Age::Behind,
             Reading::Unreadable => Age::Unknown,
             Reading::Found(stamp, volume) => {
@@ -103,6 +108,12 @@ impl Volumes {
         self.note_of(kind).is_none_or(|note| self.age_by(note, kind) == Age::Current)
     }
 
+    /// Whether a copy of the volume's files has taken its place. It serves as well, but the original
+    /// keeps what it had. Blocks.
+    pub(crate) fn is_a_copy(&self, kind: VolumeKind) -> bool {
+        self.note_of(kind).is_some_and(|note| note.is_of_another_file(&*self.0.data_dir, kind))
+    }
+
     /// Whether a volume is in doubt that only an earlier incarnation has stamped. No check waits for
     /// such a volume, though it may have copies. Blocks.
     pub(crate) fn forgoes_a_volume(&self) -> bool {
@@ -115,8 +126,10 @@ impl Volumes {
     fn age_by(&self, note: Note, kind: VolumeKind) -> Age {
         let data_dir = &*self.0.data_dir;
         let prefix = format!("{}/", kind.path(note.stamp.incarnation));
-        let file = data_dir.file_id(&format!("{prefix}{SUPERBLOCK_FILE}"));
-        note.judge(self.read_stamp(data_dir, &prefix), file)
+        if kind == VolumeKind::Keys && note.is_of_another_file(data_dir, kind) {
+            return Age::Behind;
+        }
+        note.judge(self.read_stamp(data_dir, &prefix))
     }
 
     /// What to do about a volume that is [`Age::Behind`].
@@ -170,7 +183,7 @@ impl Stamper {
         if let Reading::Found(found, _) = reading {
             // To write over an old stamp would hide that the volume went back under the running node.
             let last = progress.synced.filter(|it| it.volume.is_some() || volumes.is_format_4());
-            if last.is_some_and(|last| last.judge(reading, None) == Age::Behind) {
+            if last.is_some_and(|last| last.judge(reading) == Age::Behind) {
                 return Err(went_back(folder));
             }
             counter = counter.max(found.counter);
@@ -192,8 +205,10 @@ impl Stamper {
         if !is_named {
             folder.sync_dir()?;
         }
-        // Only a certificate cares that a copy has taken the volume's place.
-        let file = folder.file_id(SUPERBLOCK_FILE).filter(|_| self.kind == VolumeKind::Keys);
+        // The release of format 5 would refill a storage node whose volume was moved by copying.
+        let notes_file = self.kind == VolumeKind::Keys
+            || volumes.0.root.lock().disk.format >= keyfall_types::FormatVersion::V6;
+        let file = folder.file_id(SUPERBLOCK_FILE).filter(|_| notes_file);
         let note = Note { stamp, volume, file };
         progress.synced = Some(note);
         volumes.store_note(self.kind, note)
@@ -257,14 +272,16 @@ impl Volumes {
         }
     }
 
-    /// Makes any `keys/` count as swapped until control has recorded that, if one was ever stamped.
+    /// Makes any `keys/` count as swapped until control has recorded that, if the node has run.
+    /// Releases before format 4 stamped none.
     pub fn distrust_keys_volume(&self) -> io::Result<()> {
-        if self.note_of(VolumeKind::Keys).is_none() {
+        if self.note_of(VolumeKind::Keys).is_none() && self.mark().is_none() {
             return Ok(());
         }
         let raise = |root: &mut Superblock| {
+            let stamp = Stamp { incarnation: Incarnation::FIRST, counter: DiskCounter(0) };
             let note = root.disk.notes.entry(VolumeKind::Keys);
-            note.and_modify(|note| note.stamp.counter.0 += ABOVE_ANY_VOLUME);
+            note.or_insert(Note { stamp, ..Note::default() }).stamp.counter.0 += ABOVE_ANY_VOLUME;
         };
         self.update(raise).map(drop)
     }

@@ -45,6 +45,22 @@ pub enum BackupStep {
     /// Whether the voter that the place names keeps it current by itself.
     #[serde(with = "keyfall_types::only_v6")]
     Keep(bool),
+    /// As `Finish`, but the destroyed keys may remain in the free blocks of its file system.
+    #[serde(with = "keyfall_types::only_v6")]
+    FinishCopyOnWrite(Revision),
+}
+
+impl BackupStep {
+    pub fn finish(
+        revision: Revision,
+        is_copy_on_write: bool,
+        format: keyfall_types::FormatVersion,
+    ) -> Self {
+        match is_copy_on_write && format >= keyfall_types::FormatVersion::V6 {
+            true => Self::FinishCopyOnWrite(revision),
+            false => Self::Finish(revision),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -52,6 +52,8 @@ pub struct ViewDelta {
     clocks: Option<super::ClockHistory>,
     #[serde(default, with = "keyfall_types::since_v6")]
     credential_leads: Changes<super::Credential, std::time::Duration>,
+    #[serde(default, with = "keyfall_types::since_v6")]
+    backup_places: Changes<String, ()>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -107,6 +109,7 @@ impl ClusterView {
             pins,
             clocks,
             credential_leads,
+            backup_places,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -128,6 +131,7 @@ impl ClusterView {
             pins: collect_changes(&old.pins, pins),
             clocks: (*clocks != old.clocks).then(|| clocks.clone()),
             credential_leads: collect_changes(&old.credential_leads, credential_leads),
+            backup_places: collect_changes(&old.backup_places, backup_places),
         }
     }
 
@@ -149,6 +153,7 @@ impl ClusterView {
                 apply_changes(&mut view.admins, &delta.admins);
                 apply_changes(&mut view.pins, &delta.pins);
                 apply_changes(&mut view.credential_leads, &delta.credential_leads);
+                apply_changes(&mut view.backup_places, &delta.backup_places);
                 view.clocks = delta.clocks.clone().unwrap_or(view.clocks);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);

@@ -79,6 +79,9 @@ pub struct ClusterView {
     /// For a credential that expires, how far the least time was ahead when it was made, if at all.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub credential_leads: OrdMap<Credential, std::time::Duration>,
+    /// Where backups are, for a control that is restored from one that does not know of the others.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub backup_places: OrdMap<String, ()>,
 }
 
 /// What follows from a restore of control (rule 14).
@@ -330,6 +333,9 @@ pub struct Condition {
     /// It is leaving, and its latest start has shown that its disk has no copies.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub has_emptied_disk: bool,
+    /// It seems to run on a bare mount point. Every write needs a copy on a disk that does not.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub is_unmounted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -207,6 +207,9 @@ pub struct EndBackup {
     /// `null` to forget the backup. It may not be left out.
     #[serde(deserialize_with = "Option::deserialize")]
     pub finished_at_revision: Option<keyfall_types::Revision>,
+    /// Its file system keeps what is overwritten. Earlier releases refuse this field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copy_on_write: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -76,7 +77,23 @@ pub struct Since {
     cursor: String,
 }
 
+/// The signed form has no place for what an older certificate needs said of it, so headers say that.
 pub async fn certificate(
+    caller: Caller,
+    tenant: Path<String>,
+    serial: Query<Serial>,
+) -> Result<(HeaderMap, Json<serde_json::Value>), ApiError> {
+    let signed = signed_certificate(caller, tenant, serial).await?;
+    let contents = keyfall_proto::certificate::Certificate::deserialize(&signed.0)
+        .map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
+    let notes = printable::unsigned_notes(&contents).join(" ");
+    let warning = HeaderValue::try_from(notes).ok().filter(|it| !it.is_empty());
+    let mut headers = HeaderMap::new();
+    warning.map(|text| headers.insert(bodies::WARNING_HEADER, text));
+    Ok((headers, signed))
+}
+
+async fn signed_certificate(
     caller: Caller,
     Path(tenant): Path<String>,
     Query(Serial { serial }): Query<Serial>,
@@ -137,7 +154,7 @@ pub async fn printable_certificate(
     Path(tenant): Path<String>,
     serial: Query<Serial>,
 ) -> Result<Html<String>, ApiError> {
-    let Json(signed) = certificate(caller.clone(), Path(tenant.clone()), serial).await?;
+    let Json(signed) = signed_certificate(caller.clone(), Path(tenant.clone()), serial).await?;
     let addenda = super::addenda::signed(&caller, tenant, signed["serial"].as_u64()).await?;
     printable::html(&signed, &addenda)
         .map(Html)

@@ -159,7 +159,9 @@ impl Service {
         // An earlier start may have reported for a directory that stood in for this disk.
         if state.awaits_known_keys(peer.node) || state.takes_reports_of_keys() && !ahead.is_empty()
         {
-            self.commit_keys(KeyCommand::KnownKeys(peer.node, start, ahead)).await?;
+            for command in KeyCommand::for_known_keys(peer.node, start, ahead, state.format()) {
+                self.commit_keys(command).await?;
+            }
         }
         Ok(self.replica.with(|state| state.view.revision))
     }

@@ -6,7 +6,7 @@ use keyfall_member::{VolumeKind, Volumes};
 use keyfall_net::Role;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::{HostConfig, Machine};
-use keyfall_types::Incarnation;
+use keyfall_types::{Incarnation, NodeId};
 
 use super::Control;
 use super::directories::Directories;
@@ -36,6 +36,14 @@ pub(super) async fn refuse_other_cluster(
 }
 
 impl Control {
+    /// The node whose log of control is in the volume. `None` also if that does not read.
+    pub async fn stored_owner(volumes: &Volumes) -> Option<NodeId> {
+        let directories = Directories(volumes.data_dir().clone());
+        let incarnation = directories.find().await.ok()??;
+        let [_, log] = directories.open(incarnation).await.ok()?;
+        keyfall_raft::log_owner(&HostConfig::new(log, incarnation, Role::Key), GROUP).await.ok()?
+    }
+
     /// The view that this node's files of control add up to, before it starts. Its end may be uncommitted.
     pub async fn stored_view(volumes: &Volumes) -> io::Result<Option<ClusterView>> {
         let directories = Directories(volumes.data_dir().clone());

@@ -116,10 +116,16 @@ impl Reporter {
                 let trouble = self.trouble(node).filter(|_| self.state.is_up(node));
                 return vec![trouble.unwrap_or_else(|| self.node_down(node))];
             }
-            Gap::KeyNotHeld(node) | Gap::AuditBehind(node) | Gap::CopiesMissing(node)
+            Gap::KeyNotHeld(node)
+            | Gap::AuditBehind(node)
+            | Gap::CopiesMissing(node)
+            | Gap::LogToFetch(node)
                 if self.trouble(node).is_some() =>
             {
                 return self.trouble(node).into_iter().collect();
+            }
+            Gap::LogToFetch(node) => {
+                (node, "copying", "It is fetching its files of the access log.")
             }
             Gap::LogToHandOver(node) => {
                 (node, "copying", "It is copying its files of the access log to their new holders.")
@@ -197,7 +203,8 @@ impl Reporter {
         let tenant = &self.state.view.tenants[&tenant];
         let advice =
             format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
-        tenant.steering.paused.then(|| Blocker::new("paused", advice))
+        let paused = tenant.steering.paused.then(|| Blocker::new("paused", advice));
+        paused.or_else(|| self.awaited_backup(tenant))
     }
 
     fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {
@@ -229,7 +236,7 @@ impl Reporter {
         });
         blockers.push(match (self.trouble(node).or(of_sweep), self.paused(tenant)) {
             (Some(trouble), _) => trouble,
-            (None, Some(paused)) => self.on_node(node, "paused", paused.advice),
+            (None, Some(paused)) => self.on_node(node, &paused.kind, paused.advice),
             (None, None) => {
                 let name = quoted(&self.state.view.tenants[&tenant].name);
                 let advice =

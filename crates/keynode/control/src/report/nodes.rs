@@ -143,6 +143,7 @@ impl Reporter {
             warnings: self
                 .missing_backup()
                 .into_iter()
+                .chain(self.unmounted_disks())
                 .chain(self.crowded_voters())
                 .chain(self.small_zones())
                 .collect(),

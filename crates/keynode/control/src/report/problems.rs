@@ -172,6 +172,19 @@ impl Reporter {
         })
     }
 
+    pub(super) fn unmounted_disks(&self) -> impl Iterator<Item = Blocker> {
+        let members = self.state.storage_members().map(|(id, _)| id);
+        members.filter(|id| self.state.view.condition(*id).is_unmounted).map(|id| {
+            let advice = format!(
+                "It seems to run on a bare mount point, so each write also needs a copy on another \
+                 node's proper disk. Stop it, mount its disk, and start it. If it is meant to run \
+                 there, run `keyfall node resume {}`.",
+                quoted(self.name(id))
+            );
+            self.on_node(id, "mount-missing", advice)
+        })
+    }
+
     /// The node keeps a group of which no member has the disk that it had.
     fn lost_group(&self, node: NodeId) -> Option<Blocker> {
         let advice = || {

@@ -2,7 +2,7 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, Changes, Order, RecordBackup};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{
     Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
 };
@@ -143,15 +143,39 @@ impl State {
         let holds_destroyed =
             |state: &Self| state.backups.get(&place).map(BackupRecord::holds_destroyed_keys);
         let before = holds_destroyed(self);
+        let action = match record.step {
+            BackupStep::FinishCopyOnWrite(_) => "delete-from-backup",
+            _ => "erase-from-backup",
+        };
         self.take_backup_step(record)?;
         self.end_waits_for_backup();
+        self.publish_backup_places();
         // Certificates name this backup as holding their keys, and only this entry says that it ended.
         if (before, holds_destroyed(self)) == (Some(true), Some(false))
             && self.format() >= FormatVersion::V5
         {
-            self.audit(&actor, "erase-from-backup", About::Cluster, place);
+            self.audit(&actor, action, About::Cluster, place);
         }
         Ok(())
+    }
+
+    pub(super) fn publish_backup_places(&mut self) {
+        let is_published = self.view.backup_places.keys().eq(self.backups.keys());
+        if !is_published && self.format() >= FormatVersion::V6 {
+            self.view.backup_places = self.backups.keys().map(|it| (it.clone(), ())).collect();
+        }
+    }
+
+    /// A folder that was first used after the restored backup may hold any key, destroyed ones too.
+    pub(super) fn take_backup_places(&mut self, later: &ClusterView) {
+        for place in later.backup_places.keys() {
+            if !self.backups.contains_key(place) && self.backups.len() < MAX_BACKUPS {
+                let destruction = self.next_revision();
+                let record = BackupRecord { is_open: true, destruction, ..Default::default() };
+                self.backups.insert(place.clone(), record);
+            }
+        }
+        self.publish_backup_places();
     }
 
     /// Whether some backup can be expected to get each new key unasked.
@@ -181,7 +205,7 @@ impl State {
         }
     }
 
-    fn newest_backup(&self) -> Revision {
+    pub(super) fn newest_backup(&self) -> Revision {
         self.backups.values().map(|backup| backup.revision).max().unwrap_or_default()
     }
 
@@ -198,7 +222,10 @@ impl State {
                 }
                 self.backups.insert(place, BackupRecord { is_open: true, ..Default::default() });
             }
-            (BackupStep::Finish(revision), Some(record)) => {
+            (
+                BackupStep::Finish(revision) | BackupStep::FinishCopyOnWrite(revision),
+                Some(record),
+            ) => {
                 if record.revision <= revision && revision <= self.view.revision {
                     (record.revision, record.finished_at) = (revision, Some(self.now));
                     record.is_open = false;
@@ -209,7 +236,7 @@ impl State {
                 self.backups.remove(&place);
                 self.audit(&order.actor, "forget-backup", About::Cluster, place);
             }
-            (BackupStep::Finish(_) | BackupStep::Keep(_) | BackupStep::Forget, None) => {
+            (_, None) => {
                 let why = format!("no backup is known at {place:?}; see `keyfall backup list`");
                 return Err(ControlError::NotFound(why));
             }

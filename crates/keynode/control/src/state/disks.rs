@@ -32,6 +32,9 @@ pub struct FormerDisks {
     /// What the present disk showed as it came. It shows that again if it could not store control's answer.
     #[serde(default, with = "keyfall_types::since_v6")]
     came_with: Option<(Incarnation, DiskCounter)>,
+    /// How deep in their file system the segments lay on the last disk that was no bare mount point.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub(super) segments_depth: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,8 @@ impl State {
                 self.share_newest_list(id);
                 self.publish_destructions(id, &self.tenants[&id].destructions.clone());
             }
+            self.note_resumption_of_format_4();
+            self.publish_backup_places();
             if self.was_restored() {
                 self.note_forgotten_disks(Revision(self.least_start.0));
             }

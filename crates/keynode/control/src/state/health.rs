@@ -64,6 +64,7 @@ impl State {
             condition.catalog_only = standing.catalog_only;
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
+        self.note_segments_depth(id, standing.segments_depth);
         let takes_no_groups = standing.catalog_only && format >= FormatVersion::V6;
         if standing.is_full() || standing.fill_failure.is_some() || takes_no_groups {
             self.give_up_returns(id);

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use keyfall_proto::view::{Act, ClusterView, KeyEnd, KeyHistory, KeyState, changes};
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::{FormatVersion, Revision, TenantId};
 
 use super::{State, TenantRecord, VersionRecord};
 
 /// A destroyed version is certified again if the backup has it, so the view keeps some of those too.
 const LATEST_VERSIONS: usize = 16;
+/// Destroyed versions that the newest backup lacks. Every node stores the view, so they are bounded.
+const VERSIONS_SINCE_BACKUP: usize = 256;
 const UNKNOWN_ACTOR: &str = "unknown";
 
 impl VersionRecord {
@@ -33,7 +35,14 @@ impl State {
         }
         let (tenant, versions) = (&self.view.tenants[&id], &self.tenants[&id].versions);
         let latest = versions.keys().rev().take(LATEST_VERSIONS).copied();
-        let history = latest.chain(tenant.revoked_versions()).map(|version| {
+        let backup = self.newest_backup();
+        let has_backup = backup > Revision(0) && self.format() >= FormatVersion::V6;
+        let unsaved =
+            versions.iter().rev().take_while(|(_, it)| has_backup && it.created_revision > backup);
+        let unsaved =
+            unsaved.filter(|(_, it)| it.destroyed_at.is_some()).map(|(version, _)| *version);
+        let kept = latest.chain(unsaved.take(VERSIONS_SINCE_BACKUP));
+        let history = kept.chain(tenant.revoked_versions()).map(|version| {
             let mut history = versions[&version].history();
             history.destroyed.take_if(|_| self.format() < FormatVersion::V6);
             (version, history)

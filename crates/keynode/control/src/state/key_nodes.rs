@@ -23,6 +23,32 @@ pub enum KeyCommand {
     ListVoters(VoterList),
     #[serde(with = "keyfall_types::only_v4")]
     OtherKeysFolder(NodeId),
+    /// Comes before `KnownKeys` if one command cannot hold all, so the node is not yet heard.
+    #[serde(with = "keyfall_types::only_v6")]
+    SomeKnownKeys((NodeId, Start, BTreeMap<TenantId, KnownKeys>)),
+}
+
+impl KeyCommand {
+    /// A node's report, in commands that the log can hold. Before format 6 it cannot be cut up.
+    pub fn for_known_keys(
+        node: NodeId,
+        start: Start,
+        known: BTreeMap<TenantId, KnownKeys>,
+        format: keyfall_types::FormatVersion,
+    ) -> Vec<Self> {
+        const PIECE_BYTES: usize = 1 << 20;
+        let most =
+            if format >= keyfall_types::FormatVersion::V6 { PIECE_BYTES } else { usize::MAX };
+        let (mut left, mut commands) = (known.into_iter().peekable(), Vec::new());
+        loop {
+            let piece = keyfall_types::until_bytes(&mut left, most).collect();
+            if left.peek().is_none() {
+                commands.push(Self::KnownKeys(node, start, piece));
+                return commands;
+            }
+            commands.push(Self::SomeKnownKeys((node, start, piece)));
+        }
+    }
 }
 
 /// What control knows of the cluster's own keys beyond the view.
@@ -46,7 +72,10 @@ impl State {
             }
             KeyCommand::WithNewKeys(_, command) => return self.dispatch_once(*command),
             KeyCommand::AddClusterKey(name, fingerprint) => self.add_cluster_key(name, fingerprint),
-            KeyCommand::KnownKeys(node, start, known) => self.learn_keys(node, start, known),
+            KeyCommand::KnownKeys(node, start, known) => self.learn_keys(node, start, known, true),
+            KeyCommand::SomeKnownKeys((node, start, known)) => {
+                self.learn_keys(node, start, known, false)
+            }
             KeyCommand::ListVoters(list) if self.has_voters(&list.voters) => {
                 self.cluster_keys.voter_list = Some(list);
             }

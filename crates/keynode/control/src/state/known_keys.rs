@@ -63,11 +63,12 @@ impl State {
         node: NodeId,
         start: Start,
         known: BTreeMap<TenantId, KnownKeys>,
+        is_last: bool,
     ) {
         if !self.takes_reports_of_keys() || !self.is_present_start(node, start) {
             return;
         }
-        if !self.may_have_stand_in(node) {
+        if is_last && !self.may_have_stand_in(node) {
             self.nodes[&node].told_known_keys = start;
         }
         let source = format!("as {} remembers", self.view.nodes[&node].name);

@@ -29,6 +29,7 @@ impl State {
             credential_key: _,
             cluster_keys: _,
             restoration: _,
+            backup_places: _,
             // Key nodes erase what is archived, so only control may say so.
             archived_chains: _,
             // These are the restored control's own.
@@ -43,6 +44,7 @@ impl State {
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
         self.take_resumptions(later);
+        self.take_backup_places(later);
         self.take_forgotten_disks(later);
         tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;

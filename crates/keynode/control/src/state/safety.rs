@@ -61,6 +61,8 @@ pub enum Gap {
     LogToHandOver(NodeId),
     /// It has not shown that each of its Raft replicas has all that it ever acknowledged.
     CannotVote(NodeId),
+    /// It has yet to get its files of the access log.
+    LogToFetch(NodeId),
 }
 
 impl Gap {
@@ -80,6 +82,7 @@ impl Gap {
             | Self::RangesToMove(node)
             | Self::CannotVote(node)
             | Self::LogToHandOver(node)
+            | Self::LogToFetch(node)
             | Self::AuditBehind(node) => Some(node),
         }
     }
@@ -94,6 +97,10 @@ impl State {
                 let members = self.view.nodes.keys().filter(|id| !self.view.is_evicted(**id));
                 gaps.extend(members.filter(|id| !self.is_up(**id)).map(|id| Gap::Down(*id)));
                 gaps.extend(self.chunk_gaps().chain(self.range_gaps()));
+                let lacks_log =
+                    |id: &NodeId| self.nodes[id].standing.as_ref().is_some_and(|it| it.lacks_log);
+                let holders = self.staying_storage().map(|(id, _)| id);
+                gaps.extend(holders.filter(lacks_log).map(Gap::LogToFetch));
                 let newest_key = self.newest_key_revision();
                 gaps.extend(self.view.key_voters().flat_map(|id| self.voter_gaps(id, newest_key)));
             }

@@ -184,3 +184,24 @@ fn the_first_credential_key_needs_no_tenant_from_format_5_and_is_never_displaced
         }
     }
 }
+
+#[test]
+fn a_report_of_many_forgotten_keys_fits_the_log_and_counts_only_once_it_is_whole() {
+    let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
+    world.restore(&world.state.clone());
+    world.raise_to_newest_format();
+    let (node, start) = (NodeId(11), world.start(11).start);
+    let key = keyfall_proto::view::LiveKey { fingerprint: Fingerprint([7; 16]), revoked: false };
+    // Long names make the bytes, since a test has no time for so many versions.
+    let tenants = (100..600).map(|id| {
+        let (name, active) = (format!("{id:-<10000}"), KeyVersion::FIRST);
+        (TenantId(id), KnownKeys { name, active, live: [(active, key)].into() })
+    });
+    for command in KeyCommand::for_known_keys(node, start, tenants.collect(), FormatVersion::V6) {
+        assert!(encoded_bytes(&command) < keyfall_raft::MAX_COMMAND_BYTES);
+        assert!(world.state.awaits_known_keys(node));
+        world.apply(Command::Keys(command)).unwrap();
+    }
+    assert!(!world.state.awaits_known_keys(node));
+    assert_eq!(world.state.view.tenants.len(), 501);
+}

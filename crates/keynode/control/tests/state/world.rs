@@ -202,6 +202,13 @@ impl World {
         KEY_NODES.into_iter().for_each(|id| _ = self.wipe(id));
     }
 
+    pub fn raise_to_newest_format(&mut self) {
+        let readers = self.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+        let raise = keyfall_control::state::RaiseFormat { to: FormatVersion::NEWEST, readers };
+        self.apply(Command::RaiseFormat(raise)).unwrap();
+        assert_eq!(self.state.format(), FormatVersion::NEWEST);
+    }
+
     pub fn wipe(&mut self, id: u32) -> Registered {
         self.disks.remove(&id);
         self.start(id)

@@ -34,6 +34,21 @@ impl State {
             })
     }
 
+    /// A disk that replaces another is mounted where that was. One whose segments lie deeper in its
+    /// file system is what the mount used to hide, and will be hidden again once that is mended.
+    pub(in crate::state) fn note_segments_depth(&mut self, id: NodeId, depth: Option<u32>) {
+        if self.format() < FormatVersion::V6 {
+            return;
+        }
+        let former = &self.nodes[&id].former_disks;
+        let is_unmounted = former.segments_depth.is_some_and(|known| depth > Some(known))
+            && former.awaits_one_before(self.view.nodes[&id].incarnation);
+        if !is_unmounted && former.segments_depth != depth {
+            self.nodes[&id].former_disks.segments_depth = depth;
+        }
+        self.change_condition(id, |condition| condition.is_unmounted = is_unmounted);
+    }
+
     /// Ranges stop when many nodes miss their only mount. They see no further disk, so on a node
     /// with several, or with no range, their going on shows nothing.
     fn waits_by_time(&self, id: NodeId) -> bool {
@@ -53,9 +68,13 @@ impl State {
             && !self.directory.onward_from(&Position::default()).any(names_it)
     }
 
-    /// An operator's order, which counts only if a group waits. In a group with no witness it says
+    /// An operator's order, which takes a bare mount point for the node's disk. Otherwise it counts
+    /// only if a group waits. In a group with no witness it says
     /// that all three disks are lost.
     pub(in crate::state) fn give_up_earlier_disk(&mut self, id: NodeId) {
+        if self.view.condition(id).is_unmounted {
+            self.note_segments_depth(id, None);
+        }
         let groups = || self.groups_kept_on(id).map(|(_, group)| group);
         let lost = groups().filter(|group| group.witnesses().next().is_none());
         let lost = Vec::from_iter(lost.flat_map(Group::nodes));

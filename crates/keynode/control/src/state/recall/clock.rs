@@ -104,6 +104,16 @@ impl State {
         self.recall_mut().clock_setback += gain;
     }
 
+    /// A restore in format 4 did not note where it took the clock up. That was no later than now, so a
+    /// disk of an era that it did not hear sets the clock back by at least what was gained.
+    pub(in crate::state) fn note_resumption_of_format_4(&mut self) {
+        let is_unnoted = self.view.restoration.resumptions.is_empty() && !self.is_gathering();
+        if let Some(from) = self.recall.as_ref().map(|it| it.clock_era).filter(|_| is_unnoted) {
+            let (era, reading, setback) = (self.least_start, self.steady_now(), Duration::ZERO);
+            self.view.restoration.resumptions.push(Resumption { from, era, reading, setback });
+        }
+    }
+
     /// How far restores have put the clock ahead of eras that they did not hear. The caller sets it back.
     fn take_gains(&mut self) -> Duration {
         let readings = self.recall_mut().lowest_readings.clone();

@@ -126,3 +126,13 @@ fn two_restores_in_format_4_gain_no_time() {
     let ran = world.state.steady_now().since(disk.reading.unwrap());
     assert!(ran <= HOUR * 2, "open bug: second-restore-moves-clock");
 }
+
+#[test]
+fn two_restores_in_format_4_gain_no_time_for_a_disk_that_comes_after_the_upgrade() {
+    let (mut world, _, disk) =
+        restore_twice(World::in_format(3, u32::MAX, keyfall_types::FormatVersion::V4));
+    world.raise_to_newest_format();
+    world.pass(HOUR * 2);
+    hear(&mut world, 11, &disk);
+    assert_eq!(world.state.steady_now().since(disk.reading.unwrap()), HOUR * 2);
+}
