@@ -20,6 +20,6 @@ The voters cannot mend that. Their disks, and those of the storage nodes that an
 
 **Fix.** The order takes effect as before, but succeeds only once half of the storage nodes have stored it. That must hold for the members of each earlier time too, since an old log counts only those. Otherwise it exits 3, and names the nodes to start.
 
-**Cost.** Turning the setting off waits for a renewal.
+**Cost.** Turning the setting off waits for a renewal. The order also exits 3 if the setting was off already, since control does not store when it went off. Once the founders have been replaced, the oldest storage node alone being down is enough for that.
 
 **Test.** The expected failure had the order succeed beside two dead nodes of three, which is the bug. `the_end_of_trusted_syncs_is_acknowledged_only_once_old_disks_cannot_undo_it` demands the refusal there, starts one node, repeats the order, and then asserts what it did before.

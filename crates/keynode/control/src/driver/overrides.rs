@@ -124,13 +124,14 @@ pub(super) struct Overrides {
 }
 
 impl Overrides {
-    pub fn new(shared: &Shared, incarnation: Incarnation) -> Self {
+    /// A replica that was set aside, as for a restored control, takes its orders with it.
+    pub fn new(shared: &Shared, incarnation: Incarnation, has_replica: bool) -> Self {
         let configured = shared.config.member.key_nodes.iter().map(|(id, _)| *id).collect();
         let (views, cluster) = (shared.views.subscribe(), shared.applicant.volumes().cluster());
         let memory = shared.config.memory.clone().map(|it| (it, (cluster, incarnation)));
         let held = memory.as_ref().and_then(|(memory, mine)| {
             let HeldOrders(whose, held) = memory.load(HELD_ORDERS).ok()??;
-            (whose == *mine).then_some(held)
+            (has_replica && whose == *mine).then_some(held)
         });
         let held = Mutex::new(held.unwrap_or_default());
         let (roll, excuses_absences, logged, turn) = Default::default();
@@ -204,7 +205,14 @@ impl Service {
         });
         self.spawn(self.clone().follow_log_while_waiting());
         for held in self.overrides.held.lock().clone() {
-            self.spawn(self.clone().have_committed(held));
+            let service = self.clone();
+            self.spawn(async move {
+                // A restored control may run at the voters' addresses, and helps no earlier one recover.
+                while !service.host.is_complete() {
+                    sleep(CHECK_EVERY).await;
+                }
+                service.have_committed(held).await;
+            });
         }
     }
 

@@ -155,7 +155,8 @@ impl Service {
         let mut host_config = HostConfig::new(log, incarnation, Role::Key);
         host_config.memory = config.memory.clone();
         host_config.log_must_exist = !replica.applied().is_empty();
-        let overrides = Arc::new(Overrides::new(shared, incarnation));
+        let overrides =
+            Arc::new(Overrides::new(shared, incarnation, !replica.applied().is_empty()));
         let absences = overrides.clone();
         host_config.absence = Arc::new(move |id| absences.absence(id));
         let holders = overrides.clone();
