@@ -342,6 +342,7 @@ async fn a_token_that_may_have_been_withdrawn_does_nothing_during_a_restore() {
     cluster.run("admin-token remove replaced --dir .");
     cluster.run("admin-token add replaced --dir .");
     cluster.dev("down");
+    cluster.forget_removed_tokens();
     // Each file knows of the replacement, but not of the removal.
     let outdated = old_file.replace(r#"replaced = ""#, r#"replaced = "0"#);
     voters.iter().for_each(|voter| fs::write(file(voter), &outdated).unwrap());

@@ -148,6 +148,14 @@ impl Cluster {
         eventually("the nodes to settle", || Some(self.json("node list")).filter(settled));
     }
 
+    /// Leaves the folder as if they had been removed through the API, or by an earlier release.
+    pub fn forget_removed_tokens(&self) {
+        let path = self.dir().join("cluster.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        let kept = text.split_inclusive('\n').filter(|line| !line.starts_with("\"removed:"));
+        std::fs::write(path, String::from_iter(kept)).unwrap();
+    }
+
     /// Sends `signal` to the node's present process: `STOP` freezes it, and `CONT` wakes it.
     pub fn signal(&self, name: &str, signal: Signal) {
         let pid = self.nodes().iter().find(|node| node.name == name).and_then(|node| node.pid);

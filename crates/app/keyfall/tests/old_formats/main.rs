@@ -465,10 +465,7 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     cluster.run("admin-token remove dana --dir .");
     cluster.run("admin-token remove eve --dir .");
     // The folder of such a release kept no record of a removal.
-    let inventory = cluster.dir().join("cluster.toml");
-    let lines = fs::read_to_string(&inventory).unwrap();
-    let lines = lines.split_inclusive('\n').filter(|line| !line.starts_with("\"removed:"));
-    fs::write(inventory, String::from_iter(lines)).unwrap();
+    cluster.forget_removed_tokens();
     cluster.dev("stop key-4 --kill");
     insist("node evict key-4 --yes");
     cluster.dev("down");
