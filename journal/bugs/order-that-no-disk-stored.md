@@ -20,7 +20,7 @@ Scripts: `assume-full_disk_acknowledges_unstored_order` and `limits-revocation_w
 **Left.** With no storage node up, only the key nodes have the order, so nothing can bring it back once they are all lost. That has no fix: the restored cluster has the same bytes as one that never got the order. `test_a_restore_keeps_a_revocation_that_no_storage_node_stored` is expected to fail.
 
 **The exit code.** At first the commands only warned, so that no script would stop during a leak. But a script then took the leak for ended. `access-key revoke`, `admin-token remove`, `key revoke` and `reprotect --no-wait` now do all their work, and exit 3. A `reprotect` that waits needs the storage nodes anyway. `a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has` asserted exit code 0, and now asserts 3 exactly when the warning comes.
-At first that also failed each revocation before the confirmation of a restore, when no storage node can start. `a_restore_before_format_4_revives_no_access_key_token_or_voter` found that, and there is now no warning then.
+At first that also failed each revocation before the confirmation of a restore, when no storage node can start. `a_restore_before_format_4_revives_no_access_key_token_or_voter` found that, and there is now no warning then. It also failed a revocation in the moment between the end of a restore and the first registration, which `rule_15_a_backup_from_before_a_split_gets_the_halves_from_the_disks` found. A restored control now waits up to 4 s for a storage node before it warns.
 
 **Tests.** `full_disks_store_orders_within_their_reserve_and_control_says_when_they_cannot` fails with the earlier reserve, and when a node claims a view that it could not store.
 `a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_the_backup_has` shows the warning on real processes, and fails when control never reports it.

@@ -28,6 +28,7 @@ const STORE_WAIT: Duration = Duration::from_millis(500);
 pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
 /// For a dry run, while some range may not answer at all.
 const PARTIAL_COUNT_WAIT: Duration = Duration::from_secs(20);
+const REGISTRATION_WAIT: Duration = Duration::from_secs(4);
 
 impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
@@ -95,7 +96,13 @@ impl Service {
             Ok(status)
         });
         self.handle(|service, _, FindUnstoredOrders| async move {
-            service.read().await?;
+            let state = service.read().await?;
+            // A restored control takes orders just before its storage nodes have registered.
+            if state.was_restored() && state.may_forget(state.fence_revision) {
+                let mut stored = service.view_stored.subscribe();
+                let is_stored = stored.wait_for(|stored| *stored >= state.fence_revision);
+                _ = timeout(REGISTRATION_WAIT, is_stored).await.map(drop);
+            }
             Ok(service.unstored_orders().await)
         });
     }
