@@ -117,6 +117,24 @@ def test_a_tenant_at_its_quota_makes_no_bucket(lab: Lab) -> None:
     set_rules(bucket, noncurrent(1))
 
 
+def test_a_bucket_that_took_the_whole_quota_can_be_deleted_and_made_again(lab: Lab) -> None:
+    bucket = acme(lab)
+    s3 = bucket.tenant.client()
+    upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
+    bucket.must("PUT", f"key?partNumber=1&uploadId={upload}", bytes(9000))
+    lab.order("tenant", "quota", "acme", "--bytes", "5000")
+    require(within(30, lambda: bucket.send("PUT", "probe").status == 403), "it is not refused")
+    bucket.must("DELETE", "probe")
+
+    s3.delete_bucket(Bucket="data")
+
+    began = time.monotonic()
+    if raw.send_signed(bucket.tenant, "PUT", "/data").status != 200:
+        # On a busy machine the count can take longer than the gateway waits for it.
+        expect(time.monotonic() - began >= 10, "it is refused with no wait for a count")
+        assert within(60, lambda: raw.send_signed(bucket.tenant, "PUT", "/data").status == 200)
+
+
 def test_a_buckets_rules_count_for_the_quota(lab: Lab) -> None:
     bucket = acme(lab)
     lab.order("tenant", "quota", "acme", "--bytes", "20kB")

@@ -101,9 +101,13 @@ impl Caller {
         }
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
         // Many clients make their bucket anew before they list or delete anything.
-        if let Err(refusal) = self.backend.check_quota(self.tenant) {
+        if self.backend.is_at_quota(self.tenant) {
             match self.backend.home(&bucket).await {
-                Err(Failure::Refused(Refusal::NoSuchBucket)) => return Err(refusal),
+                Err(Failure::Refused(Refusal::NoSuchBucket)) => {
+                    // It may have freed its space just now, by deleting this very bucket.
+                    let recounted = self.backend.check_quota_after_a_count(self.tenant);
+                    self.exchange.idle_during(recounted).await?;
+                }
                 home => drop(home?),
             }
         }

@@ -1,10 +1,15 @@
 //! Refuses data at a tenant's quota, and tells control of bytes that no count of the catalog finds yet.
 
+use std::time::Duration;
+
 use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
 use s3s::S3Result;
 
 use super::Backend;
+
+/// By then control has usually counted a tenant again that has deleted something.
+const RECOUNT_WAIT: Duration = Duration::from_secs(10);
 
 impl Backend {
     pub(super) fn has_quota(&self, tenant: TenantId) -> bool {
@@ -17,6 +22,17 @@ impl Backend {
 
     pub fn check_quota(&self, tenant: TenantId) -> S3Result {
         self.refuse_if(tenant, |tenant| tenant.is_at_quota)
+    }
+
+    pub async fn check_quota_after_a_count(&self, tenant: TenantId) -> S3Result {
+        let mut views = self.member.watch();
+        let is_below = async {
+            let below =
+                views.wait_for(|view| view.tenants.get(&tenant).is_none_or(|it| !it.is_at_quota));
+            below.await.is_ok()
+        };
+        _ = tokio::time::timeout(RECOUNT_WAIT, is_below).await;
+        self.check_quota(tenant)
     }
 
     /// For what adds an object and no byte.
