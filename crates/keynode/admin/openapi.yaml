@@ -398,7 +398,7 @@ paths:
               required: [tenants, action]
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
-                action: { enum: [pause, resume, resume-without-backup, limit] }
+                action: { enum: [pause, resume, limit] }
                 bytes_per_s: { type: [integer, "null"], description: "For `limit`, on each node. Null lifts the limit" }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
 

@@ -1,4 +1,4 @@
-"""A backup's volume fills, and a job waits only until it is told to go on."""
+"""A backup's volume fills, and no job waits for it."""
 
 from __future__ import annotations
 
@@ -34,9 +34,6 @@ def test_a_job_ends_beside_a_full_backup_volume_which_then_catches_up(lab: Lab) 
 
     lab.begin_job("acme")
 
-    expect(within(60, lambda: "--without-backup" in troubles()), "status names no way out")
-    expect(not lab.is_done("acme"), "the data is under a key that no backup has")
-    lab.order("sweep", "resume", "acme", "--without-backup")
     expect(within(60, lambda: lab.is_done("acme")), "the job waits")
     expect(within(60, lambda: "No space left" in troubles()), "status does not give the cause")
     expect("holds a destroyed key" in troubles(), "status does not name the destroyed key")

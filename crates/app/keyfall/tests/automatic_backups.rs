@@ -132,7 +132,7 @@ async fn after_a_job_and_a_rotation_every_key_node_is_lost_and_restored() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_job_can_be_made_to_end_while_every_folder_hangs_and_status_says_so() {
+async fn a_job_ends_while_every_folder_hangs_and_status_says_so() {
     let (cluster, s3, voters) = backed_up().await;
     cluster.dev("down");
     // A named pipe never opens while nobody has its other end.
@@ -140,10 +140,7 @@ async fn a_job_can_be_made_to_end_while_every_folder_hangs_and_status_says_so() 
         Vec::from_iter(voters.iter().map(|it| folder(&cluster, it).join("control.state.draft")));
     pipes.iter().for_each(|pipe| mkfifoat(CWD, pipe, Mode::RWXU).unwrap());
     cluster.dev("up");
-    cluster.run("key revoke acme --yes");
-    wait_for_problem(&cluster, "job-waits", "`keyfall sweep resume acme --without-backup`");
-    cluster.run("sweep resume acme --without-backup");
-    cluster.run("key destroy acme --wait --yes");
+    cluster.run("reprotect acme --yes");
     read(&s3[1], "first").await;
     eventually("each hang", || (cluster.problems("backup-failing").len() == 3).then_some(()));
     wait_for_problem(&cluster, "backup-failing", "takes too long");
@@ -162,7 +159,7 @@ async fn a_folder_that_is_gone_is_named_and_catches_up_and_mends_its_keys_once_i
     cluster.dev("down");
     fs::rename(&mounted, &away).unwrap();
     cluster.dev("up");
-    cluster.run("key revoke acme --yes");
+    cluster.run("reprotect acme --yes");
     wait_for_problem(&cluster, "backup-failing", "mount or make it");
     wait_for_problem(&cluster, "no-backup", "No backup has the newest keys");
     fs::create_dir(&mounted).unwrap();
@@ -173,7 +170,6 @@ async fn a_folder_that_is_gone_is_named_and_catches_up_and_mends_its_keys_once_i
     damaged.iter().for_each(|file| fs::write(file, "damaged").unwrap());
     rustix::fs::renameat_with(CWD, &away, CWD, &mounted, rustix::fs::RenameFlags::EXCHANGE)
         .unwrap();
-    cluster.run("key destroy acme --wait --yes");
     wait_until_current(&cluster);
     let key = keyfall_keys::RootKeys::load(&cluster.dir().join("backup.key")).unwrap();
     let mended = files_under(&folder(&cluster, &voters[0]).join("keys"));
@@ -222,36 +218,22 @@ async fn another_public_key_adds_nothing_to_a_folder() {
     assert!(common::volumes::contents(&folder(&cluster, &voters[0])) == before);
 }
 
-/// Revokes the tenant's key while no voter has its folder. Returns where the folders are.
-fn revoke_without_folders(cluster: &Cluster) -> PathBuf {
-    let [mounted, away] = ["backups", "away"].map(|name| cluster.dir().join(name));
-    cluster.dev("down");
-    fs::rename(&mounted, &away).unwrap();
-    cluster.dev("up");
-    cluster.run("key revoke acme --yes");
-    wait_for_problem(cluster, "backup-failing", "mount or make it");
-    wait_for_problem(cluster, "job-waits", "until a backup has the new key");
-    away
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn a_job_moves_no_data_under_a_key_that_the_backups_lack() {
+async fn a_sweep_waits_for_its_key_to_be_backed_up_until_every_voter_has_given_up() {
     let (cluster, s3, voters) = backed_up().await;
-    let away = revoke_without_folders(&cluster);
-    cluster.dev("down");
-    restore_every_voter(&cluster, &away.join(&voters[0].name), &voters);
-    read(&s3[1], "first").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_job_waits_for_backups_that_no_voter_keeps_any_more() {
-    let (cluster, _, voters) = backed_up().await;
-    revoke_without_folders(&cluster);
-    cluster.dev("down");
+    eventually("three working voters", || {
+        let backups = cluster.json("backup list");
+        backups.as_array()?.iter().all(|it| it["automatic"] == true).then_some(())
+    });
     for voter in &voters {
-        edit_config(voter, |text| text.split_once("\n[backup]").unwrap().0.into());
+        let pipe = folder(&cluster, voter).join("control.state.draft");
+        eventually("a pause in the updates", || mkfifoat(CWD, &pipe, Mode::RWXU).ok());
     }
-    cluster.dev("up");
-    cluster.run("key destroy acme --wait --yes");
-    cluster.run("reprotect acme --again --yes");
+    cluster.run("reprotect acme --yes");
+    // A job that had ended before the voters gave up would get no such entry.
+    eventually("the end of the wait", || {
+        let mut entries = cluster.json_lines("audit list").into_iter();
+        entries.find(|it| it["action"] == "sweep-without-backup")
+    });
+    read(&s3[1], "first").await;
 }

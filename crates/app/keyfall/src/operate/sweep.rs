@@ -12,13 +12,7 @@ pub enum Command {
     /// Stop rewriting. May be set before revoking
     Pause(TenantsArg),
     /// Go on rewriting
-    Resume {
-        #[command(flatten)]
-        of: TenantsArg,
-        /// Even though no backup has the new key. The data is lost if the key nodes are meanwhile
-        #[arg(long)]
-        without_backup: bool,
-    },
+    Resume(TenantsArg),
     /// Cap the rate on each node
     Limit {
         #[arg(value_parser = tenant_name())]
@@ -48,11 +42,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Pause(of) => {
             (of.which(), SweepAction::Pause, None, "paused until `keyfall sweep resume`".into())
         }
-        Command::Resume { of, without_backup } => {
-            let action =
-                if without_backup { SweepAction::ResumeWithoutBackup } else { SweepAction::Resume };
-            (of.which(), action, None, "no longer paused".into())
-        }
+        Command::Resume(of) => (of.which(), SweepAction::Resume, None, "no longer paused".into()),
         Command::Limit { tenant, rate: Rate(rate) } => {
             let limited = |rate| format!("limited to {}/s on each node", output::bytes(rate));
             (

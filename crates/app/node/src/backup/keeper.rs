@@ -1,4 +1,4 @@
-//! A voter keeps its backup current. No order waits for it, but a sweep waits for its new key.
+//! A voter keeps its backup current. No order waits for it, and a sweep only while it works.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -66,7 +66,7 @@ pub(crate) async fn keep_current(
     Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
 }
 
-/// The voter has no `[backup]` table, so no sweep is to wait for a backup that it once kept.
+/// Has no sweep wait for a backup of this voter, which has no `[backup]` table or is failing.
 async fn release_backups(member: Member, name: String) {
     _ = member.watch().wait_for(|view| view.format >= FormatVersion::V6).await;
     let release = async || {
@@ -118,7 +118,7 @@ impl Keeper {
                         if schedule.failures < 2 {
                             self.report(BackupHealth::Slow);
                         }
-                        update.await
+                        tokio::join!(biased; update, self.release()).0
                     }
                 };
                 let now = Instant::now();
@@ -129,10 +129,13 @@ impl Keeper {
                         schedule.checked_keys = keys;
                         schedule.note_success(changes, began, now);
                         self.report(BackupHealth::Working);
+                        if let Err(error) = self.have_sweeps_wait().await {
+                            tracing::warn!(%error, "cannot have sweeps wait for the backup");
+                        }
                     }
                     Err(error) => {
                         schedule.note_failure(now);
-                        self.report_failure(&error, schedule.failures);
+                        self.report_failure(&error, schedule.failures).await;
                     }
                 }
             }
@@ -140,12 +143,29 @@ impl Keeper {
         }
     }
 
-    fn report_failure(&self, error: &anyhow::Error, failures: u32) {
+    async fn have_sweeps_wait(&self) -> Result<()> {
+        if self.member.view().format >= FormatVersion::V6 {
+            let known = self.member.call_control(ListBackups).await?;
+            if !known.iter().any(|it| it.place == self.place && it.automatic) {
+                self.record(BackupStep::Keep(true)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn release(&self) {
+        if self.member.view().format >= FormatVersion::V6 {
+            release_backups(self.member.clone(), self.node.name.clone()).await;
+        }
+    }
+
+    async fn report_failure(&self, error: &anyhow::Error, failures: u32) {
         let cause = String::from_iter(format!("{error:#}").chars().take(MAX_CAUSE_CHARS));
         tracing::warn!(place = self.place, cause, "cannot update the backup");
         // One try may fail only because a new key is still on its way to this node.
         if failures > 1 {
             self.report(BackupHealth::Failing(cause));
+            self.release().await;
         }
     }
 
@@ -162,12 +182,6 @@ impl Keeper {
         let (began, node, dir) = (Instant::now(), self.node.clone(), self.dir.clone());
         let folder = self.apart(async move || lock(&node, dir)).await?;
         self.record(BackupStep::Begin).await?;
-        if self.member.view().format >= FormatVersion::V6 {
-            let known = self.member.call_control(ListBackups).await?;
-            if !known.iter().any(|it| it.place == self.place && it.automatic) {
-                self.record(BackupStep::Keep(true)).await?;
-            }
-        }
         let state = self.member.read_control_state().await?;
         let (ring, public_key) = (self.ring.clone(), self.public_key);
         let update = async move || {

@@ -42,7 +42,7 @@ pub enum BackupStep {
     Finish(Revision),
     /// The operator has destroyed it, or its backup key.
     Forget,
-    /// Whether the voter that the place names keeps it current by itself.
+    /// Whether the voter that the place names keeps it current by itself, and is not failing at that.
     #[serde(with = "keyfall_types::only_v6")]
     Keep(bool),
     /// As `Finish`, but the destroyed keys may remain in the free blocks of its file system.
@@ -73,7 +73,7 @@ pub struct BackupInfo {
     pub finished_at: Option<Timestamp>,
     pub lacks_keys: bool,
     pub holds_destroyed_keys: bool,
-    /// A voter keeps it current, so sweeps wait until some backup has their key.
+    /// A voter keeps it current, and is not failing at that. Sweeps then wait for a backup.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub automatic: bool,
 }

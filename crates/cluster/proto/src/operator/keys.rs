@@ -128,9 +128,6 @@ pub enum Steer {
     Resume,
     /// Bytes a second on each node. `None` lifts the limit.
     Limit(Option<u64>),
-    /// Also ends the open job's wait for a backup.
-    #[serde(with = "keyfall_types::only_v6")]
-    ResumeWithoutBackup(()),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -151,7 +151,6 @@ pub struct Destroy {
 pub enum SweepAction {
     Pause,
     Resume,
-    ResumeWithoutBackup,
     Limit,
 }
 

@@ -164,13 +164,7 @@ pub async fn destroy(
 pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Done> {
     let steer = match body.action {
         SweepAction::Pause => Steer::Pause,
-        SweepAction::ResumeWithoutBackup
-            if caller.member()?.view().format >= keyfall_types::FormatVersion::V6 =>
-        {
-            Steer::ResumeWithoutBackup(())
-        }
-        // Before format 6 no sweep waits for a backup.
-        SweepAction::Resume | SweepAction::ResumeWithoutBackup => Steer::Resume,
+        SweepAction::Resume => Steer::Resume,
         SweepAction::Limit => Steer::Limit(body.bytes_per_s),
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };

@@ -204,7 +204,9 @@ impl Reporter {
         let advice =
             format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
         let paused = tenant.steering.paused.then(|| Blocker::new("paused", advice));
-        paused.or_else(|| self.awaited_backup(tenant))
+        // That wait ends by itself.
+        let for_backup = "The sweep begins once a backup has the new key, or every backup fails.";
+        paused.or_else(|| tenant.is_held_for_backup().then(|| Blocker::new("sweeping", for_backup)))
     }
 
     fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {

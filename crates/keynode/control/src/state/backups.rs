@@ -22,7 +22,7 @@ pub struct BackupRecord {
     is_open: bool,
     /// The latest destruction of a key that it may hold.
     destruction: Revision,
-    /// The voter that its place names keeps it current.
+    /// The voter that its place names keeps it current, and is not failing at that.
     #[serde(default, with = "keyfall_types::since_v6")]
     is_kept: bool,
 }
@@ -180,7 +180,12 @@ impl State {
 
     /// Whether some backup can be expected to get each new key unasked.
     fn has_kept_backup(&self) -> bool {
-        let voters = || self.view.key_voters().map(|id| self.view.nodes[&id].name.as_str());
+        let voters = || {
+            self.view
+                .key_voters()
+                .filter(|id| self.is_up(*id))
+                .map(|id| self.view.nodes[&id].name.as_str())
+        };
         self.backups.iter().any(|(place, record)| {
             let keeper = place.split_once(':').map(|(name, _)| name);
             record.is_kept && record.finished_at.is_some() && voters().any(|it| Some(it) == keeper)
@@ -195,11 +200,17 @@ impl State {
         }
     }
 
-    fn end_waits_for_backup(&mut self) {
+    /// No job waits for a backup that fails, or whose voter is down.
+    pub(super) fn end_waits_for_backup(&mut self) {
         let (newest, is_kept) = (self.newest_backup(), self.has_kept_backup());
         let waiting = self.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);
         for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
-            if !is_kept || self.tenants[&id].active().created_revision <= newest {
+            let is_saved = self.tenants[&id].active().created_revision <= newest;
+            if !is_saved && !is_kept && self.view.tenants[&id].is_held_for_backup() {
+                let why = "no voter can update its backup";
+                self.audit(CLUSTER_ACTOR, "sweep-without-backup", About::Tenant(id), why);
+            }
+            if is_saved || !is_kept {
                 self.tenant_mut(id).awaits_backup = false;
             }
         }

@@ -405,6 +405,9 @@ impl State {
             if self.is_up(*id) && self.nodes[id].renewals == *renewals {
                 self.view.nodes[id].up = false;
                 self.note_end_of_lease(*id);
+                if !self.view.is_storage(*id) {
+                    self.end_waits_for_backup();
+                }
                 self.note_fitness(*id);
             }
         }

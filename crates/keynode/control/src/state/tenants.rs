@@ -320,7 +320,6 @@ impl State {
         let (action, detail) = match steer {
             Steer::Pause => ("sweep-pause", String::new()),
             Steer::Resume => ("sweep-resume", String::new()),
-            Steer::ResumeWithoutBackup(()) => ("sweep-resume", "without a backup".into()),
             Steer::Limit(None) => ("sweep-limit", "none".into()),
             Steer::Limit(Some(0)) => return invalid("to stop a sweep, use `keyfall sweep pause`"),
             Steer::Limit(Some(limit)) => ("sweep-limit", format!("{limit} bytes/s on each node")),
@@ -328,12 +327,9 @@ impl State {
         for id in tenants {
             self.audit(&order.actor, action, About::Tenant(*id), &detail);
             self.note_held_back(*id);
-            let keyfall_proto::view::Tenant { steering, awaits_backup, .. } = self.tenant_mut(*id);
+            let steering = &mut self.tenant_mut(*id).steering;
             match steer {
                 Steer::Pause | Steer::Resume => steering.paused = steer == Steer::Pause,
-                Steer::ResumeWithoutBackup(()) => {
-                    (steering.paused, *awaits_backup) = (false, false)
-                }
                 Steer::Limit(limit) => steering.limit_bytes_per_s = limit,
             }
         }

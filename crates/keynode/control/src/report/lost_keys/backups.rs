@@ -1,7 +1,6 @@
 //! What the operator must know of backups.
 
 use keyfall_proto::operator::{BackupHealth, BackupInfo, Blocker, KeptBackup, quoted};
-use keyfall_proto::view::Tenant;
 use keyfall_types::NodeId;
 
 use super::Reporter;
@@ -27,26 +26,6 @@ impl Reporter {
         let works =
             |it: &KeptBackup| it.place == backup.place && it.health == BackupHealth::Working;
         self.kept_backups().find_map(|(id, kept)| works(kept).then_some(id))
-    }
-
-    /// A wait that a working voter will end within seconds is part of every job.
-    pub(in crate::report) fn awaited_backup(&self, tenant: &Tenant) -> Option<Blocker> {
-        if !tenant.is_held_for_backup() {
-            return None;
-        }
-        if self.kept_backups().any(|(_, kept)| kept.health == BackupHealth::Working) {
-            return Some(Blocker::new(
-                "sweeping",
-                "The sweep begins once a backup has the new key.",
-            ));
-        }
-        let advice = format!(
-            "The sweep waits until a backup has the new key, and no voter can update its own. Mend \
-             one (see `keyfall status`), or make one by hand. To go on without, run `keyfall sweep \
-             resume {} --without-backup`.",
-            quoted(&tenant.name)
-        );
-        Some(Blocker::new("backup-awaited", advice))
     }
 
     pub(super) fn backup_problems(&self) -> Vec<Blocker> {
