@@ -11,3 +11,6 @@ A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_
 **Limit.** Each new key keeps an inode, so the reserve lasts for about 30 of them.
 
 **Tests.** `test_a_key_is_revoked_on_volumes_without_inodes` was an expected failure, and now also demands the warning. `test_a_job_ends_on_volumes_without_inodes` covers the storage nodes.
+
+**Open.** The reserve's files have no name, so they go when the process ends. A model-run test with a program that took inodes all the time stopped revocations again by restarting two voters.
+Named files would outlast that, if every listing, backup and erasure of those folders learned of them. That was not built. `test_a_key_is_revoked_on_volumes_whose_inodes_were_taken_during_a_restart` is expected to fail.

@@ -175,6 +175,25 @@ def test_a_key_is_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     expect(within(10, lambda: "inodes" in lab.attempt("status").stdout), "`status` does not warn")
 
 
+@open_bug("no-inodes-stop-revocation")
+def test_a_key_is_revoked_on_volumes_whose_inodes_were_taken_during_a_restart(lab: Lab) -> None:
+    lab.plan()
+    for name in VOTERS:
+        mount_disk(lab, name, 400)
+    lab.up()
+    lab.bucket("acme")
+    lab.settle()
+    for name in VOTERS[:2]:
+        lab.dev("stop", name)
+        use_up_inodes(lab, name)
+        lab.start(name)
+        require(within(30, lambda: lab.attempt("node", "list").returncode == 0), "no leader")
+
+    done = lab.attempt("key", "revoke", "acme", "--yes")
+
+    expect(done.returncode == 0, done.stderr, sign="No space left" in done.stderr)
+
+
 def test_a_job_ends_on_volumes_without_inodes(lab: Lab) -> None:
     found_on_small_disks(lab, 400)
     lab.bucket("acme").store(200)
