@@ -13,20 +13,26 @@ So a creation takes effect when its home is written, and a deletion when its las
 
 **Cost.** A request for a bucket that does not exist takes a second read. Other requests only copy their query.
 
+**Left.** A change of versioning or of the default retention still reaches the ranges one by one while its request runs. To hide that, every range would have to stop writes first. `docs/s3.md` says so.
+
 **Test.** `a_bucket_that_spans_ranges_comes_and_goes_for_all_its_keys_at_once` stops a deletion and a creation after their first range. Without the fix it got `NoSuchKey` after `NoSuchBucket`.
 
-## Versioning and the default retention
+**Expected failure.** `versioning_begins_for_all_of_a_buckets_keys_at_once` shows what is left. A change stops after its first range. A write to the first key then gets a version id, and a later one to the last key gets none.
 
-These still reached the ranges one by one. A write to the first key got a version id or a retention, and a later one to the last key got none.
+## Stopping writes first was built, and taken back
 
-**Fix.** From format 6 a gateway first *announces* the state to every range. A range whose writes would change stops taking them, and only then does any range get the state. A write that is stopped finishes the change itself, as during a deletion.
-The home and its commands are unchanged. A stopped copy has the new epoch and both settings, so that a late install cannot open it, and a rebuilt home adopts the right ones.
+A gateway first *announced* the state to every range, which then took no writes, and only then installed it. A stopped copy had the new epoch and both settings, so that a late install could not open it. A write that was stopped finished the change itself.
+In the simulation, a request was stalled after each of its steps, and no write got the earlier versioning or retention after another had got the new one.
 
-A range that is down would leave the earlier ones stopped. So the request first reads every range, and is refused if one does not answer.
+But it stopped a busy bucket in plain use. A model-run test sent 300 writes a second to a bucket of about 110 ranges, on a busy machine:
 
-**Not taken.** Stopping reads too. A range that fails in mid-change would then stop reads of other ranges, to hide one header: until its range has the change, a read of an old object has no `x-amz-version-id: null`, and a read of its lock says that the bucket has no Object Lock.
+| Build | The change took | Writes |
+|---|---|---|
+| Without the announcement | 3.2 s | The longest took 0.4 s |
+| With it | 30 s | 1,263 of 4,495 timed out, since each stopped write went through all the ranges too |
+| With one install at a time on each gateway | 16 s | None failed, and the longest took 9.4 s |
 
-**Cost.** Each change of a bucket's state but its first takes one more commit in each range, and these two also a read. If a range fails between the read and the end, the bucket's other ranges may take no writes until it is back or rebuilt.
+The last row is from another run, on a busier machine. In three further runs at once, the machine was so overloaded that all three failed, one of them without the announcement.
 
-**Tests.** `versioning_begins_for_all_of_a_buckets_keys_at_once` was an expected failure that made the first install by hand, which no gateway does any more. It now stalls a real request after each of its steps, and demands the same.
-`a_default_retention_begins_for_all_of_a_buckets_keys_at_once` does so for a retention. `a_change_of_versioning_beside_a_range_that_is_down_stops_no_write` and `an_announcement_stops_writes_only_until_the_new_settings_come` cover the rest.
+Writes wait for two commits in each range, one after another, so the wait grows with the bucket. That is worse than a setting that is mixed until its request returns.
+A fix must send to the ranges in parallel. Merges do not allow that yet: they keep the left half's copy, and rely on a change reaching that half first.

@@ -3,9 +3,6 @@
 //! The home row decides each change and gives it an epoch. A gateway then installs the new state
 //! on the bucket's ranges, one after another, and reports back. Every step can be repeated, so any
 //! gateway can finish what another left. Writes consult only their own range's copy.
-//!
-//! A state that changes how writes apply is first announced to all ranges, which stop taking writes.
-//! So no write gets the earlier settings after another has got the new ones.
 
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
@@ -111,7 +108,7 @@ fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
     match *change {
         HomeChange::Installed { epoch } if epoch == current => match phase {
             Phase::Closed => phase = Phase::Gone,
-            Phase::Open | Phase::Gone | Phase::Awaiting(_) => home.installed = true,
+            Phase::Open | Phase::Gone => home.installed = true,
         },
         HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
             phase = Phase::Open;
@@ -168,17 +165,14 @@ pub(crate) fn install(
 ) -> Installed {
     let whole = bucket.span("");
     let Some(mine) = whole.intersect(bounds) else { return Installed::Superseded };
-    let held = copy(rows, bounds, bucket);
-    if held.is_some_and(|held| held.epoch > state.epoch) {
+    if copy(rows, bounds, bucket).is_some_and(|held| held.epoch > state.epoch) {
         return Installed::Superseded;
     }
     if state.phase == Phase::Closed && has_versions(rows, &mine) {
         return Installed::NotEmpty;
     }
     // A deleted bucket's copy stays, to refuse an earlier state that arrives late.
-    if let Some(new) = copy_after(held, *state) {
-        store(rows, Table::Buckets, mine.start.0.to_vec(), &new);
-    }
+    store(rows, Table::Buckets, mine.start.0.to_vec(), state);
     if state.phase == Phase::Gone
         && !(uploads::abort_some(rows, &mine, clock.release_time())
             && remove_some(rows, Table::ClientChanges, &mine)
@@ -187,14 +181,6 @@ pub(crate) fn install(
         return Installed::ContinueAt(mine.start);
     }
     mine.end.filter(|end| whole.contains(end)).map_or(Installed::Everywhere, Installed::ContinueAt)
-}
-
-/// `None` if the copy stays as it is: an announcement is late, or writes apply as they did.
-fn copy_after(held: Option<BucketState>, state: BucketState) -> Option<BucketState> {
-    let Phase::Awaiting(new) = state.phase else { return Some(state) };
-    let held = held.filter(|held| held.phase == Phase::Open && held.epoch < state.epoch)?;
-    let is_alike = BucketConfig { lifecycle: held.config.lifecycle, ..new } == held.config;
-    (!is_alike).then_some(BucketState { config: held.config, ..state })
 }
 
 pub(crate) fn state_for_read(

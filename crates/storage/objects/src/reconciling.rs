@@ -19,8 +19,7 @@ pub(crate) fn states(rows: &dyn Rows, bounds: &Span, span: &Span) -> StatePage {
         (key, (BucketName { tenant: name.tenant, name: name.key }, decode::<Home>(&home).state))
     });
     let copies = scan_span(rows, Table::Buckets, &here)
-        .map(|(key, state)| (key, decode::<BucketState>(&state).decided()))
-        .map(|(key, state)| (key.clone(), (BucketName::of(&name_of(&key).0), state)));
+        .map(|(key, state)| (key.clone(), (BucketName::of(&name_of(&key).0), decode(&state))));
     let mut all = homes.chain(copies);
     let states = all.by_ref().take(STATES_PER_PAGE).map(|(_, state)| state).collect();
     let next_range = bounds.end.clone().filter(|end| span.contains(end));

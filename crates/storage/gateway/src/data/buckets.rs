@@ -1,7 +1,5 @@
 //! Carries a bucket's changes from its home row to its ranges.
 
-use std::pin::pin;
-
 use keyfall_catalog::{CatalogError, Warrant};
 use keyfall_objects::{
     BucketName, BucketState, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query,
@@ -11,7 +9,7 @@ use keyfall_proto::catalog::Position;
 use keyfall_types::{FormatVersion, TenantId};
 use s3s::{S3Result, s3_error};
 
-use super::{BUCKET_RETRIES, Backend, Failure, activity, catalog_failure, uncontained};
+use super::{BUCKET_RETRIES, Backend, Failure, activity};
 use crate::error::{refused, unavailable};
 
 fn found(home: Result<Home, Failure>) -> Result<Option<Home>, Failure> {
@@ -45,11 +43,6 @@ impl Backend {
             change.without_author(),
             HomeChange::SetVersioning { .. } | HomeChange::SetObjectLock(_)
         );
-        // Ranges take no writes from the announcement on, so one that is down must refuse it now.
-        if is_for_ranges && self.announces() {
-            let heard = self.catalog.newest_bucket_states(vec![bucket.span("")]);
-            uncontained(pin!(heard)).await.map_err(catalog_failure)?;
-        }
         let unreported = self.report_later(bucket.tenant, || activity::of_bucket(bucket, &change));
         let home = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await;
         if let Some(unreported) = unreported
@@ -63,10 +56,6 @@ impl Backend {
             self.install(bucket, home.state).await.map_err(unfinished)?;
         }
         self.finish(bucket, home).await.map(drop).map_err(unfinished)
-    }
-
-    fn announces(&self) -> bool {
-        self.member.view().format >= FormatVersion::V6
     }
 
     /// False if the bucket was not empty.
@@ -170,19 +159,6 @@ impl Backend {
 
     /// What to tell the home, unless someone else has already moved it on.
     async fn install(
-        &self,
-        bucket: &BucketName,
-        state: BucketState,
-    ) -> Result<Option<HomeChange>, Failure> {
-        // A bucket's first state replaces no settings.
-        let is_announced = state.phase == Phase::Open && state.epoch > 1 && self.announces();
-        if is_announced && self.send_to_ranges(bucket, state.announcement()).await?.is_none() {
-            return Ok(None);
-        }
-        self.send_to_ranges(bucket, state).await
-    }
-
-    async fn send_to_ranges(
         &self,
         bucket: &BucketName,
         state: BucketState,

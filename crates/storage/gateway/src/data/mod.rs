@@ -72,16 +72,12 @@ impl From<Failure> for S3Error {
     }
 }
 
-fn catalog_failure(error: CatalogError) -> Failure {
-    Failure::Unknown(match error {
-        CatalogError::Full => full(),
-        CatalogError::Overloaded => slow_down(),
-        error => unavailable("catalog", error),
-    })
-}
-
 fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, Failure> {
-    let reply = reply.map_err(catalog_failure)?;
+    let reply = reply.map_err(|error| match error {
+        CatalogError::Full => Failure::Unknown(full()),
+        CatalogError::Overloaded => Failure::Unknown(slow_down()),
+        error => Failure::Unknown(unavailable("catalog", error)),
+    })?;
     T::try_from(reply.map_err(Failure::Refused)?).map_err(|_| {
         Failure::Unknown(s3_error!(InternalError, "The catalog answered another question."))
     })

@@ -66,10 +66,6 @@ pub enum Phase {
     /// A delete is checking that the bucket is empty. A closed range takes no writes (rule 8).
     Closed,
     Gone,
-    /// Only a range's copy is ever in this phase. It takes no writes until every range has stopped
-    /// taking them under the earlier settings, and then gets these. Reads go by the earlier ones.
-    #[serde(with = "keyfall_types::only_v6")]
-    Awaiting(BucketConfig),
 }
 
 /// Decided by the home row, then installed on every range that the bucket spans.
@@ -79,21 +75,6 @@ pub struct BucketState {
     pub epoch: u64,
     pub phase: Phase,
     pub config: BucketConfig,
-}
-
-impl BucketState {
-    /// What to install on every range before this state, so that it begins for all keys at once.
-    pub fn announcement(self) -> Self {
-        Self { phase: Phase::Awaiting(self.config), ..self }
-    }
-
-    /// The state as the home decided it.
-    pub(crate) fn decided(self) -> Self {
-        match self.phase {
-            Phase::Awaiting(config) => Self { phase: Phase::Open, config, ..self },
-            _ => self,
-        }
-    }
 }
 
 /// The row that orders a bucket's changes.

@@ -114,24 +114,3 @@ fn a_listing_of_buckets_does_not_grow_with_their_tags() {
     ranges.change_bucket(HomeChange::SetTags(vec![("key".into(), "value".into())])).unwrap();
     assert_eq!((untagged.entries.len(), answer(ranges.read(query))), (1, Ok(untagged)));
 }
-
-#[test]
-fn an_announcement_stops_writes_only_until_the_new_settings_come() {
-    let (mut ranges, first) = (in_two_ranges(), name("").position());
-    let state = ranges.tell_home(HomeChange::SetVersioning { enabled: true }).unwrap().state;
-    ranges.install(first.clone(), state.announcement());
-    ranges.split("f");
-    for key in ["a", "g"] {
-        assert_eq!(ranges.put(key, Lock::default()), Err(Refusal::BucketChanging));
-    }
-    let copies = Query::BucketStates(bucket().span(""));
-    let page: StatePage = answer(ranges.read(copies)).unwrap();
-    assert_eq!(page.states, [(bucket(), state)], "a rebuilt home would adopt another state");
-
-    ranges.finish_change();
-    ranges.install(first.clone(), state.announcement());
-    ranges.put("a", Lock::default()).expect("a late announcement has stopped it");
-    let config = BucketConfig { lifecycle: Some(9), ..state.config };
-    ranges.install(first, BucketState { epoch: 9, config, ..state }.announcement());
-    ranges.put("a", Lock::default()).expect("new rules have stopped it");
-}

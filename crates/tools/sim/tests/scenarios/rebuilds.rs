@@ -216,37 +216,6 @@ fn a_setting_that_is_sent_again_mends_a_bucket_whose_range_disagrees_with_its_ho
 }
 
 #[test]
-fn a_change_of_versioning_beside_a_range_that_is_down_stops_no_write() {
-    simulate(async {
-        let mut bucket = Bucket::new().await;
-        let (cluster, mut keys) = (&bucket.scene.cluster, Vec::new());
-        bucket.name.name = "z99".into();
-        bucket.send(bucket.request(Method::PUT, "")).await.unwrap();
-        for key in 0..120 {
-            keys.push(format!("{key:0>900}"));
-            bucket.send(bucket.put(&keys[key])).await.unwrap();
-        }
-        sleep(LONG * 2).await;
-        let ([home, first], directory) =
-            (voters(&bucket.scene, &bucket.name), cluster.state().directory);
-        let later = keys.iter().map(|key| bucket.name.object(key).position());
-        let later = later.map(|at| directory.onward_from(&at).next().unwrap().voters.clone());
-        let mut pairs = later.flat_map(|it| [[it[0], it[1]], [it[0], it[2]], [it[1], it[2]]]);
-        let spares = |pair: &[NodeId; 2]| {
-            [&home, &first].iter().all(|voters| pair.iter().any(|node| !voters.contains(node)))
-        };
-        let down = pairs.find(spares).expect("the ranges have not spread");
-        down.iter().for_each(|id| cluster.node(*id).crash(cluster, Crash::Kill));
-        sleep(Duration::from_secs(10)).await;
-        let up = bucket.scene.nodes.iter().find_map(|node| node.storage()).unwrap();
-        let send = |request| bucket.scene.clients.send(&up, tenant(), request);
-        assert!(send(bucket.set("versioning", VERSIONING)).await.is_err());
-        let deleted = send(bucket.request(Method::DELETE, &keys[0])).await.unwrap();
-        assert_eq!(deleted.meta.version_id, None);
-    });
-}
-
-#[test]
 fn the_repeat_of_a_rebuild_that_was_cut_short_ends_it_and_gives_up_no_further_disk() {
     simulate(async {
         let scene = Scene::of(3).await;
