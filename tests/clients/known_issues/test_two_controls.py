@@ -13,7 +13,7 @@ import pytest
 from cluster import run
 
 from .lab import STORAGE, VOTERS, Lab
-from .verdicts import MISHAPS, expect, require, within
+from .verdicts import MISHAPS, expect, open_bug, require, within
 
 FORMER, LATER = VOTERS[1:], ("key-4", "key-5", "key-6", "key-7")
 
@@ -41,6 +41,16 @@ def leader_for(lab: Lab, name: str) -> str | None:
 @pytest.mark.time_limit(300)
 @pytest.mark.parametrize("witness", ["unknown to the first", "known to the first", "none"])
 def test_old_disks_and_an_abandonment_give_control_no_second_leader(lab: Lab, witness: str) -> None:
+    abandon_on_old_disks(lab, witness)
+
+
+@open_bug("abandoning-forgets-later-voters")
+@pytest.mark.time_limit(300)
+def test_control_gets_no_second_leader_though_the_only_witness_has_lost_its_disk(lab: Lab) -> None:
+    abandon_on_old_disks(lab, "known to the first", is_emptied=True)
+
+
+def abandon_on_old_disks(lab: Lab, witness: str, *, is_emptied: bool = False) -> None:
     lab.found()
     lab.dev("down")
     for name in FORMER:
@@ -63,17 +73,20 @@ def test_old_disks_and_an_abandonment_give_control_no_second_leader(lab: Lab, wi
     require(have_votes or witness != "known to the first", "a storage node is no witness")
     for name in VOTERS:
         lab.cut_power(name)
+    if is_emptied:
+        lab.cut_power("storage-4")
+        shutil.rmtree(lab.data("storage-4"))
     frozen = running(lab)
     send(signal.SIGSTOP, frozen)
     for name in FORMER:
         shutil.rmtree(lab.data(name))
         (lab.scratch / name).rename(lab.data(name))
-    for name in (*FORMER, *STORAGE):
+    for name in (*FORMER, *STORAGE, *["storage-4"] * is_emptied):
         lab.dev("start", name, "--no-wait")
 
     def is_judged() -> bool:
         done = lab.attempt("node", "abandon", "key-1", "--yes")
-        return done.returncode == 0 or "storage-4" in done.stderr
+        return done.returncode == 0 or (not is_emptied and "storage-4" in done.stderr)
 
     require(within(60, is_judged), "the order is neither taken nor refused for the later node")
     if not within(30, lambda: leader_for(lab, "key-2")):
