@@ -112,7 +112,6 @@ impl Defect {
                 }
                 Self::SlowDisk => *node.other_jobs_wait.lock() = Duration::from_millis(400),
                 Self::UnreadableCopies => {
-                    cluster.failed_readers.lock().insert(node.id);
                     node.drive.lock().files.fail_reads(true);
                 }
                 _ => {}

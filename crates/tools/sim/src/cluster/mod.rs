@@ -81,8 +81,7 @@ pub struct Cluster {
     pub a_clock_was_ahead: AtomicBool,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
-    /// The nodes whose reads were made to fail. A group may then have had to move without a chunk.
-    pub failed_readers: Mutex<BTreeSet<NodeId>>,
+    /// Chunks that a move has left behind for a reason.
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
     /// Groups that were moving while fewer than two members were up or supplied copies, or one had
     /// gone back by a moment. Each may have left a chunk, until it neither moves nor is in doubt.
@@ -130,8 +129,7 @@ impl Cluster {
         let in_zone = |id: &NodeId| Founder { zone: zone_of(*id, shape.zones), ..founder(*id) };
         let nodes = ids.iter().map(in_zone).collect();
         let (trace, control, history, fences, keys) = Default::default();
-        let (scans, losses, a_clock_was_ahead, rotted, failed_readers, tenants) =
-            Default::default();
+        let (scans, losses, a_clock_was_ahead, rotted, tenants) = Default::default();
         let cluster = Arc::new(Self {
             trace,
             network: Network::new(rand::random()),
@@ -148,7 +146,6 @@ impl Cluster {
             rolled_back: Mutex::default(),
             a_clock_was_ahead,
             rotted,
-            failed_readers,
             left_behind: Mutex::default(),
             moved_from_few: Mutex::default(),
             moves: Moves::default(),

@@ -213,14 +213,13 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         FailedSync => any_part(&node).fail_syncs(rand::random_range(1..4)),
         StartWithFailedSyncs => any_part(&node).fail_syncs(rand::random_range(1..12)),
         FailedRead | StartWithFailedRead => {
-            cluster.failed_readers.lock().insert(node.id);
             any_part(&node).fail_next_reads(rand::random_range(1..=2));
         }
         FailedReads | StartWithFailedReads => {
             let part = any_part(&node);
             // What cannot be read often cannot be written either.
             part.fail_syncs(one_of([0, u32::MAX]));
-            fail_reads(&cluster, node.id, &part).await;
+            fail_reads(&part).await;
             part.fail_syncs(0);
         }
         FullDisk | StartOnFullDisk => fill_disk(&files, capacity).await,
@@ -310,8 +309,7 @@ async fn fill_disk(files: &MemoryDisk, capacity: u64) {
     }
 }
 
-async fn fail_reads(cluster: &Cluster, node: NodeId, files: &MemoryDisk) {
-    cluster.failed_readers.lock().insert(node);
+async fn fail_reads(files: &MemoryDisk) {
     files.fail_reads(true);
     a_while().await;
     files.fail_reads(false);
@@ -324,7 +322,7 @@ async fn move_with_failed_reads(cluster: &Cluster, absent: &Node) {
     let reader = any_node(cluster, 0.0);
     let files = reader.drive.lock().files.clone();
     let cuts = upset_network(cluster, absent.id, Passing::Cuts);
-    tokio::join!(fail_reads(cluster, reader.id, &files), move_groups(cluster), cuts);
+    tokio::join!(fail_reads(&files), move_groups(cluster), cuts);
 }
 
 async fn move_during_job(cluster: &Cluster, node: &Node) {

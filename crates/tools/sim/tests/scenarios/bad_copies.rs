@@ -28,8 +28,7 @@ fn is_member(scene: &Scene, node: &Node, chunk: &ChunkRef) -> bool {
     scene.cluster.control.view().groups[&chunk.group].has_member(node.id)
 }
 
-fn fail_reads(scene: &Scene, node: &Node, failing: bool) {
-    scene.cluster.failed_readers.lock().insert(node.id);
+fn fail_reads(node: &Node, failing: bool) {
     node.drive.lock().files.fail_reads(failing);
 }
 
@@ -43,7 +42,7 @@ fn rule_10_a_source_that_cannot_read_a_copy_is_no_witness_of_it() {
             if is_unreadable_at_start {
                 leaver.crash(cluster, Crash::Kill);
             }
-            fail_reads(&scene, &leaver, true);
+            fail_reads(&leaver, true);
             leaver.start(cluster);
             eventually("its start", || leaver.serving().is_some()).await;
             lose(&lacker, &chunk).await;
@@ -64,14 +63,14 @@ fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
         scene.put_off_evictions().await;
         [&first, &second].iter().for_each(|peer| cluster.network.cut(reader.id, peer.id));
         reader.crash(cluster, Crash::Kill);
-        fail_reads(&scene, &reader, true);
+        fail_reads(&reader, true);
         reader.start(cluster);
         eventually("its start", || reader.serving().is_some()).await;
         assert!(
             !until(LONG, || has(&reader, &chunk)).await,
             "only its own disk can supply the copy"
         );
-        fail_reads(&scene, &reader, false);
+        fail_reads(&reader, false);
         eventually("the copy", || has(&reader, &chunk)).await;
         cluster.network.heal();
         scene.come_to_rest().await;
@@ -89,7 +88,7 @@ async fn leave_a_chunk_behind() -> (Scene, ChunkRef, [Arc<Node>; 3]) {
     eventually("the proof", || is_proven(&scene)).await;
 
     holder.crash(cluster, Crash::Kill);
-    fail_reads(&scene, &leaver, true);
+    fail_reads(&leaver, true);
     lose(&lacker, &chunk).await;
     scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
     eventually("the move", || is_member(&scene, &target, &chunk)).await;
@@ -112,7 +111,7 @@ fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
         while leaver.process().is_some() {
             sleep(Duration::from_millis(1)).await;
         }
-        fail_reads(&scene, &leaver, false);
+        fail_reads(&leaver, false);
         eventually("the copy", || has(&lacker, &chunk)).await;
         holder.start(&scene.cluster);
         eventually("the proof", || is_proven(&scene)).await;
@@ -126,7 +125,7 @@ fn rule_10_a_former_member_keeps_a_copy_that_it_could_not_read_across_a_crash() 
             let (scene, chunk, [leaver, holder, lacker]) = leave_a_chunk_behind().await;
             let cluster = &scene.cluster;
             leaver.crash(cluster, crash);
-            fail_reads(&scene, &leaver, false);
+            fail_reads(&leaver, false);
             leaver.start(cluster);
             eventually("its start", || leaver.serving().is_some()).await;
             let is_kept = || has(&leaver, &chunk) || has(&lacker, &chunk);

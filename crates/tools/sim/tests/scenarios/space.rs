@@ -137,7 +137,6 @@ pub async fn restart_with_a_bad_segment(
     let segment = store.entry(chunk.group, chunk.id).unwrap().segment;
     let file_name = store.segment(segment).unwrap().name.file_name();
     node.crash(&scene.cluster, Crash::Kill);
-    scene.cluster.failed_readers.lock().insert(node.id);
     node.drive.lock().files.at(&file_name).fail_reads(true);
     node.start(&scene.cluster);
     eventually("its start", || node.serving().is_some()).await;

@@ -161,7 +161,6 @@ impl Loss {
     async fn return_with_read_errors(&self, lists_copies: bool) {
         let (Self { scene, holder, chunk }, cluster) = (self, &self.scene.cluster);
         let fail_reads = |failing| holder.drive.lock().files.fail_reads(failing);
-        cluster.failed_readers.lock().insert(holder.id);
         if lists_copies {
             scene
                 .placement(chunk.group)
@@ -259,7 +258,6 @@ fn an_evicted_node_keeps_what_it_cannot_read_while_a_job_lacks_a_chunk() {
 fn an_evicted_node_erases_what_it_cannot_read_once_its_key_is_destroyed() {
     simulate(async {
         let loss = Loss::written_off().await;
-        loss.scene.cluster.failed_readers.lock().insert(loss.holder.id);
         loss.holder.drive.lock().files.fail_reads(true);
         loss.holder.start(&loss.scene.cluster);
         sleep(LONG).await;
