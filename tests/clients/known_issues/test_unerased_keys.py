@@ -43,7 +43,8 @@ def test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device(lab: Lab) 
     expect(old not in device.read_bytes(), "the old root key is in a free block")
 
 
-def test_a_key_node_rotates_a_root_key_file_that_it_took_over(lab: Lab) -> None:
+def take_over_a_root_key(lab: Lab) -> str:
+    """Starts key-4 on the root key file of key-3, which is dead. Returns that key."""
     lab.found()
     lab.kill("key-3")
     lab.order("node", "add", "key-4=127.0.0.1", "--role", "key", "--dir", lab.directory)
@@ -52,7 +53,22 @@ def test_a_key_node_rotates_a_root_key_file_that_it_took_over(lab: Lab) -> None:
     lab.start("key-4")
     require(within(45, lambda: lab.member("key-4")["settled"]), "it did not settle")
     require("used-by" in lab.attempt("root-key", "rotate").stdout, "the dead node has no claim")
-    old = (lab.home("key-4") / "root.key").read_text()
+    return (lab.home("key-4") / "root.key").read_text()
+
+
+@pytest.mark.time_limit(240)
+def test_no_rotation_erases_the_root_key_of_an_abandoned_voter(lab: Lab) -> None:
+    old = take_over_a_root_key(lab)
+
+    require(within(60, lambda: lab.order("node", "abandon", "key-3", "--yes")), "it is refused")
+    require(within(60, lambda: lab.member("key-3")["state"] == "evicted"), "it is not evicted")
+
+    is_rotated = within(5, lambda: not lab.attempt("root-key", "rotate").returncode)
+    expect(not is_rotated and old == (lab.home("key-4") / "root.key").read_text(), "it is erased")
+
+
+def test_a_key_node_rotates_a_root_key_file_that_it_took_over(lab: Lab) -> None:
+    old = take_over_a_root_key(lab)
 
     evict(lab, "key-3")
 

@@ -47,7 +47,9 @@ impl KeyRing {
     pub(crate) async fn drop_former_users(self, member: Member) {
         let (mut views, mut dropped) = (member.watch(), Vec::new());
         let former = |view: &ClusterView| {
-            Vec::from_iter(view.nodes.keys().copied().filter(|id| view.is_former_key_node(*id)))
+            // An abandoned voter may have the only file of a key, which this root key alone opens.
+            let has_left = |id: &_| view.is_former_key_node(*id) && !view.is_abandoned(*id);
+            Vec::from_iter(view.nodes.keys().copied().filter(has_left))
         };
         let mut nodes = Default::default();
         while let Ok(view) =
