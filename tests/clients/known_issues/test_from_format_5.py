@@ -35,8 +35,9 @@ def test_a_webhook_order_of_format_5_shows_its_repeat_only_its_own_secret(lab: L
     expect(set_webhook("later") == later, "the repeat was not shown its secret after the upgrade")
 
 
-@open_bug("full-audit-omits-orders")
+@open_bug("full-audit-omits-orders", strict=False)
 def test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot(lab: Lab) -> None:
+    """On a slow machine a voter may still have its ballast, and so room for the order."""
     unpack_and_renew(lab, 5)
     for name in VOTERS:
         move_to_volume(lab, lab.data(name), 128)

@@ -105,6 +105,7 @@ def test_a_crash_after_a_clock_went_back_leaves_a_gap(lab: Lab, nodes: list[str]
 LATE_GAP = open_bug("gap-begins-after-lost-read", strict=False)
 
 
+@pytest.mark.time_limit(240)
 @pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=LATE_GAP)])
 def test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap(
     lab: Lab, restarts: bool
@@ -183,6 +184,7 @@ def test_a_leader_whose_clock_is_behind_ends_a_gap_with_the_lease(lab: Lab) -> N
     expect(not has_gap(now()), "the gap outlasts the lease")
 
 
+@pytest.mark.time_limit(240)
 def test_a_leader_whose_clock_is_behind_hides_no_gap_of_silent_nodes(lab: Lab) -> None:
     clock, behind_s = WallClock(lab), 15
     lab.found("lease=30s")

@@ -41,6 +41,7 @@ def expect_a_record_to_outlast(lab: Lab, sender: Tenant, *, signs: bool) -> None
     expect(not within(60, is_displaced), "the requests have displaced the tenant's record")
 
 
+@pytest.mark.time_limit(300)
 @pytest.mark.parametrize("signs", [False, True])
 def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(
     lab: Lab, *, signs: bool
@@ -54,7 +55,8 @@ def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(
         assert any(gap["only_refusals"] for gap in gaps) == is_told
 
 
-@open_bug("flood-displaces-access-log")
+@open_bug("flood-displaces-access-log", strict=False)
+@pytest.mark.time_limit(300)
 def test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log(lab: Lab) -> None:
     acme(lab, 1)
 

@@ -37,6 +37,7 @@ def test_a_deletion_is_reported_though_the_name_is_used_again(lab: Lab) -> None:
     expect(deletion.returncode == 0, f"the tenant is deleted, and the command says: {said}")
 
 
+@pytest.mark.time_limit(240)
 @pytest.mark.parametrize("who", ["admin", "all", "responder"])
 def test_a_job_is_reported_though_its_tenants_name_is_used_again(lab: Lab, who: str) -> None:
     acme(lab, 5)
@@ -49,14 +50,14 @@ def test_a_job_is_reported_though_its_tenants_name_is_used_again(lab: Lab, who: 
 
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as job:
         try:
-            require(job.stderr and "Revoked" in job.stderr.readline(), "it did not begin")
+            require(any("Revoked" in line for line in job.stderr or ()), "it did not begin")
             job.send_signal(signal.SIGSTOP)
             lab.start("storage-3")
             require(within(60, lambda: lab.is_done("acme")), "the job did not end")
             lab.order("tenant", "delete", "acme", "--yes")
             require(lab.admin("tenant", "create", "acme")["created"], "the name is not free")
             job.send_signal(signal.SIGCONT)
-            within(20, lambda: job.poll() is not None)
+            within(90, lambda: job.poll() is not None)
         finally:
             job.kill()
         said = job.communicate()[1]

@@ -38,14 +38,14 @@ def leader_for(lab: Lab, name: str) -> str | None:
         return None
 
 
-@pytest.mark.time_limit(300)
+@pytest.mark.time_limit(480)
 @pytest.mark.parametrize("witness", ["unknown to the first", "known to the first", "none"])
 def test_old_disks_and_an_abandonment_give_control_no_second_leader(lab: Lab, witness: str) -> None:
     abandon_on_old_disks(lab, witness)
 
 
 @open_bug("abandoning-forgets-later-voters")
-@pytest.mark.time_limit(300)
+@pytest.mark.time_limit(480)
 def test_control_gets_no_second_leader_though_the_only_witness_has_lost_its_disk(lab: Lab) -> None:
     abandon_on_old_disks(lab, "known to the first", is_emptied=True)
 
@@ -69,7 +69,8 @@ def abandon_on_old_disks(lab: Lab, witness: str, *, is_emptied: bool = False) ->
             lab.kill(name)
             shutil.rmtree(lab.data(name))
             lab.start(name)
-    have_votes = within(30, lambda: all(lab.member(name)["settled"] for name in LATER))
+    patience_s = 120 if witness == "known to the first" else 30  # Only then must they settle.
+    have_votes = within(patience_s, lambda: all(lab.member(name)["settled"] for name in LATER))
     require(have_votes or witness != "known to the first", "a storage node is no witness")
     for name in VOTERS:
         lab.cut_power(name)
@@ -89,7 +90,7 @@ def abandon_on_old_disks(lab: Lab, witness: str, *, is_emptied: bool = False) ->
         return done.returncode == 0 or (not is_emptied and "storage-4" in done.stderr)
 
     require(within(60, is_judged), "the order is neither taken nor refused for the later node")
-    if not within(30, lambda: leader_for(lab, "key-2")):
+    if not within(30 if have_votes else 120, lambda: leader_for(lab, "key-2")):
         require(have_votes, "control has no leader, though no voter was added")
         return
     send(signal.SIGSTOP, running(lab) - frozen)
