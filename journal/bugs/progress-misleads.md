@@ -19,3 +19,5 @@ To count at each swap would have been simpler, but under a low limit an output t
 **The audit's count of a revoked key's uses can be too high.** It is synced before the key leaves, and the answer may then be lost. An exact count would have to be written afterwards, and a crash could make it too low, which is the false evidence.
 
 **A job's p99 can be too low** if a request waits through two stalls of its node, or its client hangs up. A frozen process cannot see when a request reached its socket, so those waits are [presumed](../job-timelines.md). No fix was tried.
+
+`test_a_jobs_p99_counts_the_writes_whose_clients_hung_up` shows the second case. Eight of twelve writes were given up after 3 s, and the job's worst p99 was 6 ms.

@@ -11,3 +11,5 @@ A model found it while mending [`tenant delete`](delete-follows-namesake.md). It
 **Cost.** None. It applies from format 6. `key destroy --wait` still follows by name.
 
 **Test.** `test_a_job_is_reported_though_its_tenants_name_is_used_again`, for an admin, for `--all` and for a tenant's responder.
+
+**Expected failure.** `test_a_destruction_is_reported_though_its_tenants_name_is_used_again`. There `key destroy --wait` goes on waiting, and says that no key has been revoked.

@@ -16,3 +16,5 @@ A restore from an older backup than the newest, or after more jobs than that, ca
 **Tests.** `test_a_version_that_was_destroyed_since_the_backup_stays_listed` and `a_version_that_was_made_and_destroyed_since_the_backup_keeps_its_fingerprint_and_dates`.
 
 `test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since` covers the versions beyond the latest 16.
+
+**Expected failure.** `test_a_restore_from_an_older_backup_lists_each_destroyed_version` restores the older of two backups. Of twenty versions, `key list` then lacks the second.

@@ -21,3 +21,5 @@ It went on renewing, and its successor waited for the last of those leases. The 
 **Left.** If the leader dies *before* it has committed the revocation, it has a sound lease until then. The order takes that time and 5.1 s, which is over 6 s if the leader had worked on it for 0.9 s. Only a shorter lease could change that.
 
 **Test.** `a_revocation_takes_under_six_seconds_though_the_leader_dies_before_it_stores_the_fence` was expected to fail, and passes.
+
+**Expected failure.** `test_a_revocation_takes_under_six_seconds_though_its_leader_dies_late` shows what is left. The new key's sync is held for 2 s, and the leader is then killed. The order took 6.7 s.

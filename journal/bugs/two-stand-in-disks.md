@@ -40,3 +40,5 @@ Control marks such a node, and gateways acknowledge no chunk without a copy on a
 **Left.** A wrong disk at the right depth, or a renamed folder, looks like a new disk. A range's commit, such as a delete, may be on two stand-ins alone. The guard above covers the first, and the range waits for its voters in the second.
 
 **Tests.** `test_no_write_is_acknowledged_on_bare_mount_points_alone`, `a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_it` and `a_group_whose_only_mounted_disk_is_silent_comes_last_and_one_with_none_is_closed`.
+
+**Expected failures.** `test_no_write_is_acknowledged_on_wrong_empty_disks_alone`, for a wrong disk and for a renamed folder, and `test_no_delete_is_acknowledged_on_bare_mount_points_alone` show what is left. They show the acknowledgement, and put no disk back.

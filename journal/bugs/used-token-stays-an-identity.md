@@ -17,3 +17,5 @@ With `Pins::admit` made to admit everyone, all three tests of `net/tests/net/hos
 **The second fix.** A host that could not write `host.key` was not pinned, so peers served any other holder of its token. It now derives a key from its secret number, which is in no token and already lets a host be pinned again. A key in memory would change at each start, and voters that all restart would then refuse each other. `peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key` shows it.
 
 **Left.** A starting node has no pins, and a restored control has none for its voters, which may be on any hosts. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.
+
+**Expected failure.** `test_a_restored_control_gives_no_key_for_a_voters_spent_token`. A second host is refused with a voter's spent token. After a restore it starts before that voter, with neither the backup nor its key, becomes the voter, and is sent every key.
