@@ -346,6 +346,7 @@ def test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it(
     s3.put_object(Bucket=source.name, Key="own", Body=b"own")
     for key in ("absent", "own"):
         s3.delete_object(Bucket=source.name, Key=key)
+    s3.delete_object(Bucket=source.name, Key="kept", IfMatch='"another"')
 
     _, problems = minio.run_import(tenant, source.option)
 

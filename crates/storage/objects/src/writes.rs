@@ -144,8 +144,11 @@ impl<'a> Writer<'a> {
             self.rows.delete(Table::Current, &self.at.0);
             self.note_removal(&only, commit.author);
             self.release(&only, commit);
-        } else if commit.author == Author::Client && self.is_moving() {
-            // The source may have the key.
+        } else if commit.author == Author::Client
+            && commit.conditions.is_empty()
+            && self.is_moving()
+        {
+            // The source may have the key. Nothing here can tell whether it would meet a condition.
             client_changes::note_cleared(self.rows, &self.at, self.clock.now);
         }
         Ok(self.report(None))
