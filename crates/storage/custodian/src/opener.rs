@@ -332,6 +332,8 @@ impl Opener {
         let envelopes = records.iter().map(|(_, record)| envelope_of(&record.header)).collect();
         let keys = match self.keys.unwrap_many(envelopes, None).await {
             Ok(keys) => keys,
+            // One key that no running voter has fails the whole call, and must not stop all repair.
+            Err(KeyError::Unavailable(_)) => return Vec::new(),
             Err(error) => return records.iter().map(|(at, _)| (*at, refused(&error))).collect(),
         };
         let mut doubtful = Vec::new();
