@@ -20,3 +20,5 @@ Holding a key's first request until control has its use would be exact, but woul
 **Test.** `test_a_keys_use_outlasts_a_clean_stop_of_its_gateway`, `test_a_key_that_was_used_since_the_backup_is_not_listed_as_unused` and `after_a_restore_a_keys_last_use_is_unknown_until_its_next`.
 
 The second fix has `test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway` and `after_a_gateways_crash_a_keys_last_use_is_unknown_unless_it_was_recent`.
+
+**Left.** After a crash while control is down, the list says `unknown`, though it should show the last use. The marked case of the first of those tests shows that.

@@ -76,7 +76,12 @@ def test_a_read_counts_though_every_clock_was_behind_since_the_founding(
     expect(marks(lab) != [False], "a version that was read is marked as unread")
 
 
-def test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "needs_time", [False, pytest.param(True, marks=open_bug("used-access-key-shows-as-unused"))]
+)
+def test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway(
+    lab: Lab, needs_time: bool
+) -> None:
     lab.found("lease=30s")
     bucket = with_new_key(lab.bucket("acme"))
     # A wrong signature is no use of the key, but makes the gateway fetch its secret.
@@ -89,6 +94,7 @@ def test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway(lab: Lab) ->
 
     key = lab.admin("access-key", "list", "acme")[1]
     expect(key["last_used_at"] or key["uses_unknown_until"], "it is listed as never used")
+    expect(key["last_used_at"] or not needs_time, "its last use is listed as unknown")
     bucket.tenant.with_new_key()
     assert lab.admin("access-key", "list", "acme")[2]["uses_unknown_until"] is None
 

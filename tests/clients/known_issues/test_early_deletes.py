@@ -1,0 +1,69 @@
+"""What an import makes of clients' deletes of keys that no run has copied yet."""
+
+from __future__ import annotations
+
+import shutil
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from cluster import Tenant
+from minio import Minio
+from source_buckets import HELD, Source
+
+from .lab import Lab
+from .scenes import acme
+from .verdicts import expect, need, open_bug, require
+
+pytestmark = open_bug("import-misjudges-early-deletes")
+
+
+@pytest.fixture
+def minio(lab: Lab) -> Iterator[Minio]:
+    need(shutil.which("minio"), "MinIO")
+    with Minio.running(lab.scratch / "minio") as running:
+        yield running
+
+
+def begin_move(lab: Lab, minio: Minio) -> tuple[Tenant, Source]:
+    tenant, source = acme(lab).tenant, Source(minio, locked=True)
+    require(not minio.run_import(tenant, source.option)[1], "the first run has problems")
+    return tenant, source
+
+
+def versions(tenant: Tenant, source: Source) -> list[str]:
+    listing = tenant.client().list_object_versions(Bucket=source.name)
+    return [it["Key"] for it in listing.get("Versions", [])]
+
+
+def test_a_version_is_copied_once_both_of_a_clients_markers_are_removed(
+    lab: Lab, minio: Minio
+) -> None:
+    tenant, source = begin_move(lab, minio)
+    s3 = tenant.client()
+    for key in ("once", "twice"):
+        source.put(key, **HELD)
+    time.sleep(1.5)  # The deletes must be later by a source's whole seconds too.
+    keys = ("once", "twice", "twice")
+    markers = [s3.delete_object(Bucket=source.name, Key=key)["VersionId"] for key in keys]
+    for key, marker in zip(keys, markers, strict=True):
+        s3.delete_object(Bucket=source.name, Key=key, VersionId=marker)
+
+    minio.run_import(tenant, source.option, "--final")
+
+    copied = versions(tenant, source)
+    expect("twice" in copied, "a version that nobody deleted is left out", sign="once" in copied)
+
+
+def test_a_version_that_was_deleted_by_its_id_before_its_first_copy_stays_deleted(
+    lab: Lab, minio: Minio
+) -> None:
+    tenant, source = begin_move(lab, minio)
+    version = source.put("key")
+    time.sleep(1.5)
+    tenant.client().delete_object(**version)
+
+    _, problems = minio.run_import(tenant, source.option, "--final")
+
+    expect(not versions(tenant, source), f"it is copied, and the problems are {problems}")
