@@ -30,3 +30,5 @@ Once the last holder of some reads was abandoned, `audit list` exited 0 without 
 A voter that runs the release of format 4 calls any copy complete. Not believing it would stop every listing in the first steps of that upgrade.
 
 **Test.** `test_a_listing_says_that_it_lacks_entries_after_an_abandonment` was expected to fail, and passes.
+
+**The full voter did not show a silent listing,** in one try each. With three voters and with five, `audit list` exited 1 and named the full disks. Once a new voter had joined, that one wrote the `audit-gap`. So it has no expected failure.

@@ -16,3 +16,5 @@ A member that has itself restarted remembers none, and loses its copies at its n
 **Left.** Chunks that have left that memory on all three members wait for the scrub, as after a power cut of all, or early in a very long upload.
 
 **Test.** `a_crashed_uploads_chunk_goes_before_the_next_scrub`.
+
+**Expected failure.** `test_a_crashed_uploads_chunks_go_though_every_member_restarted` kills all three members during an upload. Its chunks were still stored 40 s later. With the gateway alone killed, they went within 30 s.
