@@ -105,10 +105,10 @@ def failing(
 class WallClock:
     """The clock of the nodes that were started with `env`. They see a shift within a second."""
 
-    def __init__(self, lab: Lab) -> None:
+    def __init__(self, lab: Lab, name: str = "clock") -> None:
         libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         need(libraries, "libfaketime")
-        self.file = lab.scratch / "clock"
+        self.file = lab.scratch / name
         self.env = {
             "LD_PRELOAD": str(libraries[0]),
             "FAKETIME_TIMESTAMP_FILE": str(self.file),

@@ -1,0 +1,36 @@
+"""Clocks that were all behind, and are set host by host."""
+
+from __future__ import annotations
+
+import time
+
+from .faults import WallClock
+from .lab import STORAGE, Lab
+from .test_log_clocks import marks, now, shift
+from .verdicts import expect, open_bug
+
+BEHIND_S = 600
+HALF_WAY_S = 25
+
+
+@open_bug("wrong-clock-hides-reads", strict=False)
+def test_a_read_counts_though_the_clocks_are_set_in_turn(lab: Lab) -> None:
+    early, late = WallClock(lab, "early"), WallClock(lab, "late")
+    lab.plan(zones="abcd")
+    for clock in (early, late):
+        clock.shift(-BEHIND_S)
+    for name in STORAGE[:2]:
+        lab.attempt("dev", "start", name, "--no-wait", "--dir", lab.directory, env=early.env)
+    lab.up(late.env)
+    bucket = lab.bucket("acme")
+    bucket.store(1)
+    leaked_at = now()
+    bucket.must("GET", "0")
+    lab.order("access-log", "acme")
+    early.shift(0)
+    time.sleep(HALF_WAY_S)  # No majority of the storage nodes agrees on the time.
+    shift(late, 0)
+
+    lab.order("reprotect", "acme", "--yes", "--leaked-at", leaked_at)
+
+    expect(marks(lab) != [False], "a version that was read is marked as unread")
