@@ -17,8 +17,16 @@ A model-run reading of release 0.2 listed 32 checks that had been loosened, or h
 
 **Still the product's word:** whether control holds a fill in doubt, whether a node is up or marked, and the fault run's count of copies that a node replaced with a peer's.
 
-**Runs.** Seeds 0 to 1099 passed on the code of 0ae2e7b8.
-The first form of the check of sickness failed seed 108. That was the check's fault: it had missed that the last job's defect had begun.
+**Runs.** With these oracles, these seeds passed at the first try, in debug builds:
+
+| Product | Seeds |
+|---|---|
+| 9cd549ea, with the fix of the advice | 0 to 63, and 200 to 1104 |
+| 5e15783b | 13,000,000 to 13,000,404 |
+| db6e636c | 14,000,000 to 14,000,554 |
+
+Seeds 0 to 199 had run before with the first form of the checks, and 199 of them passed.
+The other was seed 108, and the fault was the check's: it had missed that the last job's defect had begun. That seed passed once it was mended.
 No fix was taken out of the product to show that the narrower oracles catch more.
 
 ## Tests that were dropped, or passed without their fix
@@ -44,6 +52,11 @@ No fix was taken out of the product to show that the narrower oracles catch more
 | The fault run against a stale read | With one voter too few in a read's majority, nine `stale-pair` faults gave 145 `NotLinearizable` findings (seed 374531). The same build without the plant passed (seed 657659). **A subtler plant was missed:** with voters that vouch for a name whatever their logs say, 15 cuts and freezes in 60 s at 400 requests a second found nothing (seed 927109). Only a unit test shows that one |
 | The load tool forgot all overwritten objects after the first 4 million | It now forgets those that it met longest ago, so a read after a recent write is always checked. Its memory is still bounded |
 | An outside checker missed a revoked access key that works | That checker is no longer at hand, so the cause stays unknown. Its successor caught all 64 faults that were planted in a record of 33,103 answers, this one and a revoked key's upload among them. The record itself held |
+
+## Advice
+
+Nothing had tested that control accepts what `status` advises. The new test [found that it did not](bugs/advice-names-a-refused-eviction.md).
+It runs on control's state machine. So it leaves out `skip-recovery`, `rebuild-ranges`, `key write-off`, the commands of backups and the audit, the problem `folder-waits`, and the advice that is given without a leader.
 
 ## Several disks
 
