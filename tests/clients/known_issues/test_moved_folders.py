@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import shutil
 
+import pytest
+
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, within
 
 
-@open_bug("moved-folder-is-marked", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_moved_folder_is_no_bare_mount_point_after_a_disks_replacement(lab: Lab) -> None:
     acme(lab, 1)
     data, deeper = lab.data("storage-1"), lab.home("storage-1") / "all/data"

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import pytest
+
 from cluster import run
 
 from .faults import mount_disk
 from .lab import STORAGE, Lab
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, within
 
 
 def miss_mount(lab: Lab, name: str) -> None:
@@ -14,7 +16,7 @@ def miss_mount(lab: Lab, name: str) -> None:
     run("umount", "--lazy", lab.data(name))
 
 
-@open_bug("reused-mount-point-is-not-marked")
+@pytest.mark.time_limit(300)
 def test_a_missed_mount_is_noticed_after_a_disks_replacement(lab: Lab) -> None:
     lab.plan()
     for name in STORAGE:

@@ -32,9 +32,9 @@ pub struct FormerDisks {
     /// What the present disk showed as it came. It shows that again if it could not store control's answer.
     #[serde(default, with = "keyfall_types::since_v6")]
     came_with: Option<(Incarnation, DiskCounter)>,
-    /// How deep in their file system the segments lay on the last disk that was no bare mount point.
+    /// The last disk that was no bare mount point, and how deep in its file system the segments lay.
     #[serde(default, with = "keyfall_types::since_v6")]
-    pub(super) segments_depth: Option<u32>,
+    pub(super) segments_depth: Option<(Incarnation, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +85,10 @@ impl FormerDisks {
 
     pub(super) fn has(&self, incarnation: Incarnation) -> bool {
         self.disks.contains_key(&incarnation)
+    }
+
+    pub(super) fn may_resume(&self, incarnation: Incarnation) -> bool {
+        self.disks.get(&incarnation).is_some_and(|disk| disk.may_resume)
     }
 
     pub fn may_any_resume(&self) -> bool {

@@ -257,9 +257,12 @@ fn two_empty_disks_in_a_group_count_after_ten_minutes_even_beside_a_new_witness(
 #[test]
 fn a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_it() {
     let mut world = world_of(&[1; 3]);
+    let at = |depth| keyfall_proto::standing::Standing {
+        segments_depth: Some(depth),
+        ..Default::default()
+    };
     let is_marked_at = |world: &mut World, depth| {
-        let segments_depth = Some(depth);
-        world.stand(11, keyfall_proto::standing::Standing { segments_depth, ..Default::default() });
+        world.stand(11, at(depth));
         world.state.view.condition(NodeId(11)).is_unmounted
     };
     assert!(!is_marked_at(&mut world, 1));
@@ -267,13 +270,17 @@ fn a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_i
     assert!(!is_marked_at(&mut world, 1), "a new disk in the old one's place");
     let real = world.disks[&11];
     for is_mended in [true, false] {
+        // A disk's first renewal already has its depth.
+        world.standings.insert(11, at(4));
         world.wipe(11);
         world.pass(Duration::from_hours(24));
         assert!(is_marked_at(&mut world, 4));
         if is_mended {
             world.disks.insert(11, real);
+            world.standings.insert(11, at(1));
             world.start(11);
             assert!(!is_marked_at(&mut world, 1));
+            assert!(!is_marked_at(&mut world, 2), "the same disk in a deeper folder");
         } else {
             world.change_node(11, NodeChange::Resume).unwrap();
             assert!(!is_marked_at(&mut world, 4));

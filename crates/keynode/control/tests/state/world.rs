@@ -32,7 +32,7 @@ pub struct World {
     /// How long every node that is down has been silent, and every move has run.
     pub waited: Duration,
     /// What each node says with its renewals, if it has anything to say.
-    standings: BTreeMap<u32, Standing>,
+    pub standings: BTreeMap<u32, Standing>,
     /// Of a storage node's disk, on which each group takes one byte.
     pub disk_bytes: u64,
     zones: u32,

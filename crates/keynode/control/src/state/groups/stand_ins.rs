@@ -40,9 +40,12 @@ impl State {
         if self.format() < FormatVersion::V6 {
             return;
         }
-        let former = &self.nodes[&id].former_disks;
-        let is_unmounted = former.segments_depth.is_some_and(|known| depth > Some(known))
-            && former.awaits_one_before(self.view.nodes[&id].incarnation);
+        let (former, present) = (&self.nodes[&id].former_disks, self.view.nodes[&id].incarnation);
+        // The same disk may move deeper. A mount point that was used before resumes a lower number.
+        let is_unmounted = former.segments_depth.is_some_and(|(disk, known)| {
+            depth > Some(known) && disk != present && former.may_resume(disk)
+        });
+        let depth = depth.map(|depth| (present, depth));
         if !is_unmounted && former.segments_depth != depth {
             self.nodes[&id].former_disks.segments_depth = depth;
         }
