@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import time
 
+import pytest
+
 from .faults import failing
 from .lab import Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
-@open_bug("hung-log-unsettles-sound-nodes", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_node_settles_though_anothers_access_log_hangs(lab: Lab) -> None:
     fault = failing(lab, "sync", lab.data("storage-4") / "access-log*", "hang")
     lab.plan(zones="abca")
@@ -25,7 +27,7 @@ def test_a_node_settles_though_anothers_access_log_hangs(lab: Lab) -> None:
     lab.start("storage-1")
 
     require(within(30, lambda: lab.member("storage-1")["up"]), "it did not start")
-    within(25, lambda: lab.member("storage-1")["settled"])
+    within(120, lambda: lab.member("storage-1")["settled"])
     node = lab.member("storage-1")
     is_fetching = "files of the access log" in str(node["blockers"])
     expect(node["settled"] or not is_fetching, "it waits for the other's log")

@@ -110,9 +110,9 @@ pub async fn keep_whole(net: Net, member: Member) {
 
 async fn await_offer(net: &Net, member: &Member, peer: NodeId, since: Revision) {
     let mut silences = 0;
-    // A node that is not trusted must not keep others from settling.
+    // A node that is not trusted, or whose disk hangs, must not keep others from settling.
     while silences < MOST_SILENCES
-        && member.view().is_up(peer)
+        && member.view().is_fit(peer)
         && !member.view().is_denied_keys(peer)
     {
         match net.call(peer, HasOffered(since), ASK_TIMEOUT).await {
