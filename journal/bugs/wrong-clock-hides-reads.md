@@ -31,6 +31,5 @@ Also `test_a_clock_that_was_far_ahead_leaves_no_long_gap`, `test_a_read_counts_t
 
 **Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` passes if the clocks are corrected, and shows what is left if they are not.
 
-**Clocks that are set in turn are open too.** A model-run test found it. If no majority of the storage nodes agrees for over 20 s, the step is not noted, and the read is `read: false` with no warning.
-By reading, `Clocks::step` then does not refresh its watch, which lapses though the leader stays. No fix was tried.
-`test_a_read_counts_though_the_clocks_are_set_in_turn` sets two of four clocks 25 s before the others, and is expected to fail. With 3 s between, it passed.
+**Clocks that are set in turn.** A model-run test found that the step was not noted if no majority of the storage nodes agreed for over 20 s. The leader's watch lapsed meanwhile, though it went on leading.
+It now lapses only if the leader has taken no renewals for that long. `test_a_read_counts_though_the_clocks_are_set_in_turn` failed before that.

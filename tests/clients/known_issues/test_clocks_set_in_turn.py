@@ -4,16 +4,18 @@ from __future__ import annotations
 
 import time
 
+import pytest
+
 from .faults import WallClock
 from .lab import STORAGE, Lab
 from .test_log_clocks import marks, now, shift
-from .verdicts import expect, open_bug
+from .verdicts import expect
 
 BEHIND_S = 600
 HALF_WAY_S = 25
 
 
-@open_bug("wrong-clock-hides-reads", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_read_counts_though_the_clocks_are_set_in_turn(lab: Lab) -> None:
     early, late = WallClock(lab, "early"), WallClock(lab, "late")
     lab.plan(zones="abcd")

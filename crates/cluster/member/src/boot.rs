@@ -1,7 +1,6 @@
 //! Measures an outage of control on this machine's boot clock, which no process or wall clock moves.
 
 use std::fs;
-use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -68,19 +67,20 @@ impl BootTime {
 
 /// A smaller step of the wall clocks may be only the delay of a message.
 const LEAST_JUMP: Duration = Duration::from_secs(1);
+/// The dates that further jumps skip get the answer that they may have come.
+const MOST_JUMPS: usize = 64;
 
 /// The dates that the wall clocks have jumped over since this node started.
 ///
 /// A date must be ahead when it is set. So one that was jumped over was set by the clocks as they
 /// were before, and has not come by those. A later date may have been set by corrected clocks.
-#[derive(Clone, Copy)]
 pub(crate) struct SkippedDates {
     /// The wall clocks at the start, which the boot clock counts on from.
     unjumped: BootTime,
     /// How far they were ahead of that at the last look.
     lead: Duration,
-    /// What they showed after their last jump.
-    landed: Timestamp,
+    /// For each jump, their lead before it and what they showed after it.
+    jumps: Vec<(Duration, Timestamp)>,
 }
 
 impl SkippedDates {
@@ -88,17 +88,26 @@ impl SkippedDates {
     pub fn new(stored: Option<Clocks>, wall: Timestamp) -> Option<Self> {
         let is_rebooted = stored.is_some_and(|it| it.boot.and_then(BootTime::least_time).is_none());
         let unjumped = BootTime::at_least(wall).filter(|_| !is_rebooted)?;
-        Some(Self { unjumped, lead: Duration::ZERO, landed: wall })
+        Some(Self { unjumped, lead: Duration::ZERO, jumps: Vec::new() })
     }
 
-    /// Looks at the wall clocks, and gives the dates that have been skipped and have not come yet.
-    pub fn look(&mut self, wall: Timestamp) -> RangeInclusive<Timestamp> {
-        let unjumped = self.unjumped.began.plus(since_boot());
-        let lead = wall.since(unjumped);
-        if lead > std::mem::replace(&mut self.lead, lead) + LEAST_JUMP {
-            self.landed = wall;
+    pub fn look(&mut self, wall: Timestamp) {
+        let unjumped = self.unjumped_now();
+        let before = std::mem::replace(&mut self.lead, wall.since(unjumped));
+        self.jumps.retain(|(lead, landed)| unjumped.plus(*lead) <= *landed);
+        if self.lead > before + LEAST_JUMP && self.jumps.len() < MOST_JUMPS {
+            self.jumps.push((before, wall));
         }
-        unjumped..=self.landed
+    }
+
+    /// Whether `date` was jumped over, and has not come by the clocks as they were before that.
+    pub fn contains(&self, date: Timestamp) -> bool {
+        let unjumped = self.unjumped_now();
+        self.jumps.iter().any(|(lead, landed)| (unjumped.plus(*lead)..=*landed).contains(&date))
+    }
+
+    fn unjumped_now(&self) -> Timestamp {
+        self.unjumped.began.plus(since_boot())
     }
 }
 
@@ -122,12 +131,14 @@ mod tests {
     fn only_a_date_that_the_clocks_jumped_over_counts_as_skipped() {
         let (start, hour) = (Timestamp(1_800_000_000_000), Duration::from_hours(1));
         let mut skipped = SkippedDates::new(None, start).unwrap();
-        assert!(!skipped.look(start).contains(&start.plus(hour)));
         let landed = start.plus(2 * hour);
         skipped.look(landed);
         let dates = [start.minus(hour), start.plus(hour), landed.plus(LEAST_JUMP / 2)];
-        let later = skipped.look(landed.plus(LEAST_JUMP));
-        assert_eq!(dates.map(|date| later.contains(&date)), [false, true, false]);
+        skipped.look(landed.plus(LEAST_JUMP));
+        assert_eq!(dates.map(|date| skipped.contains(date)), [false, true, false]);
+        skipped.look(landed.plus(hour));
+        assert_eq!(dates.map(|date| skipped.contains(date)), [false, true, false]);
+        assert!(skipped.contains(landed.plus(hour / 2)));
     }
 
     #[test]

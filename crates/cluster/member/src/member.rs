@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -132,11 +131,12 @@ impl Shared {
         self.finder.as_ref().expect("a fake member runs no tasks")
     }
 
-    /// The later of this node's wall clock and control's, and the dates that they have jumped over.
-    pub fn look_at_wall_clocks(&self) -> (Timestamp, Option<RangeInclusive<Timestamp>>) {
+    /// The later of this node's wall clock and control's. It notes any jump.
+    pub fn look_at_wall_clocks(&self) -> Timestamp {
         let control = self.control_clock.lock().map(|(time, at)| time.plus(at.elapsed()));
         let wall = Timestamp::now().max(control.unwrap_or_default());
-        (wall, self.skipped_dates.lock().as_mut().map(|skipped| skipped.look(wall)))
+        self.skipped_dates.lock().iter_mut().for_each(|skipped| skipped.look(wall));
+        wall
     }
 }
 
@@ -332,8 +332,8 @@ impl Member {
     /// Whether any clock has reached `date`, other than by a jump that this node saw.
     /// It must end nothing. It only tells whether a refusal is sure.
     pub fn may_have_come(&self, date: Timestamp) -> bool {
-        let (wall, skipped) = self.shared.look_at_wall_clocks();
-        let is_skipped = skipped.is_some_and(|dates| dates.contains(&date));
+        let wall = self.shared.look_at_wall_clocks();
+        let is_skipped = self.shared.skipped_dates.lock().iter().any(|it| it.contains(date));
         date <= wall && !is_skipped || date <= self.least_time().unwrap_or(wall)
     }
 

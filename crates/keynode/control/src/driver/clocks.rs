@@ -19,6 +19,7 @@ pub(super) struct Clocks {
     readings: BTreeMap<NodeId, (Timestamp, Instant)>,
     /// The same for the time on which most storage nodes agreed.
     watched: Option<(Timestamp, Instant)>,
+    last_look: Option<Instant>,
 }
 
 impl Clocks {
@@ -26,11 +27,14 @@ impl Clocks {
         self.readings.insert(node, (time, Instant::now()));
     }
 
-    /// The step that most of `storage` have taken since the last call, if any.
+    /// The step that most of `storage` have taken since they last agreed, if any.
     pub fn step(&mut self, storage: &[NodeId]) -> Option<ClockStep> {
+        if self.last_look.replace(Instant::now()).is_some_and(|at| at.elapsed() >= WATCH_LAPSES) {
+            self.watched = None;
+        }
         let to = agreed(&self.times_of(storage), storage.len())?;
         let (before, at) = self.watched.replace((to, Instant::now()))?;
-        ClockStep::between(before.plus(at.elapsed()), to).filter(|_| at.elapsed() < WATCH_LAPSES)
+        ClockStep::between(before.plus(at.elapsed()), to)
     }
 
     /// `None` unless most of `storage` agree. Also if the key nodes' `voters` side with one that does not,
