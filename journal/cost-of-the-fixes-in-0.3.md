@@ -31,3 +31,21 @@ The same method, for f9a48f11. No run had an error or a wrong answer.
 By the medians, CPU at a fixed rate is 11% worse, and the job 14% longer. Neither pair of ranges overlaps. The new runs waited 6 to 15 s for the host's CPUs, and the old ones 1 to 2 s, which may explain a part. The causes were not traced. Each GET takes more locks for the access log, and each survey makes two more scans.
 
 The later fixes to the audit and to ranges were not timed. In debug builds, deleting a key's versions oldest first takes about six times the CPU that it did, since each delete looks for an older version to hand its date to.
+
+## With the fixes to the stated limits
+
+The same method, for 20004714, which has all of the fixes above. No run had an error or a wrong answer.
+
+| Figure | b3f03b15 | 20004714 |
+|---|---|---|
+| CPU at a fixed rate, µs a request | 1,348, 1,356, 1,199 | 1,467, 1,442, 1,363 |
+| p99 at that rate, ms | 11.5, 10.5, 12.8 | 8.1, 8.7, 8.4 |
+| GETs of 4 KiB a second | 29,134, 27,546, 31,019 | 27,651, 29,599, 29,230 |
+| PUTs of 4 KiB a second | 8,121, 7,673, 8,565 | 7,488, 9,162, 8,009 |
+| Requests of mixed sizes a second | 6,577, 7,064, 6,816 | 6,547, 7,205, 4,106 |
+| A job of 9 GB, s | 20.8, 21.4, 21.5 | 24.4, 26.3, 27.0 |
+| Worst read p99 during it, ms | 164, 475, 655 | 770, 56, 1,769 |
+| Worst write p99 during it, ms | 737, 770, 1,114 | 1,212, 152, 3,539 |
+
+By the medians, CPU at a fixed rate is 7% worse, and the job 23% longer. Neither pair of ranges overlaps, and waits for the host's CPUs do not explain the job. Its cause was not traced.
+The tails were far worse than in the earlier runs for both commits, even before the job, so they show nothing. Repair, which now opens each copy, was not timed.

@@ -86,5 +86,6 @@ Several figures are about half as good as those of 021fbf0's profile-guided buil
 ## The release archive
 
 With its own settings, `deploy/release-archive` was still compiling, with no error, when my limit of 1,400 s ended it. I had guessed 15 minutes, and ran other builds beside it. So the peers met a plain build.
+On 89ee8873 it finished with its own settings, in 47 minutes on four cores of a busy machine.
 
 With `CARGO_PROFILE_RELEASE_LTO=off`, 16 codegen units and Debian's `llvm-22`, it finished on b90e736f in 726 s, with no warning. The archive had 36 MiB, and its checksum held. `keyfall demo` passed its 15 checks from the unpacked archive, in 4.7 s.
