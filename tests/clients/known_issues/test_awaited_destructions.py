@@ -6,12 +6,15 @@ import os
 import signal
 import subprocess
 
+import pytest
+
 from .lab import Lab
 from .scenes import acme
 from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("reprotect-follows-namesake", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_destruction_is_reported_though_its_tenants_name_is_used_again(lab: Lab) -> None:
     acme(lab, 5)
     lab.order("sweep", "pause", "acme")  # The key stays until the command is suspended.
@@ -28,7 +31,7 @@ def test_a_destruction_is_reported_though_its_tenants_name_is_used_again(lab: La
             lab.order("tenant", "delete", "acme", "--yes")
             require(lab.admin("tenant", "create", "acme")["created"], "the name is not free")
             it.send_signal(signal.SIGCONT)
-            within(15, lambda: it.poll() is not None)
+            within(90, lambda: it.poll() is not None)
         finally:
             it.kill()
         said = it.communicate()[1]

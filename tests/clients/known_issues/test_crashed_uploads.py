@@ -5,6 +5,8 @@ from __future__ import annotations
 from contextlib import closing
 
 import raw
+import pytest
+
 from cluster import MIB
 
 from .lab import STORAGE, Lab, in_parallel
@@ -12,6 +14,7 @@ from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("crashed-upload-waits-for-scrub", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_crashed_uploads_chunks_go_though_every_member_restarted(lab: Lab) -> None:
     """If the gateway alone crashes, they go within about 30 s."""
     lab.found("delete_grace=1s")

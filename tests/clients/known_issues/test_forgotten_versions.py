@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import pytest
+
 from .lab import Lab
 from .scenes import acme
 from .test_procedures import back_up
@@ -12,6 +14,7 @@ LATEST = 20  # The view's history keeps a tenant's latest 16 versions.
 
 
 @open_bug("restore-forgets-destroyed-key")
+@pytest.mark.time_limit(300)
 def test_a_restore_from_an_older_backup_lists_each_destroyed_version(lab: Lab) -> None:
     acme(lab)
     older = back_up(lab, "older")

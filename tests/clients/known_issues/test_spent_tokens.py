@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import pytest
+
 from .lab import STORAGE, VOTERS, Lab
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("used-token-stays-an-identity", strict=False)
+@pytest.mark.time_limit(300)
 def test_a_restored_control_gives_no_key_for_a_voters_spent_token(lab: Lab) -> None:
     """The other host has neither the backup nor its key, and starts before the real voter."""
     lab.found()

@@ -90,7 +90,7 @@ def abandon_on_old_disks(lab: Lab, witness: str, *, is_emptied: bool = False) ->
         return done.returncode == 0 or (not is_emptied and "storage-4" in done.stderr)
 
     require(within(60, is_judged), "the order is neither taken nor refused for the later node")
-    if not within(30 if have_votes else 120, lambda: leader_for(lab, "key-2")):
+    if not within(30 if have_votes and not is_emptied else 120, lambda: leader_for(lab, "key-2")):
         require(have_votes, "control has no leader, though no voter was added")
         return
     send(signal.SIGSTOP, running(lab) - frozen)

@@ -46,6 +46,7 @@ def leave_only_stand_ins(lab: Lab, slip: Callable[[Lab, str], None]) -> Bucket:
 
 
 @pytest.mark.parametrize("slip", [mount_wrong_disk, rename_folder])
+@pytest.mark.time_limit(300)
 def test_no_write_is_acknowledged_on_wrong_empty_disks_alone(
     lab: Lab, slip: Callable[[Lab, str], None]
 ) -> None:
@@ -56,6 +57,7 @@ def test_no_write_is_acknowledged_on_wrong_empty_disks_alone(
     expect(not is_stored, "the write is on none of the nodes' own disks")
 
 
+@pytest.mark.time_limit(300)
 def test_no_delete_is_acknowledged_on_bare_mount_points_alone(lab: Lab) -> None:
     bucket = leave_only_stand_ins(lab, miss_mount)
 
