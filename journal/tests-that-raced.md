@@ -13,3 +13,11 @@ The test now forces each case. In one the node stops before the image. In the ot
 **`test_the_summary_of_an_exposure_goes_when_its_job_widens`** failed twice. The first guess was that the page had the keys' answer before the job's, so it now goes by the later of the two. That did not help. The test waited for a second row with "revoked", but the table's head has that word too, so it never waited. It now waits for the second badge.
 
 **`test_a_voter_with_an_emptied_audit_does_not_vouch_for_a_listing[old-3]`** failed once, and the cause is unknown. No listing was wrong, but for 45 s `status` lacked `audit-waits` or its advice. 56 further tries of that step passed, 32 of them on three crowded cores. The test now prints the status when it fails.
+
+## Expected failures that are not strict
+
+`test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` and `test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot` show their bugs only if a flood or a volume's filling is quick enough. A reading found that a slow machine would pass them, and so fail CI. They are not strict, at the price that a set-up which stops showing the bug goes unnoticed.
+
+## A test of load on an overloaded machine
+
+`test_reads_that_wait_for_a_slow_audit_are_not_refused` failed once, with 1,887 refusals against its limit of 1,500. Two builds and two sets of external scripts ran beside CI, at a load of about 130 on 32 cores. The test is unchanged.

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 from contextlib import closing
 
-import raw
 import pytest
 
+import raw
 from cluster import MIB
 
 from .lab import STORAGE, Lab, in_parallel
