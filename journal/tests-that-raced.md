@@ -14,6 +14,8 @@ The test now forces each case. In one the node stops before the image. In the ot
 
 **`test_a_voter_with_an_emptied_audit_does_not_vouch_for_a_listing[old-3]`** failed once, and the cause is unknown. No listing was wrong, but for 45 s `status` lacked `audit-waits` or its advice. 56 further tries of that step passed, 32 of them on three crowded cores. The test now prints the status when it fails.
 
+**`a_view_that_takes_long_to_send_arrives_and_no_voter_sends_it_twice`** failed in CI, and then in 11 of 1,200 runs. Each voter had sent two views. They were of two revisions: an order of control's own had committed just before the test's, and its view rightly came first. The test counted views for each voter, and now counts them for each voter and revision. It then passed 1,200 runs, of which 12 had two revisions.
+
 ## Expected failures that are not strict
 
 `test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` and `test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot` show their bugs only if a flood or a volume's filling is quick enough. A reading found that a slow machine would pass them, and so fail CI. They are not strict, at the price that a set-up which stops showing the bug goes unnoticed.

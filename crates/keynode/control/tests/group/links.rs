@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_proto::operator::{CreateTenants, ListNodes};
 use keyfall_proto::standing::Work;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Revision};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -57,8 +57,9 @@ async fn a_view_that_takes_long_to_send_arrives_and_no_voter_sends_it_twice() {
     let member = cluster.member(11).await;
     let tenants = member.view().tenants.len();
     tokio::time::sleep(Duration::from_secs(2)).await;
-    // For each voter: when its link to node 11 is free again, and how many views it has sent.
-    let links = Arc::new(Mutex::new(BTreeMap::<NodeId, (Instant, u32)>::new()));
+    // For each voter: when its link to node 11 is free again, and node 11's revision at each view
+    // that it has sent. An order of control's own may come first, and rightly gets its own view.
+    let links = Arc::new(Mutex::new(BTreeMap::<NodeId, (Instant, Vec<Revision>)>::new()));
     let (watched, receiver) = (links.clone(), member.clone());
     cluster.network.watch(move |message| {
         let is_queued = ["control.watch", "control.voters"].contains(&message.method);
@@ -67,13 +68,16 @@ async fn a_view_that_takes_long_to_send_arrives_and_no_voter_sends_it_twice() {
             return Duration::ZERO;
         }
         let (mut links, now) = (watched.lock(), Instant::now());
-        let (free_at, views) = links.entry(message.from).or_insert((now, 0));
+        let (free_at, views) = links.entry(message.from).or_insert((now, Vec::new()));
         if message.method == "control.watch" {
-            (*free_at, *views) = (now.max(*free_at) + Duration::from_secs(20), *views + 1);
+            *free_at = now.max(*free_at) + Duration::from_secs(20);
+            views.push(receiver.view().revision);
         }
         free_at.saturating_duration_since(now)
     });
     cluster.call(CreateTenants { order: order(), names: vec!["more".into()] }).await.unwrap();
     eventually(async || member.view().tenants.len() > tenants).await;
-    assert!(links.lock().values().all(|(_, views)| *views == 1));
+    let links = links.lock();
+    let sent_each_once = |views: &[Revision]| !views.is_empty() && views.is_sorted_by(|a, b| a < b);
+    assert!(links.values().all(|(_, views)| sent_each_once(views)), "{links:?}");
 }
