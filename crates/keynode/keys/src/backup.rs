@@ -162,7 +162,7 @@ pub async fn back_up_keys(
         if sealed(*name).await.is_none() {
             return Err(io::Error::other(format!(
                 "{} has the key {}, which this node lacks, so control is older than that backup. It \
-                 is unchanged; restore from it, or give another folder",
+                 is unchanged; restore its keys, or give another folder",
                 dir.display(),
                 name.fingerprint
             )));
