@@ -11,3 +11,5 @@ A model-run test of recent fixes found it, with `break3-archived_export_is_refus
 **The cost.** `pki attest` always searches the audit, and `audit archive` reads its folder once more. Each export keeps 65 bytes in the cluster's audit.
 
 **The test.** `test_an_export_that_was_archived_is_attested_once_its_signer_leaves`.
+
+**Expected failure.** `test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_leaves` shows that an export is still refused if its entry was archived before format 6. That had only been suspected.

@@ -11,3 +11,5 @@ A model-run test of the known limits found it, with `repro/open/limits-audit_cut
 **The cost.** If most voters lose `audit/` entries that no other has, certificates wait for an order. A loss still passes if it took the proofs of all but a minority too.
 
 **The test.** `test_an_audit_that_was_cut_on_stopped_voters_is_not_intact`, `entries_that_all_their_holders_have_lost_are_given_up_only_by_an_order` and `a_lost_entry_that_was_never_committed_needs_no_order`.
+
+**Expected failure.** `test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends` shows the loss that still passes, which had only been suspected. It does so after a clean stop whose `chain-ends` is deleted, and after a power cut. `audit verify` exits 0, and the listing has neither the order nor a gap.

@@ -13,3 +13,5 @@ Found by an independent check of the promises under faults.
 **Cost.** An unknown key waits for the next renewal, up to about a second, and twice if the request has an `Origin`. A preflight with an unknown key now waits once too, so its timing tells what `InvalidAccessKeyId` tells anyway. While control does not answer, a revoked key gets 503.
 
 **Test.** The scenarios in `new_keys.rs`. The three that expect 503 got 403 before the fix. The change of settings has no test of its own.
+
+**Expected failure.** `test_a_node_that_is_cut_off_does_not_deny_that_the_upgrade_has_ended` shows the same mistake with the cluster's format, which had only been suspected. Just after an upgrade from format 4 has ended, a node that is cut off answers 501 to `PutBucketCors`. One that must first fetch the access key's secret answers 503.

@@ -14,3 +14,5 @@ External scripts: `repro/open/assume-erased_keys_stay_on_the_disk`. Found by a m
 
 **The second fix.** A crash between the rename and the overwrite freed the old file with its key. A rotation now exchanges the two names, so the old file keeps the draft's name until it is overwritten, and a start erases a draft. It first syncs the folder, or a power cut could make the zeroes the root key. A hard link would also keep the file, but after a crash it could be a second name of the live key. A file system that cannot exchange names, such as NFS, gets the rename as before.
 `test_a_rotation_that_crashes_leaves_no_old_root_key_on_the_device` and `a_start_erases_the_file_that_a_cut_rotation_had_replaced` show it.
+
+**Expected failure.** `test_a_key_that_a_backup_on_btrfs_has_erased_is_gone_from_the_device` searches the device of a backup on btrfs, and finds the key's file. The other cases have no test.

@@ -18,3 +18,5 @@ A model found it by reading the code, and it was a stated limit before a test sh
 **Left open.** A tenant's served requests still displace the other tenants' records, unless it has a rate. A fix needs holders to expire each tenant's sections apart, with an index of their sizes, and readers to learn of that. It was not tried.
 
 **Tests.** `test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log` and `a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_concerns`. `test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` is expected to fail.
+
+**Expected failure.** `test_refused_requests_do_not_push_a_tenants_records_out_of_the_log_in_format_5` shows that strangers still displace records until the format is 6.

@@ -15,3 +15,5 @@ A model found it by reading, while it fixed `older-write-of-source-undoes-client
 **Cost.** A row for each key that is deleted during a move, until its bucket is deleted. It counts for no quota. Each run changes the bucket's state once or twice.
 
 **Tests.** `test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it`, `test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted` and `a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move`.
+
+**Expected failure.** `test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted` shows what a first run does.

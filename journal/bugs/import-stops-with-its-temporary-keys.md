@@ -9,3 +9,5 @@ It was a stated limit, and has no script.
 **Left.** Nothing can renew keys in the environment, and the command still runs no program and asks no service for keys. It has not been run against AWS.
 
 **Test.** `test_an_import_goes_on_with_the_keys_that_its_profile_is_given_meanwhile`.
+
+**Expected failure.** `test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_have_ended` shows what is left. A proxy answers `ExpiredToken` to the keys in the environment, and the command does not turn to the valid ones in its profile.

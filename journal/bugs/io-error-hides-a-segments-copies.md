@@ -13,3 +13,5 @@ A model found it by reading the code, and a unit test then showed it.
 **Left.** A segment stays unread while its bad block does, until a job gives it up or the disk is replaced. Over 256 such blocks in one read still end a try before it has found any record.
 
 **Test.** `a_segment_that_an_io_error_leaves_unread_still_gives_its_other_copies`.
+
+**Expected failure.** `a_segment_with_no_footer_does_not_stay_unread_for_one_io_error` shows that the segment is still unread after an hour, though the node has all its chunks again. The case of over 256 blocks has no test.

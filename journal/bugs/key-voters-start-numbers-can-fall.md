@@ -42,3 +42,5 @@ and `whoever_answers_a_recovery_must_store_the_starts` demands the loss without 
 
 The earlier release cannot read such a record, but passes over other files in the log's folder. So until the format rises, a voter keeps the numbers in a small file there, at the same two moments. A full disk does not stop its recovery.
 `a_key_voters_copy_outranks_its_original_in_format_4` was expected to fail, and passes. A voter that still runs the release of format 4 stores nothing, and no later release can change that.
+
+**Expected failure.** `a_key_voters_copy_outranks_its_original_under_the_release_of_format_4` shows that. It runs today's Raft, and stands in for that release by deleting the stored numbers at the power cut.

@@ -14,3 +14,5 @@ Script: `backup_audit_update`.
 
 **Volumes with no superblock.** A data directory of format 4 has none, so its backup still took another cluster's chains, and `backup restore` wrote to such volumes. Both commands now judge them by the tenants that they name, as a start does.
 The tests are `test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock` and `test_a_restore_writes_to_no_volume_of_another_cluster_that_has_no_superblock`.
+
+**Expected failure.** `test_an_offline_backup_refuses_a_namesakes_directory_that_came_with_its_root_key` shows the namesake's directory with its root key.

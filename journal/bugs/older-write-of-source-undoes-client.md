@@ -13,3 +13,5 @@ Found by a model-run test of the import.
 **Cost.** One more row for each such key, and one more lookup in each delete. A source whose clock is ahead can still pass an older write for a newer. A key that was never imported keeps no date, since every delete would then leave a row.
 
 **Test.** `test_an_uncopied_older_write_undoes_no_clients_change` failed before the fix. `a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up` covers versioning.
+
+**Expected failure.** `test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_ahead` shows the case of the clock, with MinIO five minutes ahead of the cluster.

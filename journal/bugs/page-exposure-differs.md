@@ -11,3 +11,5 @@ A model-run test of the status page in Chromium found it. It has no script.
 **The cost.** 22 bytes for each version of a page that is not packed.
 
 **The tests.** `test_the_page_counts_reads_that_only_the_audit_has`, `test_the_summary_of_an_exposure_goes_when_its_job_widens`, and "a key's fingerprint leads to its tenant" in `page.test.js`.
+
+**Expected failure.** `test_the_page_saves_no_list_that_its_certificate_has_not_hashed` shows that the page checks no hashes. It rebuilds no range, but takes one version out of the answer that the browser gets.

@@ -13,3 +13,5 @@ A model-run test of S3 found it, with `repro/open/s3-quota_refuses_tenant_well_b
 **What is left.** Ranges count at slightly different times, so data that moves from one to another during a count can be in it twice.
 
 **The test.** `test_a_tenant_that_stays_below_its_quota_is_not_refused` failed without the fix and passes with it. The script and its control hold. `an_upload_does_not_count_beside_an_object_that_was_deleted_before_it` forces the order.
+
+**Expected failure.** `data_that_moves_to_another_range_during_a_count_does_not_count_twice` shows what is left, on control with stand-ins for two ranges. It was not tried on real processes.

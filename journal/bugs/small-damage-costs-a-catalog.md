@@ -20,3 +20,5 @@ in memory beside its index. Sealed rows open beside a damaged mark, since they h
 `runs_that_are_deleted_while_their_node_runs_are_written_again`, `rot_in_every_voters_checkpoint_is_mended_before_a_power_cut_finds_it`,
 `a_mark_that_is_deleted_while_its_node_runs_is_back_after_a_renewal` and a third case of `rot_in_the_log_of_a_running_node_is_mended_before_a_power_cut_finds_it`.
 Seen to fail with the fix switched off, and to pass with it. The test on real processes then passed for all three files, and was removed.
+
+**Expected failure.** `a_bad_block_of_ledgers_or_headers_that_a_start_finds_does_not_cost_the_catalog` shows the limit.

@@ -47,3 +47,5 @@ The last of them also upgrades with two voters' `audit/` exchanged, and gets a c
 
 **Why the rest has no fix.** Two nodes with one root key have equal key files, and a certificate of format 4 must have the earlier release's words, since its voters sign it too. A root key that was replaced before the upgrade has left no trace.
 The audits of two clusters that never had a tenant name nothing that is either's own. A stamp that is two ahead is just what a peer's volume shows, so to take it would trade a refusal with a way out for a false certificate.
+
+**Expected failure.** `test_a_key_node_takes_its_own_keys_though_two_crashes_left_their_stamps_unnoted` shows the refusal of a node's own volume. It causes no crashes, but gives the node a note that is two behind its stamp, which is what they leave.

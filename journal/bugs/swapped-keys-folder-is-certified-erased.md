@@ -29,3 +29,5 @@ The same note shows another folder whose stamp cannot be read, since it needs on
 
 **Before format 4.** A `keys/` that is empty at the upgrade counted as swapped only if one had been stamped, and none had. It now counts on any node that has run: `test_a_keys_folder_that_was_swapped_before_format_4_is_listed`.
 One that such a release had already refilled left no trace, so only the certificate's reservation can speak of it.
+
+**Expected failure.** `test_a_certificate_lists_keys_that_were_swapped_and_refilled_before_format_4` shows that on the fixture of format 3, where a copy stands in for the refilled folder.

@@ -147,6 +147,8 @@ enum Meanwhile {
     LogsMoveToNewFiles,
     FormatRises,
     FormatStaysAt4,
+    /// The release of format 4 stores no numbers of starts.
+    EarlierReleaseRuns,
 }
 
 /// All but node 2's original lose power, and the copy's clock goes back. The copy and node 1 then
@@ -154,7 +156,9 @@ enum Meanwhile {
 async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     let mut cluster = Cluster::of_key_nodes(0);
     cluster.date = Timestamp(1000);
-    let is_format_4 = matches!(meanwhile, Meanwhile::FormatRises | Meanwhile::FormatStaysAt4);
+    let is_earlier_release = meanwhile == Meanwhile::EarlierReleaseRuns;
+    let is_format_4 = is_earlier_release
+        || matches!(meanwhile, Meanwhile::FormatRises | Meanwhile::FormatStaysAt4);
     cluster.may_store_starts.store(!is_format_4, Ordering::SeqCst);
     let mut cluster = cluster.found(3).await;
     let old_disk = cluster.copy_disk(2).await;
@@ -180,6 +184,11 @@ async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     }
     for node in 1..=3 {
         cluster.crash(node).await;
+        if is_earlier_release {
+            let mut files = cluster.copy_disk(node).await;
+            files.remove("starts").unwrap();
+            cluster.replace_disk(node, &files);
+        }
     }
     if meanwhile == Meanwhile::ItsDiskGoesBack {
         cluster.replace_disk(2, &old_disk);
@@ -203,7 +212,9 @@ async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
         cluster.find_leader(GROUP).or(original.group(GROUP).filter(|it| it.is_leader()))
     };
     if let Some(leader) = leader(&cluster) {
-        assert!(leader.propose("c".into()).await.is_err(), "it commits in the place of b");
+        let commits = leader.propose("c".into()).await.is_ok();
+        assert!(!(commits && is_earlier_release), "open bug: key-voters-start-numbers-can-fall");
+        assert!(!commits, "it commits in the place of b");
     }
     cluster.start(1).await;
     confirmed_leader(|| leader(&cluster)).await.propose("d".into()).await.unwrap();
@@ -249,6 +260,12 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
 #[tokio::test(start_paused = true)]
 async fn a_key_voters_copy_outranks_its_original_in_format_4() {
     cut_power_beside_an_original(Meanwhile::FormatStaysAt4).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: key-voters-start-numbers-can-fall"]
+async fn a_key_voters_copy_outranks_its_original_under_the_release_of_format_4() {
+    cut_power_beside_an_original(Meanwhile::EarlierReleaseRuns).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -322,3 +322,48 @@ async fn a_tenants_listing_shows_a_gap_only_if_a_holder_was_given_up() {
         assert_eq!([voters.shows_gap(1).await, voters.shows_gap(2).await], [is_given_up; 2]);
     }
 }
+
+/// A voter that has no entries, and answers as this release reads the release of format 4.
+mod earlier_release {
+    use keyfall_net::requests;
+    use keyfall_types::Start;
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+
+    /// That release sends no condition, which is read as this one.
+    const COMPLETE: u8 = 2;
+    type Holdings = (BTreeMap<String, ()>, u8);
+
+    #[derive(Serialize, Deserialize)]
+    struct Tips(bool);
+
+    #[derive(Serialize, Deserialize)]
+    struct AllTips(Tips, Option<(NodeId, Start)>);
+
+    requests! {
+        Tips => Result<Holdings, String>, "audit.tips", Foreground, [Key];
+        AllTips => Option<Holdings>, "audit.all-tips", Foreground, [Key];
+    }
+
+    pub fn serve(net: &Net) {
+        net.handle(async |_, _: Tips| Ok((BTreeMap::new(), COMPLETE)));
+        net.handle(async |_, _: AllTips| Some((BTreeMap::new(), COMPLETE)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: audit-list-omits-entries"]
+async fn an_emptied_voter_that_runs_the_release_of_format_4_vouches_for_no_listing() {
+    let mut voters = Voters::after_releases(3, FormatVersion::V4).await;
+    assert_eq!(voters.listed(2).await, None);
+    let net = voters.network.join(id(1), Role::Key);
+    earlier_release::serve(&net);
+    voters.change_view(|view| {
+        let node = &mut view.nodes[&id(1)];
+        (node.start, node.up) = (node.start.next(), true);
+    });
+    sleep(A_WHILE * 30).await;
+    let is_silent = voters.listed(2).await == Some(0) && !voters.shows_gap(2).await;
+    assert!(!is_silent, "open bug: audit-list-omits-entries");
+}

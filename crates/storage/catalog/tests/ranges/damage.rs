@@ -218,3 +218,19 @@ async fn rot_in_the_same_rows_on_every_voter_costs_no_replica_and_few_splits() {
     assert_eq!(newest(&cluster.catalog, &last.owner.object.key).await, last.version);
     stop_unfailed(cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: small-damage-costs-a-catalog"]
+async fn a_bad_block_of_ledgers_or_headers_that_a_start_finds_does_not_cost_the_catalog() {
+    let (mut cluster, _) = sealed(Settings::default()).await;
+    let node = NodeId(1);
+    cluster.kill(node).await;
+    let disk = &cluster.memory_disks[&node];
+    for run in disk.files().keys().filter(|name| name.ends_with(".run")) {
+        disk.flip_bit(run, 8, 0);
+    }
+    if let Err(error) = cluster.open_node(node, true).await {
+        assert!(error.to_string().contains("it will fetch its ranges from other nodes"), "{error}");
+        panic!("open bug: small-damage-costs-a-catalog");
+    }
+}

@@ -394,6 +394,21 @@ async fn a_segment_that_an_io_error_leaves_unread_still_gives_its_other_copies()
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "open bug: io-error-hides-a-segments-copies"]
+async fn a_segment_with_no_footer_does_not_stay_unread_for_one_io_error() {
+    let node = Node::new().await;
+    let records = node.fill(8, 20_000).await;
+    let file_name = node.store.segment_infos()[0].name.file_name();
+    node.disk.spoil_block_with(&file_name, 0, rustix::io::Errno::IO);
+    let node = Node::start(node.disk.crash(), view(1)).await;
+    // As repair does, so that the node lacks nothing that the block had.
+    node.put(&records[0]).await.unwrap();
+    tokio::time::sleep(Duration::from_hours(1)).await;
+    node.assert_holds(&records).await;
+    assert!(!node.store.has_unread_segments(), "open bug: io-error-hides-a-segments-copies");
+}
+
+#[tokio::test(start_paused = true)]
 async fn fences_are_stored_on_a_disk_that_stays_completely_full() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;

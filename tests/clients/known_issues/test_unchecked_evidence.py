@@ -1,0 +1,87 @@
+"""Evidence that passes though it is not whole, or fails though it is true."""
+
+from __future__ import annotations
+
+import json
+import os
+
+import pytest
+from playwright.sync_api import Route
+
+from .lab import VOTERS, Lab
+from .scenes import acme, insist
+from .stored import run_in_format
+from .test_audit_evidence import audited
+from .test_former_key_nodes import evict
+from .test_status_page import await_text, page_of
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(240)
+
+
+@open_bug("cut-audit-is-called-intact", strict=False)
+@pytest.mark.parametrize("stop", ["clean", "power-cut"])
+def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
+    lab: Lab, stop: str
+) -> None:
+    """Control writes the entry again if it had not yet noted that the audit has it."""
+    acme(lab)
+    lab.dev("stop", "key-3")
+    insist(lab, "key", "list", "acme")
+    chains = [chain for name in VOTERS[:2] for chain in lab.data(name).glob("audit/*.chain")]
+    sizes = {chain: chain.stat().st_size for chain in chains}
+    insist(lab, "tenant", "quota", "acme", "--objects", "424242")
+    audited(lab, "set-quota", "detail")
+    for name in VOTERS[:2]:
+        if stop == "clean":
+            lab.dev("stop", name)
+            (lab.data(name) / "chain-ends").unlink()
+        lab.cut_power(name)
+    for chain, size in sizes.items():
+        os.truncate(chain, size)
+
+    lab.dev("up")
+
+    def passes_without_it() -> bool:
+        lab.order("audit", "verify")
+        said = lab.order("audit", "list", "--json")
+        return not any(word in said for word in ("424242", "audit-gap", "audit-loss"))
+
+    expect(not within(60, passes_without_it), "it is called intact, and the order is gone")
+
+
+@open_bug("archived-export-is-refused")
+def test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_leaves(
+    lab: Lab,
+) -> None:
+    run_in_format(lab, 5)
+    folder, ca = lab.scratch / "evidence", ("--ca", lab.directory / "ca.pem")
+    insist(lab, "evidence", "export", "finished", "--out", folder)
+    signer = json.loads(lab.order("evidence", "verify", folder, *ca, "--json"))["signer"]
+    name = next(row["name"] for row in lab.admin("node", "list") if row["id"] == signer)
+    lab.order("audit", "archive", lab.scratch / "archive", "--node", lab.config("key-1"), "--yes")
+    lab.up()
+    require(within(30, lambda: lab.admin("status")["format"] > 5), "the format did not rise")
+    lab.dev("stop", name)
+
+    evict(lab, name)
+
+    done = lab.attempt("evidence", "verify", folder, *ca)
+    expect(not done.returncode, done.stderr, sign="does not list this export" in done.stderr)
+
+
+@open_bug("page-exposure-differs")
+def test_the_page_saves_no_list_that_its_certificate_has_not_hashed(lab: Lab) -> None:
+    acme(lab, 3)
+    lab.order("reprotect", "acme", "--yes")
+
+    def lose_a_version(route: Route) -> None:
+        """As a range does that was rebuilt without its last writes."""
+        answer = route.fetch().json()
+        route.fulfill(json=answer | {"versions": answer["versions"][:-1]})
+
+    with page_of(lab, "acme") as page:
+        page.route("**/exposure?*", lose_a_version)
+        page.locator("#certificates").get_by_role("button", name="Exposure").click()
+        shown = await_text(page, "#data", "keyfall exposure acme --serial")
+    expect("lists 2 object versions as exposed" not in shown, f"3 are certified: {shown}")
