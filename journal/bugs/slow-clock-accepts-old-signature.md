@@ -13,3 +13,5 @@ A model found it by reading the code, and it was a stated limit before a test sh
 **Cost.** One lock for each request. For those 30 s, and while most clocks are behind, a repeat is accepted as before.
 
 **Test.** `test_a_node_whose_clock_is_behind_refuses_an_old_signature`.
+
+**Expected failure.** `test_an_old_signature_is_refused_though_every_clock_is_behind` shows the second of those cases.

@@ -71,6 +71,22 @@ def test_a_node_whose_clock_is_behind_refuses_an_old_signature(
     expect(not is_served, "a request that was signed 20 minutes ago is served")
 
 
+@open_bug("slow-clock-accepts-old-signature")
+def test_an_old_signature_is_refused_though_every_clock_is_behind(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bucket, clock = acme(lab, 1), WallClock(lab)
+    lab.dev("down")
+    clock.shift(-600)
+    lab.up(clock.env)
+    require(within(30, lambda: bucket.must("GET", "0")), "it does not serve")
+    sign_ahead(monkeypatch, -1200)
+
+    is_served = within(30, lambda: bucket.send("GET", "0").status == 200)
+
+    expect(not is_served, "a request that was signed 20 minutes ago is served")
+
+
 @open_bug("evicted-nodes-keep-some-trust")
 def test_an_evicted_node_learns_of_no_later_tenant(lab: Lab) -> None:
     lab.found(zones="abcd")
