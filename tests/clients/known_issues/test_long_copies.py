@@ -186,3 +186,24 @@ def test_the_source_of_a_copy_that_still_runs_counts_as_read(lab: Lab) -> None:
         copy.read()
     records = lines(lab, "access-log", "acme")
     assert sum(it.get("operation") == "CopyObject" for it in records) == 1
+
+
+def test_what_a_crash_leaves_of_a_long_copys_answer_is_no_document(lab: Lab) -> None:
+    """A proxy that speaks HTTP/1.0 passes it on as whole. AWS's SDK for C++ needs no element."""
+    slowness = failing(lab, "sync", "*/segments/*.seg", "hold")
+    lab.plan()
+    lab.up(slowness.env)
+    bucket = lab.bucket("acme")
+    bucket.must("PUT", "source", bytes(4 * MIB + 1))
+    slowness.begin()
+    copy = begin_copy(bucket, "/data/copy")
+    require(copy.status == 200, "it got no early answer")
+    begun = copy.read1()
+
+    lab.kill("storage-1")
+    slowness.end()
+
+    with pytest.raises(IncompleteRead) as broken:
+        copy.read()
+    with pytest.raises(ElementTree.ParseError, match="unclosed token"):
+        ElementTree.fromstring(begun + broken.value.partial)

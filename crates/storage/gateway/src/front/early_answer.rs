@@ -1,4 +1,4 @@
-//! The body of a 200 that was sent before its operation had ended. As in S3, it begins with spaces.
+//! The body of a 200 that was sent before its operation had ended. As in S3, spaces keep it going.
 //!
 //! S3 ends such a body with an error if the operation fails, but some clients take any whole document
 //! for a result, and a move then deletes its source. So here a failure spoils both the XML and the
@@ -25,8 +25,10 @@ use crate::error::{bug, status_of};
 use crate::panics::contain;
 
 const SPACE_EVERY: Duration = Duration::from_secs(1);
-/// Nothing may come before it, not even a space.
-const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
+/// The spaces stand in a comment, so that what a crash leaves of the body is no XML either. Some
+/// clients take a declaration with no element for a result.
+const BEFORE_SPACES: &str = r#"<?xml version="1.0" encoding="UTF-8"?><!--"#;
+const AFTER_SPACES: &[u8] = b"-->";
 
 enum Progress {
     Running(AbortOnDropHandle<S3Result<Bytes>>),
@@ -54,7 +56,7 @@ impl Front {
             outcome
         });
         let rest = stream::unfold(Progress::Running(AbortOnDropHandle::new(running)), advance);
-        let all = stream::iter([Ok(DECLARATION.into())]).chain(rest);
+        let all = stream::iter([Ok(BEFORE_SPACES.into())]).chain(rest);
         response.map(|_| StreamingBlob::wrap(all).into())
     }
 
@@ -78,10 +80,13 @@ async fn advance(progress: Progress) -> Option<(io::Result<Bytes>, Progress)> {
     match progress {
         Progress::Running(mut running) => Some(match timeout(SPACE_EVERY, &mut running).await {
             Err(_) => (Ok(" ".into()), Progress::Running(running)),
-            Ok(ended) => match ended.unwrap_or_else(|_| Err(bug())) {
-                Ok(result) => (Ok(result), Progress::Done),
-                Err(error) => (Ok(spoiled_xml(&error)), Progress::Failed),
-            },
+            Ok(ended) => {
+                let (xml, next) = match ended.unwrap_or_else(|_| Err(bug())) {
+                    Ok(result) => (result, Progress::Done),
+                    Err(error) => (spoiled_xml(&error), Progress::Failed),
+                };
+                (Ok([AFTER_SPACES, &xml].concat().into()), next)
+            }
         }),
         Progress::Failed => {
             // hyper drops what it has not yet sent when a body fails.
