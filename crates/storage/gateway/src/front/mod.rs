@@ -166,12 +166,12 @@ impl Front {
             drop(state);
             return self.clone().answer_early(response, operation, entry);
         }
-        let throttle =
-            state.throttle.take().filter(|_| method == Method::GET && status.is_success());
+        let throttle = state.throttle.take().filter(|_| status.is_success());
         drop(state);
+        let paced_caller = response.extensions_mut().remove::<api::Caller>();
         let response = entry.follow(response);
-        match throttle {
-            Some(throttle) => response.map(|body| PacedBody::wrap(body, throttle)),
+        match throttle.zip(paced_caller) {
+            Some((throttle, caller)) => response.map(|it| PacedBody::wrap(it, throttle, caller)),
             None => response,
         }
     }
@@ -250,13 +250,19 @@ impl Front {
             head.headers.insert(CONTENT_LENGTH, document.len().into());
             body = document.into();
         }
+        let is_paced = head.method == Method::GET && exchange.lock().throttle.is_some();
+        let paced_caller = is_paced.then(|| caller.clone());
         head.extensions.insert(caller);
         head.extensions.insert(exchange.clone());
         let response = self.s3.call(Request::from_parts(head, body)).await;
-        response.map_err(|error| {
+        let mut response = response.map_err(|error| {
             tracing::error!(?error, "an S3 response could not be encoded");
             s3_error!(InternalError, "The response could not be encoded.")
-        })
+        })?;
+        if let Some(caller) = paced_caller {
+            response.extensions_mut().insert(caller);
+        }
+        Ok(response)
     }
 
     /// Keeps a long XML answer in the tenant's buffers until it is sent. It cannot wait for space, since

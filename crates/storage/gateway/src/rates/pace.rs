@@ -5,12 +5,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::body::{Body, Frame};
+use hyper::body::{Body, Frame, SizeHint};
 use s3s::StdError;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::meter::Turn;
 use super::{CLAIM_EVERY, Throttle};
+use crate::api::Caller;
 
 pub(crate) struct Pace {
     throttle: Throttle,
@@ -34,7 +35,7 @@ impl Pace {
         cx: &mut Context<'_>,
         source: impl FnOnce(&mut Context<'_>) -> Poll<Result<Option<Bytes>, E>>,
     ) -> Poll<Result<Option<Bytes>, E>> {
-        if !self.is_holding() {
+        if self.bytes_held() == 0 {
             match ready!(source(cx))? {
                 Some(bytes) if !bytes.is_empty() => self.held = bytes,
                 nothing => return Poll::Ready(Ok(nothing)),
@@ -53,8 +54,8 @@ impl Pace {
         Poll::Ready(Ok(self.piece.take().map(|(bytes, _)| bytes)))
     }
 
-    pub fn is_holding(&self) -> bool {
-        self.piece.is_some() || !self.held.is_empty()
+    fn bytes_held(&self) -> u64 {
+        (self.held.len() + self.piece.as_ref().map_or(0, |(bytes, _)| bytes.len())) as u64
     }
 
     fn poll_turn(&mut self, cx: &mut Context<'_>, turn: Turn) -> Poll<()> {
@@ -79,11 +80,12 @@ impl Pace {
 pub(crate) struct PacedBody {
     body: s3s::Body,
     pace: Pace,
+    caller: Caller,
 }
 
 impl PacedBody {
-    pub fn wrap(body: s3s::Body, throttle: Throttle) -> s3s::Body {
-        s3s::Body::http_body(Self { body, pace: Pace::new(throttle) })
+    pub fn wrap(body: s3s::Body, throttle: Throttle, caller: Caller) -> s3s::Body {
+        s3s::Body::http_body(Self { body, pace: Pace::new(throttle), caller })
     }
 }
 
@@ -95,7 +97,11 @@ impl Body for PacedBody {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
-        let Self { body, pace } = &mut *self;
+        let Self { body, pace, caller } = &mut *self;
+        // Under a rate one chunk can last minutes, and a key that has ended must use no more of it.
+        if pace.bytes_held() > 0 {
+            caller.check_key()?;
+        }
         let bytes = pace.poll_next(cx, |cx| {
             let frame = Pin::new(body).poll_frame(cx);
             frame.map_ok(|frame| frame.into_data().unwrap_or_default()).map(Option::transpose)
@@ -104,7 +110,13 @@ impl Body for PacedBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        !self.pace.is_holding() && self.body.is_end_stream()
+        self.pace.bytes_held() == 0 && self.body.is_end_stream()
+    }
+
+    /// Without its length, an answer that a crash cuts short passes for whole over HTTP/1.0.
+    fn size_hint(&self) -> SizeHint {
+        let rest = self.body.size_hint().exact();
+        rest.map(|rest| SizeHint::with_exact(rest + self.pace.bytes_held())).unwrap_or_default()
     }
 }
 
