@@ -7,7 +7,7 @@ In the finder's run, with all three members of a group so, a write got no answer
 
 **Cause.** `note_segments_depth` asks whether an earlier disk is awaited, which stays true after a replacement. It does not ask whether the disk changed together with the depth.
 
-**Fix.** Control keeps the incarnation with the depth. It marks a deeper disk only if that is another one, and the earlier may still come back.
+**Fix.** Control keeps the incarnation with the depth. It marks a deeper disk only if that is another one.
 
 **A test changed.** `a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_it` had the empty disk first renew with the depth of the one before, which no node does. It now gives each disk its own depth from the start.
 

@@ -113,8 +113,9 @@ pub trait Disk: Send + Sync + 'static {
     fn is_mount(&self, _name: &str) -> bool {
         false
     }
-    /// How many folders lead from the top of its file system to a subfolder, which need not exist yet.
-    /// A bare mount point lies deeper than the top of the volume that belongs on it.
+    /// How deep a subfolder lies, which need not exist yet. A bare mount point lies deeper than the
+    /// volume that belongs on it. The upper 16 bits count folders from the nearest mount point. The
+    /// lower count from the top of the file system, which shows a mount that a container's host missed.
     fn depth_of(&self, _name: &str) -> Option<u32> {
         None
     }

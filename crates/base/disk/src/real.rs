@@ -120,8 +120,9 @@ fn is_mount_in(dir: &Path, path: &Path) -> bool {
     inner.is_dir() && (inner.dev() != outer.dev() || is_root)
 }
 
-/// A bind mount, as containers and systemd make them, may show any folder of its file system.
-fn depth_in_file_system(dir: &Path) -> Option<u32> {
+/// The [depth](Disk::depth_of) of what lies `further` folders below `dir`. A bind mount, as
+/// containers and systemd make them, may show any folder of its file system.
+fn depth_below(dir: &Path, further: u32) -> Option<u32> {
     let dir = dir.canonicalize().ok()?;
     let stat = rustix::fs::statx(CWD, &dir, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
     let mounts = fs::read("/proc/self/mountinfo").ok()?;
@@ -129,7 +130,8 @@ fn depth_in_file_system(dir: &Path) -> Option<u32> {
     let mut fields = mounts.lines().find(|line| line.starts_with(&id))?.split(' ').skip(3);
     let (shown, mount_point) = (Path::new(fields.next()?), Path::new(fields.next()?));
     let [shown, mount_point, dir] = [shown, mount_point, &dir].map(|it| it.iter().count() as u32);
-    (shown + dir).checked_sub(mount_point + 1)
+    let in_mount = (dir + further).checked_sub(mount_point)?;
+    Some(in_mount << 16 | (shown + in_mount).checked_sub(1)?)
 }
 
 struct Pools {
@@ -394,8 +396,7 @@ impl Disk for RealDisk {
     }
 
     fn depth_of(&self, name: &str) -> Option<u32> {
-        depth_in_file_system(&self.dir.join(name))
-            .or_else(|| Some(depth_in_file_system(&self.dir)? + 1))
+        depth_below(&self.dir.join(name), 0).or_else(|| depth_below(&self.dir, 1))
     }
 
     /// Its time of birth where there is one, since a copy on another volume may get the same inode.

@@ -32,7 +32,7 @@ pub struct FormerDisks {
     /// What the present disk showed as it came. It shows that again if it could not store control's answer.
     #[serde(default, with = "keyfall_types::since_v6")]
     came_with: Option<(Incarnation, DiskCounter)>,
-    /// The last disk that was no bare mount point, and how deep in its file system the segments lay.
+    /// The last disk that was no bare mount point, and how deep its segments lay.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub(super) segments_depth: Option<(Incarnation, u32)>,
 }
@@ -85,10 +85,6 @@ impl FormerDisks {
 
     pub(super) fn has(&self, incarnation: Incarnation) -> bool {
         self.disks.contains_key(&incarnation)
-    }
-
-    pub(super) fn may_resume(&self, incarnation: Incarnation) -> bool {
-        self.disks.get(&incarnation).is_some_and(|disk| disk.may_resume)
     }
 
     pub fn may_any_resume(&self) -> bool {

@@ -289,6 +289,33 @@ fn a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_i
 }
 
 #[test]
+fn a_bare_mount_point_is_marked_after_an_eviction_or_a_restore_too() {
+    let at = |depth| keyfall_proto::standing::Standing {
+        segments_depth: Some(depth),
+        ..Default::default()
+    };
+    for is_restored in [false, true] {
+        let mut world = world_of(&[1; 4]);
+        world.stand(11, at(1));
+        let backup = world.state.clone();
+        if !is_restored {
+            world.kill(11);
+            world.pass(Duration::from_hours(1));
+            world.finish_departures();
+            assert!(world.state.view.is_evicted(NodeId(11)));
+        }
+        world.standings.insert(11, at(4));
+        world.wipe(11);
+        if is_restored {
+            world.restore(&backup);
+            world.start(11);
+        }
+        world.stand(11, at(4));
+        assert!(world.state.view.condition(NodeId(11)).is_unmounted, "restored: {is_restored}");
+    }
+}
+
+#[test]
 fn one_order_lets_a_group_go_on_with_empty_disks() {
     for lost in [2, 3] {
         let mut world = world_of(&[2; 3]);

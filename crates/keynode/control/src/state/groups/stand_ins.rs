@@ -34,17 +34,18 @@ impl State {
             })
     }
 
-    /// A disk that replaces another is mounted where that was. One whose segments lie deeper in its
-    /// file system is what the mount used to hide, and will be hidden again once that is mended.
+    /// A disk that replaces another is mounted where that was. One whose segments lie deeper is
+    /// what the mount used to hide, and will be hidden again once that is mended. That holds after an
+    /// eviction or a restore too, though the hidden disk can then not resume.
     pub(in crate::state) fn note_segments_depth(&mut self, id: NodeId, depth: Option<u32>) {
         if self.format() < FormatVersion::V6 {
             return;
         }
         let (former, present) = (&self.nodes[&id].former_disks, self.view.nodes[&id].incarnation);
         // The same disk may move deeper. A mount point that was used before resumes a lower number.
-        let is_unmounted = former.segments_depth.is_some_and(|(disk, known)| {
-            depth > Some(known) && disk != present && former.may_resume(disk)
-        });
+        let is_unmounted = former
+            .segments_depth
+            .is_some_and(|(disk, known)| depth > Some(known) && disk != present);
         let depth = depth.map(|depth| (present, depth));
         if !is_unmounted && former.segments_depth != depth {
             self.nodes[&id].former_disks.segments_depth = depth;
