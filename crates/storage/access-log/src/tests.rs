@@ -8,7 +8,7 @@ use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Tenant};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use crate::placement::holders;
@@ -141,6 +141,26 @@ impl Rig {
         nodes.sort();
         nodes
     }
+
+    /// Closes a file with one record, and drains all three of its holders, which it returns.
+    async fn drain_the_holders_of_a_file(&mut self, before: impl FnOnce(&Self)) -> Vec<NodeId> {
+        self.record(ACME, "kept");
+        self.nodes[&GATEWAY].0.recorder.flush(true).await;
+        sleep(LONG).await;
+        before(self);
+        let drained = self.holders();
+        self.change(|view| {
+            for node in &drained {
+                view.nodes[node].membership = Membership::Leaving;
+                view.conditions.entry(*node).or_default().draining = true;
+            }
+        });
+        drained
+    }
+
+    fn has_handed_over(&self, node: NodeId) -> bool {
+        self.nodes[&node].1.standing().log_handed_over_at > Some(Revision(0))
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,6 +213,48 @@ async fn the_log_outlives_all_of_its_first_holders_one_after_the_other() {
         assert_eq!(rig.nodes_with(ACME, &["kept"]).await, rig.holders());
         assert_eq!(rig.disks[&node].files().len(), 0, "an evicted node erases its copies");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_until_two_of_the_new_holders_have_the_files() {
+    for is_known_to_be_sick in [false, true] {
+        let mut rig = Rig::new().await;
+        let drained = rig.drain_the_holders_of_a_file(|_| {}).await;
+        let heirs = rig.holders();
+        for node in &heirs[1..] {
+            rig.network.isolate(*node);
+            rig.change(|it| it.conditions.entry(*node).or_default().sick = is_known_to_be_sick);
+        }
+        sleep(Duration::from_mins(30)).await;
+        assert!(!drained.iter().any(|node| rig.has_handed_over(*node)));
+
+        rig.change(|view| view.conditions.entry(drained[0]).or_default().draining = false);
+        sleep(Duration::from_mins(30)).await;
+        assert!(rig.has_handed_over(drained[0]), "an eviction goes on");
+
+        rig.network.heal();
+        rig.network.isolate(heirs[2]);
+        rig.change(|view| view.conditions.entry(heirs[1]).or_default().sick = false);
+        sleep(Duration::from_mins(30)).await;
+        assert!(drained.iter().all(|node| rig.has_handed_over(*node)));
+        for node in &heirs[..2] {
+            assert_eq!(rig.keys(*node, ACME).await, ["kept"]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_does_not_wait_for_a_file_that_no_holder_can_read() {
+    let mut rig = Rig::new().await;
+    let damage = |rig: &Rig| {
+        for disk in rig.holders().iter().map(|node| &rig.disks[node]) {
+            let (name, bytes) = disk.files().into_iter().find(|it| it.0.contains("/1-")).unwrap();
+            disk.flip_bit(&name, bytes.len() - 20, 0);
+        }
+    };
+    let drained = rig.drain_the_holders_of_a_file(damage).await;
+    sleep(LONG * 2).await;
+    assert!(drained.iter().all(|node| rig.has_handed_over(*node)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Follows each file that is copied or rewritten, which holds that work to some tens of MB a second.
 const PAUSE: Duration = Duration::from_millis(50);
 /// After so many rounds, a damaged file or a full holder no longer keeps a node from leaving or settling.
+/// A drain still waits until two holders have each file that reads.
 pub const MOST_FAILED_ROUNDS: u32 = 6;
 /// Between two readings of all files, which take one file in each round.
 const SCRUB_PAUSE: Duration = Duration::from_hours(1);
@@ -46,6 +47,22 @@ impl Format for Purged {
 
 /// When a holder had all of this node's closed copies of a gateway's segments, and those two nodes' starts.
 type Level = (Instant, [Option<Start>; 2]);
+
+/// Which of the files that it lacked a holder has taken.
+#[derive(Debug)]
+enum Offered {
+    All,
+    AllThatRead,
+}
+
+/// What a round has left undone.
+#[derive(Default)]
+struct Shortfall {
+    /// The holders that are fit, and have not taken all files.
+    unserved: BTreeSet<NodeId>,
+    /// This node is no holder of some file that reads, and too few holders have taken that.
+    has_last_copies: bool,
+}
 
 pub struct Upkeep {
     holder: Arc<Holder>,
@@ -134,11 +151,14 @@ impl Upkeep {
         let expired = self.holder.in_turn(Holder::expire).await;
         let closed = self.close_finished(view, &entries).await;
         let purged = self.purge(view).await;
-        let mut unserved = BTreeSet::new();
-        let handed_over = self.hand_over(view, &mut unserved).await;
-        self.end_round(view, handed_over.is_ok() && unserved.is_empty() && closed.is_ok());
+        let mut shortfall = Shortfall::default();
+        let handed_over = self.hand_over(view, &mut shortfall).await;
+        let Shortfall { mut unserved, has_last_copies } = shortfall;
+        if !(has_last_copies && view.condition(self.member.me()).draining) {
+            self.end_round(view, handed_over.is_ok() && unserved.is_empty() && closed.is_ok());
+        }
         for asker in askers.iter().copied().filter(|it| view.is_fit(*it)) {
-            if self.offer_open_copies(view, asker).await.is_err() {
+            if !matches!(self.offer_open_copies(view, asker).await, Ok(Offered::All)) {
                 unserved.insert(asker);
             }
         }
@@ -229,12 +249,8 @@ impl Upkeep {
     }
 
     /// Gives each gateway's holders what they lack. A node that is none of them then drops its copies.
-    /// Notes the holders that are fit, and have not taken them all.
-    async fn hand_over(
-        &mut self,
-        view: &ClusterView,
-        unserved: &mut BTreeSet<NodeId>,
-    ) -> io::Result<()> {
+    async fn hand_over(&mut self, view: &ClusterView, shortfall: &mut Shortfall) -> io::Result<()> {
+        let mut outcome = Ok(());
         let mut closed = Vec::from_iter(
             self.holder.entries().iter().filter(|it| !it.is_open).map(|it| it.extent),
         );
@@ -244,7 +260,7 @@ impl Upkeep {
         for extents in streams {
             let (gateway, me) = (extents[0].id.gateway, self.member.me());
             let wanted = holders(view, gateway, |_| true);
-            let (stays, mut level) = (wanted.contains(&me), 0);
+            let (stays, mut level, mut reached) = (wanted.contains(&me), 0, 0);
             for peer in
                 Vec::from_iter(wanted.iter().copied().filter(|it| *it != me && view.is_fit(*it)))
             {
@@ -253,55 +269,52 @@ impl Upkeep {
                 if stays && was_level {
                     continue;
                 }
-                match self.offer(peer, extents).await {
-                    Ok(()) => {
-                        self.level.insert((gateway, peer), (Instant::now(), starts));
-                        level += 1;
-                    }
-                    Err(error) => {
-                        tracing::debug!(%peer, %error, "cannot hand the access log over");
-                        unserved.insert(peer);
-                    }
+                let offered = self.offer(peer, extents).await;
+                reached += usize::from(offered.is_ok());
+                if matches!(offered, Ok(Offered::All)) {
+                    self.level.insert((gateway, peer), (Instant::now(), starts));
+                    level += 1;
+                } else {
+                    tracing::debug!(%peer, ?offered, "cannot hand the access log over");
+                    shortfall.unserved.insert(peer);
                 }
             }
+            shortfall.has_last_copies |= !stays && reached < MAJORITY.min(wanted.len());
             if !stays && level == wanted.len() && level >= MAJORITY {
                 let extents = extents.to_vec();
                 let remove = move |holder: &Holder| {
                     extents.into_iter().try_for_each(|it| holder.remove_handed_over(it))
                 };
-                self.holder.in_turn(remove).await?;
+                outcome = outcome.and(self.holder.in_turn(remove).await);
             }
         }
-        Ok(())
+        outcome
     }
 
     /// A gateway sends its open segment anew only with its next batch, which an idle one is slow to make.
-    async fn offer_open_copies(&self, view: &ClusterView, peer: NodeId) -> io::Result<()> {
+    async fn offer_open_copies(&self, view: &ClusterView, peer: NodeId) -> io::Result<Offered> {
         let open = self.holder.entries().into_iter().filter(|it| it.is_open).map(|it| it.extent);
         let is_due = |it: &Extent| holders(view, it.id.gateway, |_| true).contains(&peer);
         self.offer(peer, &Vec::from_iter(open.filter(is_due))).await
     }
 
-    async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<()> {
-        let mut outcome = Ok(());
+    async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<Offered> {
+        let mut offered = Offered::All;
         for extents in extents.chunks(EXTENTS_PER_OFFER) {
             let lacking = self.net.call(peer, Offer(extents.to_vec()), CALL_TIMEOUT).await;
             for id in lacking.map_err(io::Error::other)? {
                 // One damaged copy must not keep the others from the peer.
-                let (extent, sections) =
-                    match self.holder.in_turn(move |it| it.read(id, |_| true, true)).await {
-                        Ok(copy) => copy,
-                        Err(error) => {
-                            outcome = Err(error);
-                            continue;
-                        }
-                    };
+                let copy = self.holder.in_turn(move |it| it.read(id, |_| true, true)).await;
+                let Ok((extent, sections)) = copy else {
+                    offered = Offered::AllThatRead;
+                    continue;
+                };
                 let stored =
                     self.net.call(peer, StoreBatches::new(extent, 0, sections), CALL_TIMEOUT).await;
                 stored.map_err(io::Error::other)?.map_err(io::Error::other)?;
                 sleep(PAUSE).await;
             }
         }
-        outcome
+        Ok(offered)
     }
 }

@@ -127,6 +127,12 @@ impl Reporter {
             Gap::LogToFetch(node) => {
                 (node, "copying", "It is fetching its files of the access log.")
             }
+            Gap::LogToHandOver(node) if self.state.view.condition(node).draining => {
+                let advice = "It is copying its files of the access log to their new holders. If \
+                              that lasts, mend the storage nodes that are down, sick or full. \
+                              `keyfall node evict` goes on without those copies.";
+                (node, "copying", advice)
+            }
             Gap::LogToHandOver(node) => {
                 (node, "copying", "It is copying its files of the access log to their new holders.")
             }

@@ -129,8 +129,13 @@ impl State {
         let has_files = self.is_up(id) && !id.is_further_disk();
         let since = self.nodes[&id].departure.as_ref().filter(|_| has_files).map(|it| it.since);
         let fit = self.view.gateways().map(|(id, _)| *id).filter(|id| self.view.is_fit(*id));
-        // A node that is not trusted must not hold up an eviction.
-        fit.filter(|id| !self.view.is_denied_keys(*id)).filter(move |id| {
+        // A node that is not trusted must not hold up an eviction. Nor must one that is draining, which
+        // waits without limit for its own files.
+        let is_awaited = move |other: &NodeId| {
+            !self.view.is_denied_keys(*other)
+                && (*other == id || !self.view.condition(*other).draining)
+        };
+        fit.filter(is_awaited).filter(move |id| {
             let done = self.nodes[id].standing.as_ref().and_then(|it| it.log_handed_over_at);
             done.is_some() && done < since
         })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::report;
-use keyfall_control::state::{Command, KeyOrder, NewTenant};
+use keyfall_control::state::{Command, Gap, KeyOrder, NewTenant, Without};
 use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
 use keyfall_proto::lease::StopCleanly;
 use keyfall_proto::operator::NodeChange;
@@ -172,4 +172,16 @@ fn a_running_node_leaves_only_once_the_others_have_copied_the_access_log() {
     assert_eq!(world.membership(11), Membership::Leaving);
     world.stand(12, standing(world.state.view.revision));
     assert_eq!(world.membership(11), Membership::Evicted);
+}
+
+#[test]
+fn a_draining_node_that_keeps_its_files_of_the_access_log_holds_up_only_its_drain() {
+    let mut world = World::new(5);
+    world.stand(11, Standing { log_handed_over_at: Some(Revision(0)), ..Standing::default() });
+    world.change_node(11, NodeChange::Drain).unwrap();
+    world.change_node(12, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    assert_eq!(world.membership(12), Membership::Evicted);
+    let node = NodeId(11);
+    assert_eq!(world.state.gaps(Without::Disk(node)), [Gap::LogToHandOver(node)]);
 }
