@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use keyfall_catalog::machine::RangeOrder;
 use keyfall_catalog::wire::{Absorb, AskToMerge, Target};
-use keyfall_net::Request;
+use keyfall_net::{Request, Role};
 use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::operator::{ListReplicas, RebuildReplica};
 use keyfall_proto::settings::Settings;
-use keyfall_types::{NodeId, RangeId};
+use keyfall_types::{NodeId, RangeId, VersionId};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually, nodes};
 use crate::departures::bar;
-use crate::traffic::{all_versions, bucket, put_many, put_padded};
+use crate::traffic::{all_versions, bucket, put, put_many, put_padded};
 
 type Led = (RangeDescriptor, NodeId);
 
@@ -160,6 +161,79 @@ async fn ranges_merge_though_control_places_them_apart() {
     eventually("the merge", || cluster.leaders().iter().all(|(range, _)| range.id != right)).await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 10);
     cluster.stop().await;
+}
+
+/// Node 1 is left of three, with a merge and a later write to the absorbed half that it has only logged.
+/// Gives that write's version.
+async fn survivor_of_an_unapplied_merge() -> (Cluster, VersionId) {
+    let settings = Settings { range_split_bytes: 40_000, ..Settings::default() };
+    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    for number in 0..10 {
+        put_padded(&cluster.catalog, &format!("key-{number}"), 5000).await.unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+    let [left, right] = &cluster.ranges_on(NodeId(1))[..] else { panic!("not one split") };
+    let leader = NodeId(2);
+    cluster.lead_at(left.id, leader).await;
+    cluster.lead_at(right.id, leader).await;
+    sleep(Duration::from_secs(5)).await;
+    let replica_on = |node, range: &RangeDescriptor| cluster.ranges(node).replica(range.id);
+    let (absorbing, frozen) = (replica_on(leader, left), replica_on(leader, right));
+    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
+    frozen.commit(&freeze).await.unwrap();
+    let offer = frozen.replica.offer().await.unwrap().unwrap();
+    // A follower applies at once only the first commits that it hears of after a pause.
+    for key in ["a", "b"] {
+        put(&cluster.catalog, key).await;
+    }
+    absorbing.commit(&RangeOrder::Absorb(offer.into())).await.unwrap();
+    let version = put(&cluster.catalog, "z").await.version;
+    sleep(Duration::from_millis(10)).await;
+    nodes(2..=3).into_iter().for_each(|node| cluster.network.isolate(node));
+    assert_eq!(replica_on(NodeId(1), left).group.log_end(), absorbing.group.log_end());
+    drop((absorbing, frozen));
+    for node in nodes(2..=3) {
+        cluster.kill(node).await;
+    }
+    sleep(Duration::from_mins(1)).await;
+    assert!(cluster.ranges_on(NodeId(1))[0].span.end.is_some(), "the merge is applied");
+    (cluster, version)
+}
+
+/// Rebuilds node 1's replicas as control does, and says whether the version is there afterwards.
+async fn is_kept_by_a_rebuild(cluster: &Cluster, version: VersionId) -> bool {
+    let (control, limit) = (cluster.network.join(NodeId(101), Role::Key), Duration::from_secs(5));
+    let reports = control.call(NodeId(1), ListReplicas, limit).await.unwrap().unwrap();
+    let ranges = Vec::from_iter(reports.into_iter().map(|report| report.range));
+    for range in &ranges {
+        let is_later = |it: &RangeDescriptor| {
+            it.generation > range.generation && it.span.contains(&range.span.start)
+        };
+        if !ranges.iter().any(is_later) {
+            let order = RebuildReplica { range: range.id, cut_at: None, generation: 1000 };
+            assert_eq!(control.call(NodeId(1), order, limit).await, Ok(Some(Ok(()))));
+        }
+    }
+    sleep(Duration::from_secs(5)).await;
+    let versions = all_versions(&cluster.catalog).await;
+    assert!(versions.len() >= 12, "earlier writes are lost");
+    versions.contains(&version)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_keeps_the_writes_after_a_merge_that_the_survivor_had_not_applied() {
+    let (cluster, version) = survivor_of_an_unapplied_merge().await;
+    assert!(is_kept_by_a_rebuild(&cluster, version).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: rebuild-undoes-a-merge"]
+async fn a_rebuild_keeps_the_writes_after_a_merge_that_a_restarted_survivor_had_not_applied() {
+    let (mut cluster, version) = survivor_of_an_unapplied_merge().await;
+    cluster.kill(NodeId(1)).await;
+    cluster.start_node(NodeId(1)).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert!(is_kept_by_a_rebuild(&cluster, version).await, "open bug: rebuild-undoes-a-merge");
 }
 
 /// As if its leader had been paused, while the neighbour moved away, just before the freeze.
