@@ -148,3 +148,77 @@ async fn a_commit_outlasts_an_old_disk_beside_an_abandoned_voter() {
         "open bug: traceless-rollback-undoes-writes"
     );
 }
+
+/// Nodes 2 and 3 have committed "kept" without node 1. That has `forgotten` commands from a gap with
+/// node 2, which has no trace of it. All are down.
+///
+/// The forgotten gap is made last here, so its term is the higher, as if the clocks had gone back.
+async fn after_two_gaps(forgotten: u32) -> Cluster {
+    let mut cluster = Cluster::of(3).await;
+    for node in 1..=3 {
+        cluster.crash(node).await;
+    }
+    cluster.give_up(1..=3, Absence::Excused);
+    let first = cluster.copy_disk(2).await;
+    go_on_with(&mut cluster, [2, 3], 0).await;
+    let kept = cluster.copy_disk(2).await;
+    cluster.replace_disk(2, &first);
+    go_on_with(&mut cluster, [1, 2], forgotten).await;
+    cluster.replace_disk(2, &kept);
+    cluster
+}
+
+/// Two voters leave a gap, commit so many commands or else "kept", and lose power.
+async fn go_on_with(cluster: &mut Cluster, nodes: [u32; 2], commands: u32) {
+    // The terms of gaps go by the wall clock, which is not paused.
+    std::thread::sleep(Duration::from_secs(1));
+    for node in nodes {
+        cluster.start(node).await;
+    }
+    match commands {
+        0 => cluster.commit("kept").await,
+        _ => cluster.commit_many(commands).await,
+    }
+    cluster.converge(GROUP).await;
+    for node in nodes {
+        cluster.crash(node).await;
+    }
+}
+
+/// A group that waits for the returning voter to be stopped has lost nothing.
+async fn check_return_after_a_forgotten_gap(forgotten: u32) {
+    let mut cluster = after_two_gaps(forgotten).await;
+    for node in 1..=3 {
+        cluster.start(node).await;
+    }
+    seconds(30).await;
+    cluster.crash(1).await;
+    let commands = cluster.converge(GROUP).await;
+    assert!(commands.contains(&"kept".into()), "open bug: returning-voter-undoes-writes");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: returning-voter-undoes-writes"]
+async fn a_voter_from_a_short_forgotten_gap_undoes_no_later_commit() {
+    check_return_after_a_forgotten_gap(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: returning-voter-undoes-writes"]
+async fn a_voter_from_a_long_forgotten_gap_undoes_no_later_commit() {
+    check_return_after_a_forgotten_gap(200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_missed_a_second_gap_makes_a_majority_with_one_that_had_it() {
+    let mut cluster = after_a_power_cut(Cluster::new(0), 3, &[1]).await;
+    cluster.give_up(1..=3, Absence::Excused);
+    cluster.commit("b").await;
+    cluster.converge(GROUP).await;
+    cluster.crash(2).await;
+    cluster.crash(3).await;
+    go_on_with(&mut cluster, [1, 2], 200).await;
+    cluster.start(2).await;
+    cluster.start(3).await;
+    assert_eq!(cluster.converge(GROUP).await.len(), 203);
+}
