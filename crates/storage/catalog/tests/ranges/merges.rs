@@ -12,7 +12,7 @@ use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::operator::{ListReplicas, RebuildReplica};
 use keyfall_proto::settings::Settings;
 use keyfall_types::{NodeId, RangeId, VersionId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, eventually, nodes};
 use crate::departures::bar;
@@ -163,47 +163,56 @@ async fn ranges_merge_though_control_places_them_apart() {
     cluster.stop().await;
 }
 
-/// Node 1 is left of three, with a merge and a later write to the absorbed half that it has only logged.
-/// Gives that write's version.
-async fn survivor_of_an_unapplied_merge() -> (Cluster, VersionId) {
+/// Freezes the second of two ranges. Gives the first with its leader, and the order that merges them.
+async fn merge_to_commit(voters: u32) -> (Cluster, Led, RangeOrder) {
     let settings = Settings { range_split_bytes: 40_000, ..Settings::default() };
-    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    let mut cluster = Cluster::in_memory(voters, voters, settings).await;
     for number in 0..10 {
         put_padded(&cluster.catalog, &format!("key-{number}"), 5000).await.unwrap();
     }
     sleep(Duration::from_secs(5)).await;
     let [left, right] = &cluster.ranges_on(NodeId(1))[..] else { panic!("not one split") };
-    let leader = NodeId(2);
-    cluster.lead_at(left.id, leader).await;
-    cluster.lead_at(right.id, leader).await;
-    sleep(Duration::from_secs(5)).await;
-    let replica_on = |node, range: &RangeDescriptor| cluster.ranges(node).replica(range.id);
-    let (absorbing, frozen) = (replica_on(leader, left), replica_on(leader, right));
+    // Too large to merge by themselves, and too small to split again.
+    cluster.change_view(|view| view.settings.range_split_bytes = 100_000);
+    let leader_of = |id| cluster.leaders().into_iter().find(|(it, _)| it.id == id).unwrap().1;
+    let (leader, frozen) =
+        (leader_of(left.id), cluster.ranges(leader_of(right.id)).replica(right.id));
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
     frozen.commit(&freeze).await.unwrap();
     let offer = frozen.replica.offer().await.unwrap().unwrap();
+    (cluster, (left.clone(), leader), RangeOrder::Absorb(offer.into()))
+}
+
+/// One node of three is left, with a merge and a later write to the absorbed half that it has only logged.
+/// Gives that node, and the write's version.
+async fn survivor_of_an_unapplied_merge() -> (Cluster, NodeId, VersionId) {
+    let (mut cluster, (left, leader), merge) = merge_to_commit(3).await;
+    let survivor = NodeId(leader.0 % 3 + 1);
+    let lost = Vec::from_iter(nodes(1..=3).into_iter().filter(|node| *node != survivor));
     // A follower applies at once only the first commits that it hears of after a pause.
     for key in ["a", "b"] {
         put(&cluster.catalog, key).await;
     }
-    absorbing.commit(&RangeOrder::Absorb(offer.into())).await.unwrap();
+    cluster.ranges(leader).replica(left.id).commit(&merge).await.unwrap();
+    // A client that tried the frozen range first would give the follower time to ask its leader.
+    cluster.restart_gateway();
     let version = put(&cluster.catalog, "z").await.version;
     sleep(Duration::from_millis(10)).await;
-    nodes(2..=3).into_iter().for_each(|node| cluster.network.isolate(node));
-    assert_eq!(replica_on(NodeId(1), left).group.log_end(), absorbing.group.log_end());
-    drop((absorbing, frozen));
-    for node in nodes(2..=3) {
+    lost.iter().for_each(|node| cluster.network.isolate(*node));
+    let log_end = |node| cluster.ranges(node).replica(left.id).group.log_end();
+    assert_eq!(log_end(survivor), log_end(leader));
+    for node in lost {
         cluster.kill(node).await;
     }
     sleep(Duration::from_mins(1)).await;
-    assert!(cluster.ranges_on(NodeId(1))[0].span.end.is_some(), "the merge is applied");
-    (cluster, version)
+    assert_eq!(cluster.ranges_on(survivor)[0], left, "the merge is applied");
+    (cluster, survivor, version)
 }
 
-/// Rebuilds node 1's replicas as control does, and says whether the version is there afterwards.
-async fn is_kept_by_a_rebuild(cluster: &Cluster, version: VersionId) -> bool {
+/// Rebuilds the survivor's replicas as control does, and says whether the version is there afterwards.
+async fn is_kept_by_a_rebuild(cluster: &Cluster, survivor: NodeId, version: VersionId) -> bool {
     let (control, limit) = (cluster.network.join(NodeId(101), Role::Key), Duration::from_secs(5));
-    let reports = control.call(NodeId(1), ListReplicas, limit).await.unwrap().unwrap();
+    let reports = control.call(survivor, ListReplicas, limit).await.unwrap().unwrap();
     let ranges = Vec::from_iter(reports.into_iter().map(|report| report.range));
     for range in &ranges {
         let is_later = |it: &RangeDescriptor| {
@@ -211,7 +220,7 @@ async fn is_kept_by_a_rebuild(cluster: &Cluster, version: VersionId) -> bool {
         };
         if !ranges.iter().any(is_later) {
             let order = RebuildReplica { range: range.id, cut_at: None, generation: 1000 };
-            assert_eq!(control.call(NodeId(1), order, limit).await, Ok(Some(Ok(()))));
+            assert_eq!(control.call(survivor, order, limit).await, Ok(Some(Ok(()))));
         }
     }
     sleep(Duration::from_secs(5)).await;
@@ -222,18 +231,37 @@ async fn is_kept_by_a_rebuild(cluster: &Cluster, version: VersionId) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_keeps_the_writes_after_a_merge_that_the_survivor_had_not_applied() {
-    let (cluster, version) = survivor_of_an_unapplied_merge().await;
-    assert!(is_kept_by_a_rebuild(&cluster, version).await);
+    let (cluster, survivor, version) = survivor_of_an_unapplied_merge().await;
+    assert!(is_kept_by_a_rebuild(&cluster, survivor, version).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic = "open bug: rebuild-undoes-a-merge"]
 async fn a_rebuild_keeps_the_writes_after_a_merge_that_a_restarted_survivor_had_not_applied() {
-    let (mut cluster, version) = survivor_of_an_unapplied_merge().await;
-    cluster.kill(NodeId(1)).await;
-    cluster.start_node(NodeId(1)).await.unwrap();
+    let (mut cluster, survivor, version) = survivor_of_an_unapplied_merge().await;
+    cluster.kill(survivor).await;
+    cluster.start_node(survivor).await.unwrap();
     sleep(Duration::from_secs(5)).await;
-    assert!(is_kept_by_a_rebuild(&cluster, version).await, "open bug: rebuild-undoes-a-merge");
+    assert!(
+        is_kept_by_a_rebuild(&cluster, survivor, version).await,
+        "open bug: rebuild-undoes-a-merge"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_of_replicas_applies_no_merge_that_a_majority_lacks() {
+    let (cluster, (left, leader), merge) = merge_to_commit(5).await;
+    let (follower, limit) = (NodeId(leader.0 % 5 + 1), Duration::from_secs(5));
+    let others = nodes(1..=5).into_iter().filter(|node| ![leader, follower].contains(node));
+    others.for_each(|node| cluster.network.isolate(node));
+    let log_end = || cluster.ranges(follower).replica(left.id).group.log_end();
+    let before = log_end();
+    _ = timeout(limit / 10, cluster.ranges(leader).replica(left.id).commit(&merge)).await;
+    assert!(log_end() > before, "not set up");
+
+    let control = cluster.network.join(NodeId(101), Role::Key);
+    let reports = control.call(follower, ListReplicas, limit).await.unwrap().unwrap();
+    assert!(reports.iter().any(|it| it.range.span == left.span));
 }
 
 /// As if its leader had been paused, while the neighbour moved away, just before the freeze.
