@@ -17,6 +17,6 @@ gave 404 after `rebuild-ranges`, though the runbook said that a node that was up
 The chunks' copies do not stand in for the row: they have no version id, lock or order, and a delete makes none. To close the window, a write would have to wait for every voter, and then one failed node would stop all writes.
 So the loss takes an operator's audited order, whose dry run names it.
 
-One narrow case was only read, and is left. The survivor has logged a merge and later writes to the absorbed half, and has applied none of them. The rebuild then undoes the merge, and those writes go with it.
+A rebuild could also [undo a merge](rebuild-undoes-a-merge.md), and lose writes that the survivor had received.
 
 **Expected failure.** `a_rebuild_keeps_the_writes_that_its_remaining_voter_had_not_received` shows what is left. In the simulation, the remaining voter is cut off during a write, which is `NoSuchKey` after the rebuild.

@@ -302,6 +302,23 @@ async fn a_holder_says_that_it_has_offered_its_files_only_once_the_asker_has_the
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "open bug: drain-drops-last-log-copies"]
+async fn a_new_disk_lacks_its_files_until_a_silent_holder_has_offered_them() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.format = FormatVersion::V6);
+    rig.record(ACME, "kept");
+    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+    sleep(LONG).await;
+    let holders = rig.holders();
+    let node = holders[1];
+    [holders[0], holders[2]].into_iter().for_each(|other| rig.network.cut(node, other));
+    rig.start(node, MemoryDisk::new(1 << 30)).await;
+    sleep(LONG).await;
+    assert!(rig.keys(node, ACME).await.is_empty(), "not set up");
+    assert!(rig.nodes[&node].1.standing().lacks_log, "open bug: drain-drops-last-log-copies");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deleted_tenants_records_go_and_the_others_stay() {
     let mut rig = Rig::new().await;
     rig.record(GLOBEX, "stays");
