@@ -1,18 +1,27 @@
 # A returning voter can outvote a later recovery
 
-**Open.** A model found it by reading the code, and it was a stated limit before a test showed it.
+**Open, after two attempts.** A model found it by reading the code, and it was a stated limit before a test showed it.
+
+**How it shows.** On Raft's test cluster, two voters have committed an entry after a gap. The third has a log from another gap, which its partner has forgotten, and whose term is higher. All three start, the third's log wins, and the entry is gone.
 
 **Cause.** Only [the date](lost-orders-heard-too-late.md#the-second-loss) puts the term after a gap above that of an earlier gap which the voters have forgotten. Under clocks that went back, the later term is the lower.
+Both gaps acknowledged writes that the other lacks, so one side's are lost under any rule. The case needs `trust_syncs` or `skip-recovery` beside a disk that went back, since nobody answers an abandoned voter.
 
-**Not shown.** The test has only that choice of terms. No cluster has been seen to lose a write by it.
+**No choice of term helps.** The voters of the second gap know nothing of the first. Their term depends only on their disks and clocks, and the same disks and clocks could have come first. The storage nodes' views would help only control, and only if a node that saw the first gap answers.
 
-**Options, judged on paper.** Both gaps acknowledged writes that the other lacks, so one side's are lost under any rule. The case needs `trust_syncs` or `skip-recovery` beside a disk that went back, since nobody answers an abandoned voter.
+**Attempts.** Both were built and run. Each makes the group wait until the returning voter is stopped.
 
-| Option | Verdict |
-|---|---|
-| Another choice of term | The voters of the second gap know nothing of the first. Their term depends only on their disks and clocks, and the same disks and clocks could have come first |
-| A term from the storage nodes' views | It helps only control, and only if a node that saw the first gap answers |
-| Give no vote to a log whose last term is a gap ahead | A voter that was itself left out of a sound gap sees just that. It would refuse the only log with the latest writes, and two voters of three would not serve |
-| The returning voter compares its log with the others' | It finds that they differ, but not which came later. It does the same after a sound gap whose other members have gone back |
+| A voter whose log has had a gap gives no vote to a log that is a gap ahead | Short forgotten gap | Long one | A voter that only missed a sound gap |
+|---|---|---|---|
+| Ever | Entry kept | Entry kept | **No leader** with two voters of three, and no way out if the third is gone |
+| If the candidate, when asked, is sure that its log never had the voter's gap | Entry kept | **Entry lost** | Serves |
 
-**Test.** `a_gap_outranks_a_forgotten_one_though_the_clocks_went_back` is expected to fail.
+The first trades a rare loss for an outage that needs no disk or clock to go back. The second fails once the candidate has purged its log past that gap, since a snapshot does not say which gaps it has.
+It was not kept for the short case alone. By the code, it would also stop a group whose voter had logged, but not committed, the first entry of a gap that the others then went on without. And it does not stop a returning voter that still leads.
+
+A whole fix needs the list of gaps in every log and snapshot, a new message, and a status that names the voter to stop. That was not built.
+
+**Also seen.** If the returning voter loses, and had made its forgotten entries durable, its Raft stops with `a log has no gaps`, whichever gap has the higher term. The other two serve on.
+
+**Tests.** `a_voter_from_a_short_forgotten_gap_undoes_no_later_commit`, `a_voter_from_a_long_forgotten_gap_undoes_no_later_commit` and `a_gap_outranks_a_forgotten_one_though_the_clocks_went_back` are expected to fail.
+`a_voter_that_missed_a_second_gap_makes_a_majority_with_one_that_had_it` guards the last column.
