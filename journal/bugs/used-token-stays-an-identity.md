@@ -16,6 +16,15 @@ With `Pins::admit` made to admit everyone, all three tests of `net/tests/net/hos
 
 **The second fix.** A host that could not write `host.key` was not pinned, so peers served any other holder of its token. It now derives a key from its secret number, which is in no token and already lets a host be pinned again. A key in memory would change at each start, and voters that all restart would then refuse each other. `peers_refuse_a_token_that_a_host_used_which_cannot_write_its_key` shows it.
 
-**Left.** A starting node has no pins, and a restored control has none for its voters, which may be on any hosts. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.
+**The third fix.** A restore dropped the voters' pins, since they may be on any hosts. So a second host with a voter's spent token, and with neither the backup nor its key, could start before that voter, become it, and be sent every key.
+From format 6 a restore keeps those pins as it does a storage node's: they refuse what the backup knows to be spent, and admit any later token. It keeps the used tokens too, or the voter's first start would have made the spent one good again.
+A restored voter applies the pins from its start, so that such a host is not sent the log that has the backup. A pin's time is cut to that of the restore, since a clock that was ahead would make every new token seem expired.
 
-**Expected failure.** `test_a_restored_control_gives_no_key_for_a_voters_spent_token`. A second host is refused with a voter's spent token. After a restore it starts before that voter, with neither the backup nor its key, becomes the voter, and is sent every key.
+- To ask each voter for proof that it has the backup would shut out one that was not restored, which the manual allows. What voters say of their backups as they found control is no proof, since any host may ask for it and repeat it.
+- Voters that were all given their spent tokens on new hosts would now refuse each other. So `backup restore --control` refuses such a host before it copies anything, and says to give it a new token, as the manual always did.
+
+`test_a_restored_control_gives_no_key_for_a_voters_spent_token` and `test_a_restore_on_fresh_hosts_refuses_spent_tokens_and_takes_new_ones` failed before this, and pass. `a_restored_control_refuses_a_voters_spent_token_before_and_after_that_voter_starts` has each identity that the real voter may bring. No test has a host that lies about its backup.
+
+**Left.** A starting node has no pins. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.
+
+**Expected failure.** `test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup`. The backup cannot tell that token from the new one that a fresh host must bring. Storage nodes could, but they are heard only once the voters have started, and may be lost.

@@ -167,7 +167,7 @@ fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
     Ok(HttpsCertificate { config, expires })
 }
 
-fn load(dir: &Path, role: Role) -> Result<Identity> {
+pub fn load(dir: &Path, role: Role) -> Result<Identity> {
     let path = dir.join(identity_file(role));
     let identity = Identity::load(&path, &dir.join(TRUST_FILE))
         .map_err(|cause| anyhow::anyhow!("{cause}; {ADVICE}"))?;

@@ -23,11 +23,11 @@ use keyfall_node::backup::{
     AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
     place, resolved,
 };
-use keyfall_node::{NodeConfig, claim_data_dir};
+use keyfall_node::{NodeConfig, claim_data_dir, load_identity};
 use keyfall_proto::grant::{Grant, Role};
 use keyfall_proto::operator::BackupInfo;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::FormatVersion;
+use keyfall_types::{FormatVersion, Timestamp};
 use rustix::process::geteuid;
 use serde_json::json;
 use tokio::time::timeout;
@@ -352,6 +352,9 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             data_dir.display()
         );
     }
+    if control {
+        check_token_is_unspent(&backup, &config)?;
+    }
     // A node that runs would go on writing to the same audit files.
     let _claim = claim_for_restore(&config, control, Some(&backup)).await?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
@@ -409,6 +412,23 @@ fn check_has_not_left(Backup(state): &Backup, name: &str) -> Result<()> {
     Ok(())
 }
 
+/// The other voters would refuse this host, and control might find no majority.
+fn check_token_is_unspent(Backup(state): &Backup, node: &NodeConfig) -> Result<()> {
+    // The node's start reports an identity that is missing or has expired.
+    let Ok(identity) = load_identity(&node.identity_dir, keyfall_net::Role::Key) else {
+        return Ok(());
+    };
+    let now = Timestamp::now();
+    let pin = state.pins_if_restored(now).find(|(id, _)| *id == identity.peer().node);
+    ensure!(
+        pin.is_none_or(|(_, pin)| pin.admits(identity.shown(), now)),
+        "the join token of {} was already used on another host, or has expired; give this host a \
+         new one with `keyfall node token` and `keyfall join`, and run this again",
+        node.name
+    );
+    Ok(())
+}
+
 /// Storage nodes tell of later removals too, but only once they are up, and only from format 4.
 fn withdraw_tokens(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
     let is_only_record = state.format() < FormatVersion::V4;
@@ -444,8 +464,7 @@ fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> 
     let (config, admins) = (keyfall_node::read_toml::<ClientConfig>(path)?, Admins::load(file)?);
     let is_valid = |name: &&str| {
         let is_fit = |grant: Grant| {
-            grant.role == Role::Admin
-                && grant.expires_at.is_none_or(|end| end > keyfall_types::Timestamp::now())
+            grant.role == Role::Admin && grant.expires_at.is_none_or(|end| end > Timestamp::now())
         };
         state.view.admins.get(*name).is_none_or(|known| known.as_deref() == admins.hash_of(name))
             && admins.grant_of(name).is_some_and(is_fit)

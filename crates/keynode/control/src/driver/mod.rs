@@ -54,7 +54,7 @@ use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::OpenError;
-use keyfall_types::{FormatVersion, Incarnation};
+use keyfall_types::{FormatVersion, Incarnation, Timestamp};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -120,6 +120,10 @@ impl Control {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
+        // Control's log would show a spent token's host the backup before any replica has applied it.
+        if let Some(state) = staged.as_deref().map(Staged::state) {
+            net.set_pins(state.view.revision, state.pins_if_restored(Timestamp::now()));
+        }
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;

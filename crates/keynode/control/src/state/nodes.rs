@@ -259,8 +259,10 @@ impl State {
             }
             _ => {
                 // It may have moved to this host after the backup that control was restored from.
-                let may_have_moved =
-                    self.recall.is_some() && request.disk.is_some() && latest < self.least_start;
+                // A voter has lost its disk with control.
+                let may_have_moved = latest < self.least_start
+                    && (self.recall.is_some() && request.disk.is_some()
+                        || request.kind == NodeKind::KeyVoter && latest == Start(0));
                 self.check_host(id.node(), request.token, may_have_moved)?;
                 self.check_returning_disk(id, request.disk)
             }

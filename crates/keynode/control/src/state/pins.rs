@@ -4,7 +4,7 @@ use keyfall_net::pki::{Pin, Shown};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::TokenUse;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, NodeId, Start};
+use keyfall_types::{FormatVersion, NodeId, Start, Timestamp};
 
 use super::tokens::refuse_token;
 use super::{About, CLUSTER_ACTOR, State, invalid};
@@ -103,8 +103,23 @@ impl State {
         later.used_tokens.iter().for_each(|deadline| tokens.note_spent(*deadline));
     }
 
-    /// After a restore. The voters found control anew, on whichever hosts they have.
+    /// The pins of a control that is restored from this state at `now`. A voter may be on any host
+    /// by then, but not with a token that this state knows to be spent.
+    pub fn pins_if_restored(&self, now: Timestamp) -> impl Iterator<Item = (NodeId, Pin)> {
+        self.view.pins.iter().map(move |(id, pin)| {
+            // A clock that was ahead must not make a voter's new token seem expired.
+            let is_voter = self.view.nodes[id].kind == NodeKind::KeyVoter;
+            let pinned_at = if is_voter { pin.pinned_at.min(now) } else { pin.pinned_at };
+            (*id, Pin { pinned_at, may_be_outdated: true, ..pin.clone() })
+        })
+    }
+
+    /// After a restore.
     pub(super) fn outdate_pins(&mut self) {
+        if self.format() >= FormatVersion::V6 {
+            self.view.pins = self.pins_if_restored(self.now).collect();
+            return;
+        }
         for (id, pin) in self.view.pins.clone() {
             let node = &self.view.nodes[&id];
             if node.kind == NodeKind::KeyVoter && node.start == Start(0) {

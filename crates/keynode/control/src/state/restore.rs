@@ -153,6 +153,9 @@ impl State {
                 (node.incarnation, node.start) = (incarnation, Start(0));
                 let former = std::mem::take(record);
                 record.needs_kms = former.needs_kms;
+                if self.view.format >= FormatVersion::V6 {
+                    record.tokens = former.tokens;
+                }
                 record.disk_replaced = Some(self.view.revision);
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);

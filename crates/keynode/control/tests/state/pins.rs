@@ -1,6 +1,7 @@
 //! Which host may start a node, and what the view tells other nodes of it.
 
-use keyfall_control::state::{Command, RaiseFormat};
+use keyfall_control::state::{Backup, BackupPiece, Command, RaiseFormat};
+use keyfall_disk::Format;
 use keyfall_net::pki::{HostKeyId, Shown};
 use keyfall_proto::lease::{Register, TokenUse};
 use keyfall_types::{FormatVersion, NodeId, Start, Timestamp, encoded_bytes};
@@ -90,6 +91,56 @@ fn a_restored_control_refuses_the_tokens_of_its_backup_but_not_later_ones() {
     assert!(!peers_admit(&world, token(2000, 3)) && !starts(&mut world, token(2000, 3), 9000));
     assert!(peers_admit(&world, token(3000, 2)) && starts(&mut world, token(3000, 2), 9000));
     assert!(!peers_admit(&world, token(3000, 3)) && !peers_admit(&world, token(4000, 3)));
+}
+
+const VOTER: NodeId = NodeId(3);
+
+fn voter_starts(world: &mut World, token: TokenUse) -> bool {
+    let request = Register { token, ..world.registration(VOTER.0) };
+    world.apply(Command::Register(VOTER, request)).is_ok()
+}
+
+/// The voter started with `token` at `pinned_at`, and has not started since the restore.
+fn restored_world(format: FormatVersion, token: TokenUse, pinned_at: u64, now: u64) -> World {
+    let mut world = World::in_format(3, 3, format);
+    world.now = Timestamp(pinned_at);
+    assert!(voter_starts(&mut world, token));
+    let bytes = Backup(std::mem::take(&mut world.state)).encode();
+    (world.copy, world.now) = (Default::default(), Timestamp(now));
+    world.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
+    world.disks.remove(&VOTER.0);
+    world
+}
+
+#[test]
+fn a_restored_control_refuses_a_voters_spent_token_before_and_after_that_voter_starts() {
+    let (spent, copy) = (token(1 << 41, 1), token(1 << 41, 2));
+    let with_new_key = TokenUse { host: Some(1), ..token(1 << 41, 3) };
+    let from_the_folder = TokenUse { join_by: None, host: None, ..token(0, 3) };
+    let (new, used_since_the_backup) = (token(1 << 42, 3), token(9000, 3));
+    for real in [spent, with_new_key, from_the_folder, new, used_since_the_backup] {
+        let mut world = restored_world(FormatVersion::V6, spent, 1500, 1 << 40);
+        let assert_is_refused = |world: &mut World| {
+            let shown = Shown { join_by: copy.join_by, host_key: copy.host_key };
+            assert!(!voter_starts(world, copy), "{real:?}");
+            assert!(!world.state.view.pins[&VOTER].admits(shown, world.now), "{real:?}");
+        };
+        assert_is_refused(&mut world);
+        assert!(voter_starts(&mut world, real), "{real:?}");
+        assert_is_refused(&mut world);
+    }
+}
+
+#[test]
+fn a_clock_that_was_ahead_before_a_restore_keeps_no_voter_from_a_new_host() {
+    let mut world = restored_world(FormatVersion::V6, token(1 << 43, 1), 1 << 42, 1 << 40);
+    assert!(voter_starts(&mut world, token(1 << 41, 2)));
+}
+
+#[test]
+fn a_restore_that_was_logged_in_format_5_drops_the_voters_pins_as_it_did_then() {
+    let world = restored_world(FormatVersion::V5, token(1 << 41, 1), 1500, 1 << 40);
+    assert!(!world.state.view.pins.contains_key(&VOTER));
 }
 
 #[test]
