@@ -17,10 +17,14 @@ So it erases only what it would have erased as it left.
 
 **A wrong guess.** Erasing the root key seemed to risk a key that only this node has. In a try on processes, with a key that control had forgotten and the storage nodes down, control told the node to wait, and its root key stayed.
 
+**The second fix.** A node that was killed between erasing its root key and writing `has-left` came back without the names of its root keys, and so later kept its key files as a stranger's. It now writes those names to `identity/is-leaving` first, and adds them to `has-left`.
+To write `has-left` itself first would have left the root key for good after a kill, since a node that has left erases only its identity and its key files.
+`test_an_evicted_key_node_erases_its_keys_though_it_died_once_its_root_key_was_gone` kills it as it writes `has-left`. It failed before, and passes. The cost is one small file as a node leaves.
+
 **Left.**
 
 - The node cannot report this erasure, so its disk stays outstanding until an admin attests it. Its message says so.
-- It still only names the files if it left under the earlier release, without its own root key, or while no voter gave a list. The same holds if it was killed between erasing its root key and writing `has-left`.
+- It still only names the files if it left under the earlier release, without its own root key, or while no voter gave a list.
 
 **Tests.** `test_an_evicted_key_node_erases_its_keys_after_a_start_without_them` failed before the fix.
 `an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used` expected the files to stay. It now expects that only beside a stranger's file, and still no addendum.

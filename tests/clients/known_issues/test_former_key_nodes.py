@@ -8,6 +8,7 @@ import pytest
 
 from cluster import run
 
+from .faults import failing
 from .lab import Lab
 from .stored import unpack_format
 from .verdicts import expect, require, within
@@ -79,6 +80,31 @@ def test_an_evicted_key_node_erases_its_keys_after_a_start_without_them(lab: Lab
     run_to_its_end(lab, "key-5")
 
     expect(not list(data.glob("keys/*.key")), "its key files stay")
+
+
+def test_an_evicted_key_node_erases_its_keys_though_it_died_once_its_root_key_was_gone(
+    lab: Lab,
+) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    lab.settle()
+    lab.dev("stop", "key-3")
+    evict(lab, "key-3")
+    home, data = lab.home("key-3"), lab.data("key-3")
+    require(list(data.glob("keys/*.key")) and (home / "root.key").exists(), "it had no key")
+    disk = data.rename(lab.scratch / "disk")
+    fault = failing(lab, "sync", home / "identity/has-left.draft", "kill").begin()
+    lab.attempt("server", "--config", lab.config("key-3"), env=fault.env)
+    require(not (home / "root.key").exists(), "it died too soon")
+    require(not (home / "identity/has-left").exists(), "it died too late")
+    lab.attempt("server", "--config", lab.config("key-3"))
+    require((home / "identity/has-left").exists(), "it has not left")
+    shutil.rmtree(data)
+    disk.rename(data)
+
+    done = lab.attempt("server", "--config", lab.config("key-3"))
+
+    expect(not list(data.glob("keys/*.key")), f"its key files stay: {done.stderr}")
 
 
 def upgrade_and_put_back(lab: Lab, source: str, folders: list[str]) -> None:

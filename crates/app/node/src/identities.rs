@@ -25,6 +25,9 @@ pub const TRUST_FILE: &str = "ca.pem";
 /// Stands where a key node that has left had its identity. It is empty, or has its [`Leftovers`].
 pub const LEFT_FILE: &str = "has-left";
 
+/// Has the names of its root keys, from before those are erased until [`LEFT_FILE`] is written.
+const LEAVING_FILE: &str = "is-leaving";
+
 const ADVICE: &str = "install the node's identity with `keyfall join`";
 
 pub const fn identity_file(role: Role) -> &'static str {
@@ -131,13 +134,30 @@ async fn erase_leftovers(config: &NodeConfig) -> Result<()> {
     Ok(leftovers.erase(volumes).await?)
 }
 
+/// A failure must not keep the keys from being erased.
+pub(crate) fn note_roots(dir: &Path, roots: Leftovers) {
+    let noted = with_noted_roots(dir, roots).encode();
+    if let Err(error) = keyfall_disk::replace(&dir.join(LEAVING_FILE), &noted) {
+        tracing::warn!(%error, "cannot note the names of the root keys before their erasure");
+    }
+}
+
+/// Without a note that can be read, the files under those root keys are only kept and named.
+fn with_noted_roots(dir: &Path, mut leftovers: Leftovers) -> Leftovers {
+    if let Ok(Ok(noted)) = std::fs::read(dir.join(LEAVING_FILE)).map(|it| Leftovers::decode(&it)) {
+        leftovers.add_roots_of(noted);
+    }
+    leftovers
+}
+
 /// A former voter's identity could still sign certificates of destruction.
-pub(crate) fn erase(dir: &Path, leftovers: Option<&Leftovers>) -> Result<()> {
+pub(crate) fn erase(dir: &Path, leftovers: Option<Leftovers>) -> Result<()> {
     let path = dir.join(identity_file(Role::Key));
     let erase = || {
         let left = dir.join(LEFT_FILE);
         if !left.try_exists()? {
-            keyfall_disk::replace(&left, &leftovers.map(Format::encode).unwrap_or_default())?;
+            let leftovers = leftovers.map(|it| with_noted_roots(dir, it).encode());
+            keyfall_disk::replace(&left, &leftovers.unwrap_or_default())?;
         }
         if path.try_exists()? {
             let mut file = OpenOptions::new().write(true).open(&path)?;
@@ -145,7 +165,8 @@ pub(crate) fn erase(dir: &Path, leftovers: Option<&Leftovers>) -> Result<()> {
             file.sync_data()?;
         }
         keyfall_disk::remove(&dir.join(HOST_KEY_FILE))?;
-        keyfall_disk::remove(&path)
+        keyfall_disk::remove(&path)?;
+        keyfall_disk::remove(&dir.join(LEAVING_FILE))
     };
     erase().with_context(|| format!("{}, but cannot erase {}", HasLeft(None), path.display()))
 }

@@ -98,7 +98,8 @@ impl KeyParts {
         };
         let (control, member) = match joined {
             Err(error) if is_refusal(&error) => {
-                let erased = ring.erase_if_it_has_left(&voters, volumes.mark()).await?;
+                let erased =
+                    ring.erase_if_it_has_left(&voters, volumes.mark(), host.note_roots).await?;
                 return Err(erased.map_or(error, has_left));
             }
             joined => joined?,

@@ -32,6 +32,8 @@ pub struct Host {
     pub genesis: Option<Genesis>,
     /// Key nodes only.
     pub root_key: Option<RootKeyLookup>,
+    /// For a key node that leaves.
+    pub note_roots: keyfall_keys::NoteRoots,
     /// A storage node's folder of segments. It has threads of its own, so no log waits for it.
     pub segments: Option<Arc<dyn Disk>>,
     /// The second identity of a storage node.

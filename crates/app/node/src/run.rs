@@ -97,8 +97,8 @@ pub(crate) async fn serve(
             tracing::warn!(%error, "restarting as a new incarnation");
             return Ok(Exit::Restart);
         }
-        Some(Err(error)) if error.is::<HasLeft>() => {
-            let leftovers = error.downcast_ref().and_then(|HasLeft(it)| it.as_ref());
+        Some(Err(mut error)) if error.is::<HasLeft>() => {
+            let leftovers = error.downcast_mut().and_then(|HasLeft(it)| it.take());
             return identities::erase(&config.identity_dir, leftovers).and(Err(error));
         }
         Some(node) => node?,
@@ -153,7 +153,9 @@ fn host(start: &Start, pins: &mut Pins, proof: Option<&ProofFolder>) -> Result<H
         NodeKind::KeyVoter => &["control", "keys", "audit"],
         NodeKind::KeyLearner => &["keys", "audit"],
     };
+    let identity_dir = config.identity_dir.clone();
     Ok(Host {
+        note_roots: Box::new(move |roots| identities::note_roots(&identity_dir, roots)),
         on_control: Box::new(|_| ()),
         data: pins.open(&config.data_dir, folders)?,
         memory: proof.map(|proof| proof.disk.clone()),

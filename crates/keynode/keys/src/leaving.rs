@@ -40,6 +40,10 @@ pub struct Erased {
     pub leftovers: Option<Leftovers>,
 }
 
+/// Is told the root keys' names before they are erased. After a crash nothing else would show which
+/// files on another disk are the node's own.
+pub type NoteRoots = Box<dyn FnOnce(Leftovers) + Send + Sync>;
+
 /// For a node whose ring does not open, as without its root key. To erase takes no key.
 /// `root_key` is `None` if even its path could not be looked up.
 pub async fn erase_unopened_if_it_has_left(
@@ -87,6 +91,7 @@ impl KeyRing {
         &self,
         configured: &[NodeId],
         disk: Option<DiskMark>,
+        note_roots: NoteRoots,
     ) -> io::Result<Option<Erased>> {
         let voters = self.voters_to_ask(configured);
         let keys = committed_keys(&self.0.files, &self.roster()).await?;
@@ -97,7 +102,8 @@ impl KeyRing {
         // Held to the end, so that no file is written meanwhile.
         let (_alone, roots) = (self.0.upkeep.lock().await, self.0.roots.write().await);
         self.change(|state| *state = Default::default());
-        let ids = roots.all().iter().map(RootId::of).collect();
+        let ids = BTreeSet::from_iter(roots.all().iter().map(RootId::of));
+        note_roots(Leftovers { roots: ids.clone(), spare: Vec::new() });
         voters.erase(&self.0.files, disk, Some(roots.file().clone()), ids).await.map(Some)
     }
 

@@ -26,6 +26,11 @@ impl Format for Leftovers {
 }
 
 impl Leftovers {
+    /// From a try to leave that was cut short.
+    pub fn add_roots_of(&mut self, earlier: Self) {
+        self.roots.extend(earlier.roots);
+    }
+
     /// Erases every key file, or none if one may be another node's or the last of its key.
     pub async fn erase(&self, volumes: Volumes) -> io::Result<()> {
         let files = KeyFiles::of_node(volumes).await?;

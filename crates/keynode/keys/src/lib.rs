@@ -25,7 +25,7 @@ pub use files::{name_in_key_file, read_key_file};
 pub use keyfall_crypto::PublicKey;
 pub use kms::Kms;
 pub use leaving::{
-    Erased, SUSPECT_AFTER, erase_unopened_if_it_has_left, wait_until_unopened_has_left,
+    Erased, NoteRoots, SUSPECT_AFTER, erase_unopened_if_it_has_left, wait_until_unopened_has_left,
 };
 pub use leftovers::Leftovers;
 pub use ring::KeyRing;

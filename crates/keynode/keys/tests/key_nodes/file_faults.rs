@@ -284,7 +284,7 @@ async fn a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure() {
     let leader = rig.network.join(NodeId(4), Role::Key);
     leader.handle(move |_, _: MustEraseKeys| std::future::ready(Ok(true)));
     rig.root_disks[0].hold_jobs();
-    let erase = rig.nodes[&0].0.erase_if_it_has_left(&[NodeId(4)], None);
+    let erase = rig.nodes[&0].0.erase_if_it_has_left(&[NodeId(4)], None, Box::new(drop));
     let erased = tokio::time::timeout(Duration::from_mins(1), erase).await;
     let cause = erased.expect("it still waits").unwrap().unwrap().root_key.unwrap_err();
     assert!(cause.to_string().contains("does not answer"), "{cause}");
@@ -302,7 +302,7 @@ async fn a_node_erases_itself_for_good_and_only_on_the_leaders_word() {
         let leader = rig.network.join(NodeId(4), Role::Key);
         leader.handle(move |_, _: MustEraseKeys| std::future::ready(answer.clone()));
         rig.root_disks[0].stop_after(steps);
-        let erased = rig.nodes[&0].0.erase_if_it_has_left(&[NodeId(4)], None).await;
+        let erased = rig.nodes[&0].0.erase_if_it_has_left(&[NodeId(4)], None, Box::new(drop)).await;
         let has_key = |name: &String| name.ends_with(".key");
         assert_eq!(rig.key_disks[0].synced_image().files().keys().any(has_key), !has_left);
         let (seen, synced) = (rig.root_disks[0].files(), rig.root_disks[0].synced_image().files());

@@ -417,6 +417,7 @@ impl Node {
                     this.life.lock().running.as_mut().expect("it runs").read_state = Some(read);
                 }
             }),
+            note_roots: Box::new(drop),
             data: Arc::new(data),
             memory: Some(Arc::new(self.memory.lock().clone())),
             segments,
