@@ -6,6 +6,7 @@ import json
 import shutil
 import ssl
 import threading
+import tomllib
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -139,6 +140,32 @@ def test_one_delivery_withdraws_a_token_on_every_key_node(lab: Lab) -> None:
     expect(within(30, is_withdrawn), "a key node that got no delivery accepts the token")
     require(within(30, lambda: "remove-admin-token" in lab.order("audit", "list")), "no entry")
     lab.order("tenant", "list", "--config", add_admin(lab))
+
+
+def test_one_delivery_withdraws_each_of_several_tokens(lab: Lab) -> None:
+    """The delivery removes control's only admin, whose name comes first, and a viewer."""
+    lab.found()
+    lab.order("admin-token", "add", "zoe", "--role", "viewer", "--dir", lab.directory)
+    token = tomllib.loads((lab.directory / "admin-zoe.toml").read_text())["token"]
+    as_zoe = {"Authorization": f"Bearer {token}"}
+    require(lab.api("/tenants", headers=as_zoe).status == 200, "the token never worked")
+    lists = {it: it.read_bytes() for it in lab.directory.glob("nodes/key-[12]/admins.toml")}
+    (first,) = set(json.loads(lab.api("/admin-tokens").body)) - {"zoe"}
+    lab.dev("down")
+    lab.attempt("admin-token", "add", "erin", "--dir", lab.directory)
+    for name in (first, "zoe"):
+        lab.attempt("admin-token", "remove", name, "--dir", lab.directory)
+    delivered = (lab.home("key-3") / "admins.toml").read_text()
+    require(delivered.count("removed:") == 2, f"the delivery is {delivered}")
+    for file, as_delivered in lists.items():
+        file.write_bytes(as_delivered)
+    for name in VOTERS:
+        lab.dev("start", name, "--no-wait")
+
+    def is_refused() -> bool:
+        return lab.api("/tenants", headers=as_zoe).status == 401
+
+    expect(within(90, is_refused), "a key node that got no delivery accepts the viewer's token")
 
 
 @pytest.mark.parametrize(
