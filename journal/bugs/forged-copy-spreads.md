@@ -11,8 +11,27 @@ A source that is denied keys cannot do that, so its taker does.
 
 **What passes unopened.** A copy whose key no key node has, or whose key a restored control may have wrong. Nobody can open it for now, and the chunk must keep its three copies until a backup brings the key. A source on an earlier release does not open its copies either.
 
-**Cost.** One key call for each fetch, and one decryption and digest for each copy that is moved. A fetch fails while no key node answers. It was not timed.
+**Cost.** One key call for each fetch, and one decryption and digest for each copy that is moved. It was not timed.
 
-**Left.** A forgery with another digest that names an open write still holds up its group's moves until that write's node restarts. The range cannot tell it from a chunk that is about to be committed, and to drop either copy on a guess could lose the true one.
+**The second fix.** One key that no running voter has fails a whole call for keys, and must not stop repair. So such a fetch was passed on unopened, with every tenant's copies. A move could then drop the only good copy.
 
-**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`.
+- After such a failure the source asks for each tenant key by itself, and opens all that it can. It does not while it has no lease, since no key node has one then.
+- Its reply names the copies that it could not open. Source and taker both note them, and open them once the key is given (`repair/unopened.rs`). A forgery is then marked as damaged.
+- A member with such a note takes no former member's offer for that group. The two are a majority, so the former member keeps its copies. The fill itself ends, and the group opens again.
+
+| Option that was not built | Against it |
+|---|---|
+| Pass nothing on unopened | One key on a voter that is down would keep every group that has it short of a copy |
+| Take unopened copies only from the member that leaves | Groups also move off members that are down, which come back and hand over |
+| Have the members open a whole group before each hand-over | It needs no notes, and so would outlast a restart. But every move would read its group twice |
+| Hold back for a lost key too | Drains would wait until a backup brings the key, which may be never |
+
+It costs nothing while keys are given. A fetch with a missing key among others takes 16 s instead of 8. A drain, and an evicted node's erasure, wait while the only voter that has a key is down.
+
+**Left.**
+
+- The notes are in memory. After a restart a member takes an offer though it has an unopened copy. To store them needs a new file on every disk, which must also be written when that is full. `a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart` is the expected failure. A source on an earlier release names no such copies, and a copy whose key is lost or in doubt gets no note.
+- A forgery with another digest that names an open write still holds up its group's moves until that write's node restarts. The range cannot tell it from a chunk that is about to be committed, and to drop either copy on a guess could lose the true one.
+  The fill could end in doubt, since a write that is open during a survey confirms its own chunks. That was only reasoned, and not built: the former member would still have to keep its copies, so a drain would wait as long. `a_forged_copy_that_names_an_open_write_holds_up_no_move` is the expected failure.
+
+**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`. For the second fix, `a_key_that_no_key_node_gives_keeps_only_its_own_copies_from_being_opened` and `a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened`.

@@ -19,4 +19,4 @@ mod sweep;
 mod walk;
 
 pub use custodian::Custodian;
-pub use opener::Opener;
+pub use opener::{Copies, Opener};

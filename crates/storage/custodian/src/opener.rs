@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use keyfall_crypto::digest;
@@ -20,6 +21,7 @@ use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
 use crate::prefetch::Misses;
@@ -30,6 +32,21 @@ const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on its way between nodes, or why it is not.
 type Fetched = Result<Record, StoreError>;
+
+/// Copies on their way between nodes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    pub records: Vec<Fetched>,
+    /// Those that may be forged, since the key nodes could not give their key just then.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub unopened: Vec<ChunkId>,
+}
+
+impl From<Vec<Fetched>> for Copies {
+    fn from(records: Vec<Fetched>) -> Self {
+        Self { records, unopened: Vec::new() }
+    }
+}
 
 /// Why a copy cannot be passed on.
 enum Unsealed {
@@ -260,21 +277,24 @@ impl Opener {
 
     /// Copies for a peer, each opened first, and sealed again under the active key if its own is revoked.
     /// An evicted node gets no keys, so it leaves that to the peer.
-    pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Vec<Fetched> {
+    pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Copies {
         let reads = stream::iter(copies.clone())
             .map(|(group, chunk)| self.store.read_placed(group, chunk, Reader::Repair));
         let reads: Vec<_> = reads.buffered(EXPORT_READS_AT_ONCE).collect().await;
         let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
-        let records = reads.into_iter().map(|read| read.map(|(record, _)| record)).collect();
+        let records = Vec::from_iter(reads.into_iter().map(|read| read.map(|(record, _)| record)));
         if self.member.is_denied_keys() {
-            return records;
+            return records.into();
         }
-        let (resealed, mut exported) = (self.try_resealing(records).await, Vec::new());
+        let (mut exported, mut unopened) = (Vec::new(), Vec::new());
+        let resealed = self.try_resealing(records, &mut unopened).await;
         for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(resealed) {
             exported.push(match (record, place) {
                 // The copy was rewritten, and its key perhaps destroyed: start again (rule 6).
                 (Err(_), Some(place)) if !self.store.is_at(group, chunk, place) => {
-                    Box::pin(self.export(vec![(group, chunk)])).await.remove(0)
+                    let mut again = Box::pin(self.export(vec![(group, chunk)])).await;
+                    unopened.append(&mut again.unopened);
+                    again.records.remove(0)
                 }
                 (Err(Unsealed::Failed(StoreError::Damaged)), Some(_)) => {
                     let examined = self.examine(group, chunk, Purpose::Repair).await;
@@ -284,16 +304,25 @@ impl Opener {
                 (record, _) => record.map_err(Into::into),
             });
         }
-        exported
+        Copies { records: exported, unopened }
     }
 
     /// Opens each, and seals again under the active key those whose key is revoked. One that does not
     /// open, or whose revoked key is lost, becomes `Damaged`, and one whose key is destroyed `NotHere`.
-    pub async fn reseal_revoked(&self, records: Vec<Fetched>) -> Vec<Fetched> {
-        self.try_resealing(records).await.into_iter().map(|it| it.map_err(Into::into)).collect()
+    pub async fn reseal_revoked(&self, records: Vec<Fetched>) -> Copies {
+        let mut unopened = Vec::new();
+        let resealed = self.try_resealing(records, &mut unopened).await;
+        Copies {
+            records: resealed.into_iter().map(|it| it.map_err(Into::into)).collect(),
+            unopened,
+        }
     }
 
-    async fn try_resealing(&self, records: Vec<Fetched>) -> Vec<Result<Record, Unsealed>> {
+    async fn try_resealing(
+        &self,
+        records: Vec<Fetched>,
+        unopened: &mut Vec<ChunkId>,
+    ) -> Vec<Result<Record, Unsealed>> {
         let mut records: Vec<_> =
             records.into_iter().map(|it| it.map_err(Unsealed::Failed)).collect();
         let (is_fenced, view) = (self.store.fenced(), self.member.view());
@@ -315,7 +344,7 @@ impl Opener {
                 unrevoked.push((at, record.clone()));
             }
         }
-        for (at, why) in self.find_unsound(unrevoked).await {
+        for (at, why) in self.find_unsound(unrevoked, unopened).await {
             records[at] = Err(Unsealed::Failed(why));
         }
         for (tenant, (positions, of_tenant)) in revoked {
@@ -327,21 +356,26 @@ impl Opener {
 
     /// The positions of those that must not be passed on. A forgery may have a sound checksum and
     /// claim the right digest, and a move would drop a good copy in its favour.
-    async fn find_unsound(&self, records: Vec<(usize, Record)>) -> Vec<(usize, StoreError)> {
+    async fn find_unsound(
+        &self,
+        mut records: Vec<(usize, Record)>,
+        unopened: &mut Vec<ChunkId>,
+    ) -> Vec<(usize, StoreError)> {
         let refused = |error: &KeyError| StoreError::Key(error.to_string());
-        let envelopes = records.iter().map(|(_, record)| envelope_of(&record.header)).collect();
-        let keys = match self.keys.unwrap_many(envelopes, None).await {
+        records.sort_by_key(|(_, record)| SegmentKey::of(&record.header));
+        let envelopes = Vec::from_iter(records.iter().map(|(_, it)| envelope_of(&it.header)));
+        let keys = match self.unwrap_those_at_hand(&envelopes).await {
             Ok(keys) => keys,
-            // One key that no running voter has fails the whole call, and must not stop all repair.
-            Err(KeyError::Unavailable(_)) => return Vec::new(),
             Err(error) => return records.iter().map(|(at, _)| (*at, refused(&error))).collect(),
         };
         let mut doubtful = Vec::new();
         for ((at, record), key) in records.into_iter().zip(keys) {
             match key {
-                Ok(key) if open_to_digest(&key, &record).is_some() => yield_now().await,
+                Some(Ok(key)) if open_to_digest(&key, &record).is_some() => yield_now().await,
                 // Its key is lost. A backup may bring that back, so the chunk must keep its copies.
-                Err(KeyError::Lost(()) | KeyError::Unavailable(_)) => {}
+                Some(Err(KeyError::Lost(()) | KeyError::Unavailable(_))) => {}
+                // A key that no running voter has must not stop all repair.
+                None => unopened.push(record.header.chunk.id),
                 _ => doubtful.push((at, record)),
             }
         }
@@ -355,6 +389,32 @@ impl Opener {
             }
         }
         unsound
+    }
+
+    /// `None` for each that no key node answers for. One such key fails a whole call, so each
+    /// tenant key's envelopes, which must be adjacent, are then sent by themselves.
+    async fn unwrap_those_at_hand(
+        &self,
+        envelopes: &[Envelope],
+    ) -> Result<Vec<Option<Result<DataKey, KeyError>>>, KeyError> {
+        let unwrap = async |run: &[Envelope]| match self.keys.unwrap_many(run.into(), None).await {
+            Ok(keys) => Ok(Vec::from_iter(keys.into_iter().map(Some))),
+            Err(KeyError::Unavailable(_)) => Ok(run.iter().map(|_| None).collect()),
+            Err(error) => Err(error),
+        };
+        let keys = unwrap(envelopes).await?;
+        let runs = Vec::from_iter(
+            envelopes.chunk_by(|a, b| (a.tenant, a.version) == (b.tenant, b.version)),
+        );
+        // While control grants no leases, no key node gives any key.
+        if keys.iter().all(Option::is_some) || runs.len() == 1 || !self.member.has_lease() {
+            return Ok(keys);
+        }
+        let mut keys = Vec::new();
+        for answer in join_all(Vec::from_iter(runs.into_iter().map(unwrap))).await {
+            keys.extend(answer?);
+        }
+        Ok(keys)
     }
 
     async fn reseal_all(

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use keyfall_custodian::Copies;
 use keyfall_net::RpcError;
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
@@ -61,10 +62,12 @@ impl Repair {
             if matches!(records, Ok(_) | Err(RpcError::Timeout)) {
                 self.fetch_size.note(asked, began.elapsed());
             }
-            let mut records = records?;
+            let mut copies = records?;
             if self.member.view().is_denied_keys(peer) {
-                records = self.opener.reseal_revoked(records).await;
+                copies = self.opener.reseal_revoked(copies.records).await;
             }
+            let Copies { records, unopened } = copies;
+            self.unopened.note(group, &unopened);
             let answered = records.len().max(1);
             let admissions = (rest.iter().zip(records))
                 .map(|(wanted, record)| self.admit_fetched(group, *wanted, record, admission));

@@ -442,6 +442,10 @@ impl Repair {
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {
         let pulled = async {
             self.store.drain_writes(id, epoch).await?;
+            // Such a copy may turn out forged once the pull has passed it over.
+            if self.has_unopened(id) {
+                return Ok(false);
+            }
             let slices = self.compare_with(from, id, epoch).await?.slices;
             let withheld = self.pull(from, id, &slices, Take::Uncondemned).await?;
             if withheld.is_empty() || !self.member.view().is_denied_keys(from) {
@@ -459,7 +463,7 @@ impl Repair {
             let view = self.member.view();
             view.groups.get(&id).is_some_and(|group| duty(self.net.me(), group) == Duty::Keep)
         };
-        matches!(pulled.await, Ok(true)) && is_witness()
+        matches!(pulled.await, Ok(true)) && is_witness() && !self.has_unopened(id)
     }
 
     /// The last step of an evicted node that has come back and handed everything over.

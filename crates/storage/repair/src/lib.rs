@@ -4,7 +4,8 @@
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy, and `bulk` speeds up the first two.
 //! `mend` replaces single copies, `damage` decides about those that it
-//! cannot, and `scrub` and `unused` find damage and garbage.
+//! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
+//! while its key could not be had.
 
 mod bulk;
 mod compare;
@@ -16,6 +17,7 @@ mod last_copies;
 mod mend;
 mod scrub;
 mod serve;
+mod unopened;
 mod unused;
 mod wire;
 
@@ -77,6 +79,7 @@ pub struct Repair {
     catalog: Catalog,
     fetches: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
+    unopened: Arc<unopened::Unopened>,
     /// This node's disk may have forgotten writes to these (rule 11).
     groups_at_start: Arc<[GroupId]>,
     /// The groups that it has compared with all their witnesses since.
@@ -90,7 +93,7 @@ impl Repair {
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
         let groups_at_start = kept.map(|(id, _)| *id).collect();
-        let (fetch_size, recovered) = Default::default();
+        let (fetch_size, unopened, recovered) = Default::default();
         let repair = Self {
             net,
             member,
@@ -99,6 +102,7 @@ impl Repair {
             catalog,
             fetches,
             fetch_size,
+            unopened,
             groups_at_start,
             recovered,
         };
@@ -114,6 +118,7 @@ impl Repair {
             self.tend_groups(),
             mend,
             scheduler.run(scrub::Scrub::new(self.clone())),
+            self.keep_opening(),
             self.drop_unused(take_unused),
             self.drop_orphans()
         );

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
+use keyfall_custodian::Copies;
 use keyfall_net::{Peer, Request};
-use keyfall_proto::chunk::Record;
 use keyfall_proto::store::{MendCopies, StoreError};
 
 use crate::Repair;
@@ -40,7 +40,7 @@ impl Repair {
         self.answer(|this, peer, request: FetchCopies| async move {
             match this.opener.check_caller(peer.node) {
                 Ok(()) => this.export(request).await,
-                Err(refusal) => vec![Err(refusal)],
+                Err(refusal) => vec![Err(refusal)].into(),
             }
         });
         self.answer(|this, peer, OfferCopies { group, epoch }| async move {
@@ -77,10 +77,7 @@ impl Repair {
         Ok(Comparison { slices, has_unread_segments, start, has_recovered })
     }
 
-    async fn export(
-        &self,
-        FetchCopies { group, chunks }: FetchCopies,
-    ) -> Vec<Result<Record, StoreError>> {
+    async fn export(&self, FetchCopies { group, chunks }: FetchCopies) -> Copies {
         let mut bytes = 0;
         let fitting = chunks.into_iter().take_while(|chunk| {
             let fits = bytes < BYTES_PER_FETCH;
@@ -88,7 +85,9 @@ impl Repair {
             bytes += self.store.entry(group, *chunk).map_or(ABSENT_COPY_BYTES, |it| it.bytes());
             fits
         });
-        self.opener.export(fitting.map(|chunk| (group, chunk)).collect()).await
+        let copies = self.opener.export(fitting.map(|chunk| (group, chunk)).collect()).await;
+        self.unopened.note(group, &copies.unopened);
+        copies
     }
 
     fn locate(&self, LocateCopies { group, slices }: LocateCopies) -> Vec<LocatedCopy> {

@@ -1,7 +1,8 @@
 //! What the members of a group say to each other.
 
+use keyfall_custodian::Copies;
 use keyfall_net::requests;
-use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
+use keyfall_proto::chunk::{ChunkRef, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_store::Place;
 use keyfall_store::format::footer::{Entry, ShortDigest};
@@ -119,6 +120,6 @@ requests! {
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
     InspectCopies => Vec<Condition>, "repair.inspect", Background, [Storage];
     DropCondemned => (), "repair.drop", Background, [Storage];
-    FetchCopies => Vec<Result<Record, StoreError>>, "repair.fetch", Background, [Storage];
+    FetchCopies => Copies, "repair.fetch", Background, [Storage];
     OfferCopies => bool, "repair.offer", Background, [Storage], OPEN_TO_EVICTED;
 }

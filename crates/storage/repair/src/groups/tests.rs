@@ -136,7 +136,7 @@ async fn an_evicted_nodes_offer_is_not_taken_while_a_sound_copy_stays_behind() {
         });
         source.handle(|_, _: DescribeCopies| async { Vec::new() });
         // This is also what becomes of a copy whose key is lost.
-        source.handle(|_, _: FetchCopies| async { vec![Err(StoreError::Damaged)] });
+        source.handle(|_, _: FetchCopies| async { vec![Err(StoreError::Damaged)].into() });
         if is_evicted {
             let mut view = ClusterView::clone(&repair.member.view());
             view.nodes[&from].membership = Membership::Evicted;
@@ -192,7 +192,7 @@ async fn a_fill_asks_in_file_order_for_many_copies_at_once_and_for_revoked_ones_
     let seen = fetches.clone();
     source.handle(move |_, FetchCopies { chunks, .. }| {
         seen.send_modify(|seen| seen.push(Vec::from_iter(chunks.iter().map(|id| id.0[0]))));
-        async move { chunks.iter().map(|_| Err(StoreError::NotHere)).collect() }
+        async move { Vec::from_iter(chunks.iter().map(|_| Err(StoreError::NotHere))).into() }
     });
     BulkCopy::new(&repair, GROUP).take_from(NodeId(2), GroupEpoch(1)).await.unwrap();
     assert_eq!(*fetches.borrow(), [Vec::from_iter((0..150).rev().chain((150..200).rev()))]);

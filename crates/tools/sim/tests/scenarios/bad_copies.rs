@@ -1,6 +1,7 @@
 //! Moves and repairs whose sources are damaged or forged.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_control::state::{KeyOrder, Stage};
@@ -296,5 +297,77 @@ fn repair_does_not_spread_a_forged_copy_that_claims_the_right_digest() {
         lose(lacker, &chunk).await;
         let has_spread = until(LONG, || ours.has(chunk.group, chunk.id)).await;
         assert!(!has_spread);
+    });
+}
+
+/// Moves a chunk's group off the only good copy, while that is out of reach and repair gets no key.
+/// Returns the former member, the members, and a switch that keeps the keys back.
+async fn move_a_forgery_unopened() -> (Scene, ChunkRef, [Arc<Node>; 4], Arc<AtomicBool>) {
+    let (scene, chunk, [leaver, first, second, target]) = one_chunk().await;
+    scene.put_off_evictions().await;
+    let (network, keys_are_late) = (&scene.cluster.network, Arc::new(AtomicBool::new(true)));
+    let is_late = keys_are_late.clone();
+    network.watch(move |message| {
+        let is_late = message.method == "keys.unwrap-bulk" && is_late.load(Ordering::Relaxed);
+        Duration::from_secs(10) * u32::from(is_late && !message.is_reply)
+    });
+    [&first, &second, &target].iter().for_each(|node| network.cut(node.id, leaver.id));
+    // The oracle must expect that it has no majority.
+    scene.cluster.rotted.lock().insert(chunk.id);
+    let store = first.storage().unwrap().store;
+    let mut forged = store.read(chunk.group, chunk.id).await.unwrap();
+    forged.ciphertext = vec![7; forged.ciphertext.len()].into();
+    for node in [&first, &second] {
+        lose(node, &chunk).await;
+        node.storage().unwrap().store.admit(forged.clone(), Admission::Repair).await.unwrap();
+    }
+    scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
+    eventually("the move", || is_member(&scene, &target, &chunk)).await;
+    assert!(has(&target, &chunk), "copying must not wait for keys");
+    (scene, chunk, [leaver, first, second, target], keys_are_late)
+}
+
+#[test]
+fn a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened() {
+    simulate(async {
+        let (scene, chunk, [leaver, members @ ..], keys_are_late) = move_a_forgery_unopened().await;
+        let good = leaver.storage().unwrap().store.read(chunk.group, chunk.id).await.unwrap();
+        scene.cluster.network.heal();
+        assert!(!until(LONG, || !has(&leaver, &chunk)).await, "the only good copy is gone");
+
+        keys_are_late.store(false, Ordering::Relaxed);
+        eventually("the hand-over", || !has(&leaver, &chunk)).await;
+        let mut good_copies = 0;
+        for member in members {
+            let copy = member.storage().unwrap().store.read(chunk.group, chunk.id).await;
+            good_copies += usize::from(copy.is_ok_and(|copy| copy == good));
+        }
+        assert!(good_copies >= 2, "{good_copies} members have the good copy");
+    });
+}
+
+#[test]
+#[should_panic = "open bug: forged-copy-spreads"]
+fn a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart() {
+    simulate(async {
+        let (scene, chunk, [leaver, members @ ..], _) = move_a_forgery_unopened().await;
+        members.iter().for_each(|member| member.crash(&scene.cluster, Crash::Kill));
+        members.iter().for_each(|member| member.start(&scene.cluster));
+        scene.cluster.network.heal();
+        assert!(!until(LONG, || !has(&leaver, &chunk)).await, "open bug: forged-copy-spreads");
+    });
+}
+
+#[test]
+#[should_panic = "open bug: forged-copy-spreads"]
+fn a_forged_copy_that_names_an_open_write_holds_up_no_move() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        let (chunk, _open) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
+        let (members, others) = scene.placement(chunk.group);
+        scene.forge(&members[1], &chunk).await;
+        scene.take_steps(vec![scene.step_to_move(chunk.group, members[0].id, others[0].id)]).await;
+        let has_moved = until(LONG, || is_member(&scene, &others[0], &chunk)).await;
+        assert!(has_moved, "open bug: forged-copy-spreads");
     });
 }
