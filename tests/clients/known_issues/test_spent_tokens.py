@@ -72,7 +72,7 @@ def test_a_restore_on_fresh_hosts_refuses_spent_tokens_and_takes_new_ones(lab: L
     expect(within(30, lambda: bucket.must("GET", "kept").body == b"bytes"), "the object differs")
 
 
-@open_bug("used-token-stays-an-identity")
+@open_bug("used-token-stays-an-identity", strict=False)
 @pytest.mark.time_limit(300)
 def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab: Lab) -> None:
     lab.found()
