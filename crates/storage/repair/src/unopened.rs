@@ -18,10 +18,12 @@ use crate::{MAX_FETCHES, Repair};
 
 const OPEN_EVERY: Duration = Duration::from_secs(2);
 
+/// By origin, since a group may split meanwhile.
+type CopyName = (GroupId, ChunkId);
+
 #[derive(Default)]
 pub(crate) struct Unopened {
-    /// By origin, since a group may split meanwhile.
-    copies: Mutex<BTreeSet<(GroupId, ChunkId)>>,
+    copies: Mutex<BTreeSet<CopyName>>,
     grown: Notify,
 }
 
@@ -58,7 +60,7 @@ impl Repair {
     }
 
     /// Each copy comes with its size. Forgets those that are gone.
-    fn unopened_by_key(&self) -> BTreeMap<SegmentKey, Vec<((GroupId, ChunkId), usize)>> {
+    fn unopened_by_key(&self) -> BTreeMap<SegmentKey, Vec<(CopyName, usize)>> {
         let noted = self.unopened.copies.lock().clone();
         let mut by_key = BTreeMap::<_, Vec<_>>::new();
         let is_fetching = self.fetches.available_permits() < MAX_FETCHES;
@@ -78,7 +80,7 @@ impl Repair {
     }
 
     /// A forgery is marked as damaged, and so is replaced like any other damaged copy.
-    async fn open_while_key_is_given(&self, mut copies: Vec<((GroupId, ChunkId), usize)>) {
+    async fn open_while_key_is_given(&self, mut copies: Vec<(CopyName, usize)>) {
         while !copies.is_empty() {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             while batch.len() < CHUNKS_PER_FETCH
