@@ -8,8 +8,10 @@ A model found it while mending [`tenant delete`](delete-follows-namesake.md). It
 
 **Fix.** The order's answer and the list of tenants have each tenant's id. One tenant is followed under its lasting name, which its own token may now use too, and several are matched by id.
 
-**Cost.** None. It applies from format 6. `key destroy --wait` still follows by name.
+**Cost.** None. It applies from format 6.
 
 **Test.** `test_a_job_is_reported_though_its_tenants_name_is_used_again`, for an admin, for `--all` and for a tenant's responder.
 
-**Expected failure.** `test_a_destruction_is_reported_though_its_tenants_name_is_used_again`. There `key destroy --wait` goes on waiting, and says that no key has been revoked.
+**`key destroy --wait`.** It too followed by name, went on waiting, and said that no key had been revoked. Every tenant's status now has its lasting name, and the command asks for that first, which costs one call.
+Its last step repeats the order, to wait for the certificate. A deleted tenant refuses that, so the command then only lists the keys.
+`test_a_destruction_is_reported_though_its_tenants_name_is_used_again` was the expected failure, and passes unchanged.

@@ -10,10 +10,9 @@ import pytest
 
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
-@open_bug("reprotect-follows-namesake", strict=False)
 @pytest.mark.time_limit(300)
 def test_a_destruction_is_reported_though_its_tenants_name_is_used_again(lab: Lab) -> None:
     acme(lab, 5)

@@ -10,7 +10,7 @@ use keyfall_types::{KeyVersion, Timestamp};
 
 use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
-use super::{Session, TenantsArg, keys, patiently, tenant_name, versions};
+use super::{Session, TenantsArg, keys, patiently, status, tenant_name, versions};
 use crate::client::{Api, tenant_path};
 use crate::exit;
 use crate::output::{self, Output};
@@ -144,7 +144,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 }
 
 async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> {
-    let DestroyArgs { tenant, wait, .. } = &args;
+    let DestroyArgs { tenant: name, wait, .. } = &args;
+    // During a wait the tenant may be deleted, and leave its name to another.
+    let lasting = if *wait { status::of(api, name).await?.lasting_name } else { None };
+    let (tenant, mut name) = (lasting.as_ref().unwrap_or(name), name.clone());
     let at = args.at.or(args.after.map(|delay| Timestamp::now().plus(delay)));
     let when = if args.cancel { When::Never } else { at.map_or(When::Now, When::At) };
     let mut order =
@@ -166,31 +169,43 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
         let what = versions(&order.versions);
         output::confirm(
             args.yes,
-            &format!("This destroys {what} of {tenant}, once no data needs them."),
+            &format!("This destroys {what} of {name}, once no data needs them."),
         )?;
     }
     let route = if args.after.is_some() { "/destroy?delay=true" } else { "/destroy" };
     let path = tenant_path(tenant, route);
     let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
     if *wait && not_safe_yet(&result).is_some() {
-        destroy_on_proof(api, tenant, &order.versions).await?;
+        destroy_on_proof(api, tenant, &name, &order.versions).await?;
         // They are destroyed, so this only waits for the certificate.
         result = patiently(async || api.post(&path, &order).await).await;
+        if result.is_err()
+            && let Ok(now) = status::of(api, tenant).await
+            && now.deletion.is_some()
+        {
+            // A deleted tenant takes no orders.
+            (result, name) = (patiently(async || keys(api, tenant).await).await, now.tenant);
+        }
     }
     report_keys(&session.naming_blockers("destruction", result)?, session.out)?;
     if matches!(when, When::Now) {
-        eprintln!("For the evidence: keyfall certificate show {}", quoted(tenant));
+        eprintln!("For the evidence: keyfall certificate show {}", quoted(&name));
     }
     Ok(())
 }
 
 /// Leaves the order with the cluster, where a later one can take it back, and then only follows it.
-async fn destroy_on_proof(api: &Api, tenant: &str, chosen: &[KeyVersion]) -> Result<()> {
+async fn destroy_on_proof(
+    api: &Api,
+    tenant: &str,
+    name: &str,
+    chosen: &[KeyVersion],
+) -> Result<()> {
     let order = Destroy { versions: chosen.to_vec(), when: When::At(Timestamp(0)) };
     let ordered: Vec<KeyInfo> = api.post(&tenant_path(tenant, "/destroy"), &order).await?;
     eprintln!(
         "The order stands if you interrupt this. To take it back: keyfall key destroy {} --cancel",
-        quoted(tenant)
+        quoted(name)
     );
     let mut progress = ProgressDisplay::new();
     loop {
@@ -207,7 +222,7 @@ async fn destroy_on_proof(api: &Api, tenant: &str, chosen: &[KeyVersion]) -> Res
             return Err(exit::not_safe_yet(format!(
                 "a later order has cancelled or put off the destruction of version {}; see `keyfall key list {}`",
                 key.version,
-                quoted(tenant)
+                quoted(name)
             )));
         }
         progress.pause().await;

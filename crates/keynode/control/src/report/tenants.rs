@@ -167,7 +167,7 @@ impl Reporter {
         let least_done: u64 = timeline.iter().flat_map(|it| &it.samples).map(|it| it.bytes).sum();
         TenantStatus {
             tenant: name_to_ask_by(state, id),
-            lasting_name: tenant.deletion.and_then(|_| state.lasting_name(id)),
+            lasting_name: state.lasting_name(id),
             phase,
             job,
             active_version: tenant.shown_active(),
