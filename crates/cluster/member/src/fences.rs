@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use keyfall_proto::lease::Acknowledge;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, changes};
@@ -42,8 +42,13 @@ fn keys_changed(old: &ClusterView, new: &ClusterView, me: NodeId) -> bool {
 
 impl Shared {
     pub async fn keep_fences(&self) {
-        let (tell, forgotten) = watch::channel(Revision(0));
-        tokio::join!(self.keep_forgetting_keys(tell), self.keep_storing_fences(forgotten));
+        let (tell_forgotten, forgotten) = watch::channel(Revision(0));
+        let (tell_tried, tried) = watch::channel(Revision(0));
+        tokio::join!(
+            self.keep_forgetting_keys(tell_forgotten),
+            self.keep_storing_views(tell_tried),
+            self.keep_storing_fences([forgotten, tried]),
+        );
     }
 
     async fn keep_forgetting_keys(&self, forgotten: watch::Sender<Revision>) {
@@ -58,29 +63,57 @@ impl Shared {
         }
     }
 
-    async fn keep_storing_fences(&self, mut forgotten: watch::Receiver<Revision>) {
-        let mut views = self.views.subscribe();
-        let mut stored: Option<Arc<ClusterView>> = None;
-        let mut view_keeper = self.view_keeper.lock().take();
+    /// A fence waits for the writes that came before it. The record of later orders must not.
+    /// `tried` is the last view that was stored, or did not fit.
+    async fn keep_storing_views(&self, tried: watch::Sender<Revision>) {
+        let Some(mut keeper) = self.view_keeper.lock().take() else {
+            tried.send_replace(Revision(u64::MAX));
+            return;
+        };
+        let (mut views, mut has_failed) = (self.views.subscribe(), false);
         loop {
             let view = views.borrow_and_update().clone();
-            let has_new_keys = stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me));
-            let (fences, remembered) = tokio::join!(
-                OptionFuture::from(has_new_keys.then(|| self.store_fences(&view))),
-                OptionFuture::from(view_keeper.as_mut().map(|keeper| keeper.store(&view))),
-            );
-            let is_remembered = match fences.transpose().and(remembered.transpose()) {
-                Ok(is_remembered) => is_remembered,
+            let is_stored = match keeper.store(&view).await {
+                Ok(is_stored) => is_stored,
                 Err(error) => {
-                    let cause = format!("cannot store the fences: {error}");
-                    self.report_trouble(Work::Fences, Some(cause));
-                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                    has_failed = true;
+                    self.pause_after(error).await;
                     continue;
                 }
             };
-            _ = forgotten.wait_for(|revision| *revision >= view.revision).await;
-            if is_remembered == Some(true) {
+            if std::mem::take(&mut has_failed) {
+                self.report_trouble(Work::Fences, None);
+            }
+            if is_stored {
                 self.outbox.lock().stored_view = view.revision;
+            }
+            tried.send_replace(view.revision);
+            if is_stored {
+                _ = views.changed().await;
+            } else {
+                _ = tokio::time::timeout(RETRY_FULL_DISK_AFTER, views.changed()).await;
+            }
+        }
+    }
+
+    async fn pause_after(&self, error: io::Error) {
+        self.report_trouble(Work::Fences, Some(format!("cannot store the fences: {error}")));
+        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+    }
+
+    /// A view is acknowledged only once the `others` have reached it too.
+    async fn keep_storing_fences(&self, mut others: [watch::Receiver<Revision>; 2]) {
+        let mut views = self.views.subscribe();
+        let mut stored: Option<Arc<ClusterView>> = None;
+        loop {
+            let view = views.borrow_and_update().clone();
+            let has_new_keys = stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me));
+            if has_new_keys && let Err(error) = self.store_fences(&view).await {
+                self.pause_after(error).await;
+                continue;
+            }
+            for other in &mut others {
+                _ = other.wait_for(|revision| *revision >= view.revision).await;
             }
             self.lease.send_modify(|lease| lease.store_fences(view.revision));
             self.report_trouble(Work::Fences, None);
@@ -92,11 +125,7 @@ impl Shared {
                 self.renew_now.notify_one();
             }
             stored = Some(view);
-            if is_remembered == Some(false) {
-                _ = tokio::time::timeout(RETRY_FULL_DISK_AFTER, views.changed()).await;
-            } else {
-                _ = views.changed().await;
-            }
+            _ = views.changed().await;
         }
     }
 

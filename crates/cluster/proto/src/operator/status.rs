@@ -68,7 +68,7 @@ pub struct TenantStatus {
     pub deletion: Option<Deletion>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub latency: super::JobLatency,
-    /// Once its deletion has begun, a name that no later tenant takes over.
+    /// A name that no later tenant takes over.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub lasting_name: Option<String>,
 }
@@ -149,7 +149,11 @@ pub struct ClusterStatus {
 
 /// Replies with a warning if a restore could undo an order that was given before. Needs format 5.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindUnstoredOrders;
+pub struct FindUnstoredOrders {
+    /// The id of the last order that matters, if later ones do not.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub up_to: Option<u64>,
+}
 
 /// What `Reprotect` would do. Has the catalog count the tenant's data, and changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

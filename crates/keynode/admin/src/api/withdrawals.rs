@@ -28,12 +28,13 @@ pub(super) async fn warn_if_unstored(request: Request, next: Next) -> Response {
     let caller = request.extensions().get::<Caller>().filter(|_| may_withdraw(&request));
     // No storage node starts before the confirmation, and another restore would ask for one too.
     let caller = caller.filter(|caller| !caller.node.is_unconfirmed());
-    let member = caller.and_then(|caller| caller.member().ok().cloned());
+    let asker = caller.and_then(|caller| Some((caller.clone(), caller.member().ok()?.clone())));
     let mut response = next.run(request).await;
-    let member = member.filter(|it| it.view().format >= FormatVersion::V5 && !it.is_evicted());
-    if let Some(member) = member.filter(|_| response.status().is_success()) {
-        let warning = match member.call_control(FindUnstoredOrders).await {
-            Ok(warning) => warning.map(|it| it.advice),
+    let asker = asker.filter(|(_, it)| it.view().format >= FormatVersion::V5 && !it.is_evicted());
+    if let Some((caller, _)) = asker.filter(|_| response.status().is_success()) {
+        let up_to = Some(caller.order.id);
+        let warning = match caller.control(FindUnstoredOrders { up_to }).await {
+            Ok(warning) => warning.0.map(|it| it.advice),
             Err(_) => Some(UNKNOWN.into()),
         };
         if let Some(value) = warning.and_then(|text| HeaderValue::try_from(text).ok()) {

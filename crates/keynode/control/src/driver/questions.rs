@@ -12,7 +12,7 @@ use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
 use keyfall_proto::exposure::FindExposureList;
 use keyfall_proto::operator::*;
-use keyfall_types::{NodeId, TenantId};
+use keyfall_types::{NodeId, Revision, TenantId};
 use tokio::time::{Instant, timeout};
 
 use super::orders::tenant_ids;
@@ -23,6 +23,7 @@ use crate::state::{Command, Outcome, SurveyRecord};
 const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const RECORD_WAIT: Duration = Duration::from_secs(10);
 const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(1);
+/// For `status`, as the last order may be on its way to the nodes.
 const STORE_WAIT: Duration = Duration::from_millis(500);
 /// Under the time after which the leader ends a count. A full range takes about 20 s.
 pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
@@ -90,20 +91,23 @@ impl Service {
             let mut status = service.fresh_reporter().await?.cluster_status();
             // A restored control waits for the storage nodes anyway, and says so.
             if !service.replica.with(|state| state.awaits_disks()) {
-                status.warnings.extend(service.unstored_orders().await);
+                let latest = service.replica.fence_of(None);
+                _ = timeout(STORE_WAIT, service.await_store(latest)).await;
+                status.warnings.extend(service.unless_stored(latest));
             }
             status.warnings.extend(service.replica.with(|state| state.failing_webhook()));
             Ok(status)
         });
-        self.handle(|service, _, FindUnstoredOrders| async move {
-            let state = service.read().await?;
+        self.handle(|service, _, FindUnstoredOrders { up_to }| async move {
+            let (state, revision) = (service.read().await?, service.replica.fence_of(up_to));
             // A restored control takes orders just before its storage nodes have registered.
-            if state.was_restored() && state.may_forget(state.fence_revision) {
+            if state.was_restored() && state.may_forget(revision) {
                 let mut stored = service.view_stored.subscribe();
-                let is_stored = stored.wait_for(|stored| *stored >= state.fence_revision);
+                let is_stored = stored.wait_for(|stored| *stored >= revision);
                 _ = timeout(REGISTRATION_WAIT, is_stored).await.map(drop);
             }
-            Ok(service.unstored_orders().await)
+            service.await_store(revision).await;
+            Ok(service.unless_stored(revision))
         });
     }
 
@@ -124,23 +128,25 @@ impl Service {
         })
     }
 
-    /// The last order may be on its way to the nodes, which get a moment to store it.
-    async fn unstored_orders(&self) -> Option<Blocker> {
-        let revision = self.replica.with(|state| state.fence_revision);
+    /// Gives up once every node has answered, or a lease after the order, as a revocation does.
+    async fn await_store(&self, revision: Revision) {
         let mut stored = self.view_stored.subscribe();
-        let may_forget = || self.replica.with(|state| state.may_forget(revision));
-        if may_forget() {
+        if self.replica.with(|state| state.may_forget(revision)) {
             tokio::select! {
                 biased;
                 _ = stored.wait_for(|stored| *stored >= revision) => {}
-                _ = timeout(STORE_WAIT, self.fence_up_to(revision)) => {}
+                () = self.fence_up_to(revision) => {}
             }
         }
+    }
+
+    fn unless_stored(&self, revision: Revision) -> Option<Blocker> {
         let advice = "The latest orders are in force, but no storage node has stored them, so a \
                       restore of the key nodes from an earlier backup would undo them. Start a \
                       storage node, or free space on one, or run `keyfall backup create` on each backup.";
-        let is_stored = *stored.borrow() >= revision;
-        (!is_stored && may_forget()).then(|| Blocker::new("order-unstored", advice))
+        let is_stored = *self.view_stored.borrow() >= revision;
+        (!is_stored && self.replica.with(|state| state.may_forget(revision)))
+            .then(|| Blocker::new("order-unstored", advice))
     }
 
     /// A lease outlasts a crash or a cut, so only a node that is heard from during this call is settled.

@@ -29,6 +29,8 @@ const BYTES_PER_KEY_VERSION: usize = 32;
 const CHECKPOINT: &str = "state";
 /// For an earlier one, the time of a later one only makes the wait longer.
 const FENCES_KEPT: usize = 256;
+/// An earlier order is judged by the latest fences.
+const ORDER_FENCES_KEPT: usize = 1024;
 const UPDATES_KEPT: usize = 8;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 
@@ -102,6 +104,8 @@ struct Inner {
     term: Option<u64>,
     /// The nodes that have asked to register since their last renewal.
     starting: BTreeSet<NodeId>,
+    /// The ids of the latest orders, oldest first, each with the `fence_revision` that it left.
+    order_fences: VecDeque<(u64, Revision)>,
     /// Oldest first, ending with the present one.
     views: VecDeque<ClusterView>,
     /// For each of those but the last, about the memory that it does not share with the next.
@@ -124,6 +128,7 @@ impl Inner {
             steady,
             term: None,
             starting: BTreeSet::new(),
+            order_fences: VecDeque::new(),
             views,
             view_bytes: VecDeque::new(),
             updates: VecDeque::new(),
@@ -162,6 +167,7 @@ impl Inner {
         self.note_senders(&command, starts);
         let state = &mut self.checkpoint.state;
         let (before, fence) = (state.view.revision, state.fence_revision);
+        let order = command.order_id();
         state.enter_term(term, time);
         let outcome = state.apply(time, command);
         if state.format() >= FormatVersion::V4 {
@@ -169,6 +175,10 @@ impl Inner {
         }
         if state.fence_revision != fence {
             self.renewals.note_fence(state.fence_revision);
+        }
+        self.order_fences.extend(order.map(|id| (id, state.fence_revision)));
+        if self.order_fences.len() > ORDER_FENCES_KEPT {
+            self.order_fences.pop_front();
         }
         if state.view.revision != before {
             self.keep_view();
@@ -252,6 +262,13 @@ impl Replica {
     /// Keep `read` short: commands wait for it.
     pub fn with<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         read(&self.inner.lock().checkpoint.state)
+    }
+
+    /// A revision that has this order and all before it. Without one, it has every order.
+    pub fn fence_of(&self, order: Option<u64>) -> Revision {
+        let inner = self.inner.lock();
+        let own = inner.order_fences.iter().rfind(|(id, _)| Some(*id) == order);
+        own.map_or(inner.checkpoint.state.fence_revision, |(_, revision)| *revision)
     }
 
     /// Counts the time for which control has run, on no wall clock. `None` until it is founded.

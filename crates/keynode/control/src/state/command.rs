@@ -170,6 +170,14 @@ impl Command {
         order_of!(self)
     }
 
+    /// Also of an order that comes with its new keys.
+    pub(crate) fn order_id(&self) -> Option<u64> {
+        match self {
+            Self::Keys(super::KeyCommand::WithNewKeys(_, command)) => command.order_id(),
+            _ => self.order().map(|order| order.id),
+        }
+    }
+
     pub(super) fn order_mut(&mut self) -> Option<&mut Order> {
         order_of!(self)
     }

@@ -1,6 +1,7 @@
 //! Restoring control from what a stopped voter's files have.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_control::state::Backup;
@@ -8,7 +9,7 @@ use keyfall_control::{salvage, stage_restore};
 use keyfall_disk::{Format, MemoryDisk};
 use keyfall_proto::operator::*;
 use keyfall_types::{FormatVersion, NodeId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 
@@ -213,7 +214,7 @@ async fn full_disks_store_orders_within_their_reserve_and_control_says_when_they
     let create = async |numbers: std::ops::Range<u32>| {
         let names = numbers.map(|number| format!("customer-{number}")).collect();
         cluster.call(CreateTenants { order: order(), names }).await.unwrap();
-        cluster.call(FindUnstoredOrders).await.unwrap()
+        cluster.call(FindUnstoredOrders { up_to: None }).await.unwrap()
     };
     set_capacity(0);
     assert_eq!(create(0..500).await, None);
@@ -224,4 +225,50 @@ async fn full_disks_store_orders_within_their_reserve_and_control_says_when_they
     set_capacity(1 << 30);
     sleep(LEASE).await;
     assert!(!is_warned().await);
+}
+
+async fn revoke(cluster: &Cluster) -> Option<u64> {
+    let order = order();
+    cluster
+        .call(Reprotect { order: order.clone(), tenants: Tenants::All, again: true })
+        .await
+        .unwrap();
+    Some(order.id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stored_revocation_is_not_called_unstored_because_a_later_order_is() {
+    let cluster = Cluster::new().await;
+    let first = revoke(&cluster).await;
+    STORAGE.iter().for_each(|id| cluster.network.isolate(NodeId(*id)));
+    let second = revoke(&cluster).await;
+    assert_eq!(cluster.call(FindUnstoredOrders { up_to: first }).await.unwrap(), None);
+    for up_to in [second, None, Some(order().id)] {
+        assert!(cluster.call(FindUnstoredOrders { up_to }).await.unwrap().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_fences_wait_stores_a_revocation_within_its_six_seconds() {
+    let cluster = Cluster::new().await;
+    STORAGE.iter().for_each(|id| cluster.nodes[id].fences.jammed.store(true, Ordering::Relaxed));
+    for _ in 0..2 {
+        let began = Instant::now();
+        let up_to = revoke(&cluster).await;
+        assert_eq!(cluster.call(FindUnstoredOrders { up_to }).await.unwrap(), None);
+        assert!(began.elapsed() < Duration::from_secs(6));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_is_stored_within_a_lease_is_not_called_unstored() {
+    let cluster = Cluster::new().await;
+    STORAGE.iter().for_each(|id| cluster.network.isolate(NodeId(*id)));
+    cluster.call(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
+    let heal = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.network.heal();
+    };
+    let (warning, ()) = tokio::join!(cluster.call(FindUnstoredOrders { up_to: None }), heal);
+    assert_eq!(warning.unwrap(), None);
 }
