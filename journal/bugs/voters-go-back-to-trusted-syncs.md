@@ -20,6 +20,18 @@ The voters cannot mend that. Their disks, and those of the storage nodes that an
 
 **Fix.** The order takes effect as before, but succeeds only once half of the storage nodes have stored it. That must hold for the members of each earlier time too, since an old log counts only those. Otherwise it exits 3, and names the nodes to start.
 
-**Cost.** Turning the setting off waits for a renewal. The order also exits 3 if the setting was off already, since control does not store when it went off. Once the founders have been replaced, the oldest storage node alone being down is enough for that.
+**Cost.** Turning the setting off waits for a renewal. Once the founders have been replaced, the oldest storage node alone being down makes the order exit 3, since an old log may name no other that is left.
 
 **Test.** The expected failure had the order succeed beside two dead nodes of three, which is the bug. `the_end_of_trusted_syncs_is_acknowledged_only_once_old_disks_cannot_undo_it` demands the refusal there, starts one node, repeats the order, and then asserts what it did before.
+
+## A setting that was off already
+
+A model found it while reading that fix. The order asked for the latest view, so it exited 3 beside nodes that had long stored the setting as off, or never seen it on.
+To succeed whenever nothing changes would be wrong: a repeat of the order that exited 3 changes nothing either.
+
+**Fix.** Each replica of control notes the last revision at which the setting may have been on, and the order asks only for that. A control that is restored, or recalls lost orders, takes its present one.
+
+**Left open.** The note is in memory, so a replica begins with the last order in its checkpoint. Nodes that went down before that order still make the command exit 3.
+A stored field would end that, but would change the layout of control's state, and say nothing of the time before format 6.
+
+**Tests.** `a_setting_that_was_off_already_needs_no_node_that_has_stored_that` and `no_repeat_succeeds_while_most_storage_nodes_have_the_setting_on`. `a_setting_that_was_off_already_needs_no_such_node_after_a_restart_of_control` is expected to fail.

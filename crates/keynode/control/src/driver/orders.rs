@@ -155,7 +155,8 @@ impl Service {
 
     /// Key voters on old disks go by most storage nodes, which report their views as they renew.
     async fn await_end_of_trust(&self) -> ControlResult<()> {
-        let (revision, lease) = self.replica.with(|it| (it.fence_revision, it.longest_lease()));
+        let (revision, lease) =
+            (self.replica.trust_ended_at(), self.replica.with(State::longest_lease));
         let blockers = |state: &State| state.nodes_that_could_confirm_trust(revision);
         let stored = self.replica.wait_until(|state| blockers(state).is_empty());
         timeout(lease, stored).await.or_else(|_| match self.replica.with(blockers) {

@@ -106,6 +106,8 @@ struct Inner {
     starting: BTreeSet<NodeId>,
     /// The ids of the latest orders, oldest first, each with the `fence_revision` that it left.
     order_fences: VecDeque<(u64, Revision)>,
+    /// No view from this one on has `trust_syncs`, unless the present one has. It may be too late.
+    trust_ended_at: Revision,
     /// Oldest first, ending with the present one.
     views: VecDeque<ClusterView>,
     /// For each of those but the last, about the memory that it does not share with the next.
@@ -123,6 +125,7 @@ impl Inner {
         let views = [checkpoint.state.view.clone()].into();
         let steady = SteadyClock::from(checkpoint.steady);
         Self {
+            trust_ended_at: checkpoint.state.fence_revision,
             checkpoint,
             renewals,
             steady,
@@ -168,6 +171,10 @@ impl Inner {
         let state = &mut self.checkpoint.state;
         let (before, fence) = (state.view.revision, state.fence_revision);
         let order = command.order_id();
+        // A control that has gone back does not know what the setting was meanwhile.
+        let may_have_trusted = state.view.settings.trust_syncs
+            || state.awaits_disks()
+            || matches!(command, Command::Restore(_));
         state.enter_term(term, time);
         let outcome = state.apply(time, command);
         if state.format() >= FormatVersion::V4 {
@@ -175,6 +182,9 @@ impl Inner {
         }
         if state.fence_revision != fence {
             self.renewals.note_fence(state.fence_revision);
+        }
+        if may_have_trusted {
+            self.trust_ended_at = state.fence_revision;
         }
         self.order_fences.extend(order.map(|id| (id, state.fence_revision)));
         if self.order_fences.len() > ORDER_FENCES_KEPT {
@@ -269,6 +279,10 @@ impl Replica {
         let inner = self.inner.lock();
         let own = inner.order_fences.iter().rfind(|(id, _)| Some(*id) == order);
         own.map_or(inner.checkpoint.state.fence_revision, |(_, revision)| *revision)
+    }
+
+    pub fn trust_ended_at(&self) -> Revision {
+        self.inner.lock().trust_ended_at
     }
 
     /// Counts the time for which control has run, on no wall clock. `None` until it is founded.
