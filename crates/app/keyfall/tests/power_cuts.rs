@@ -86,6 +86,7 @@ async fn one_command_ends_a_power_cut_that_a_key_voter_and_a_storage_node_do_not
     let client = fill(&cluster).await;
     cut_power_for_all_and_start_all_but(&cluster, &["key-1", "storage-1"]);
     await_advice(&cluster, "node abandon key-1");
+    await_advice(&cluster, "node abandon key-1 storage-1");
     let plan = cluster.json("node abandon key-1 storage-1 --dry-run");
     assert_eq!((&plan["nodes"], &plan["nodes_left"]), (&json!(["key-1"]), &json!(["storage-1"])));
 
@@ -100,6 +101,19 @@ async fn one_command_ends_a_power_cut_that_a_key_voter_and_a_storage_node_do_not
     assert_eq!(abandonments(&cluster), [json!(["admin", "key-1"]), json!(["admin", "storage-1"])]);
     let certificate = cluster.run("certificate show acme");
     assert!(certificate.contains("key-1") && certificate.contains("storage-1"), "{certificate}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_storage_node_to_start_before_a_voter_can_be_abandoned() {
+    let cluster = Cluster::up(3);
+    cluster.wait_until_settled();
+    cut_power_for_all_and_start_all_but(&cluster, &["key-1", "storage-1"]);
+    let await_words =
+        |words| eventually(words, || cluster.try_run("status").1.contains(words).then_some(()));
+    await_words("start at least storage-1, and then run `keyfall node abandon key-1`");
+    cluster.dev("start storage-1 --no-wait");
+    await_words("If that cannot be done, run `keyfall node abandon key-1`");
+    cluster.run("node abandon key-1 --yes");
 }
 
 #[tokio::test(flavor = "multi_thread")]

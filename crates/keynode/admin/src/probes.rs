@@ -11,7 +11,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use keyfall_member::Member;
 use keyfall_net::pki::Trust;
-use keyfall_proto::operator::{NoVote, WhyNoVote, abandon_command, quoted};
+use keyfall_proto::operator::{FindSilentWitnesses, NoVote, WhyNoVote, abandon_command, quoted};
 use keyfall_proto::standing::Work;
 use keyfall_types::{FormatVersion, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use crate::{Admins, Node};
 
 pub const FORMER_KEY_NODES_PATH: &str = "/former-key-nodes";
 const OWN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A machine that is off keeps it waiting for most of a second.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The answer to `/healthz`.
@@ -80,7 +82,7 @@ impl Node {
                  on an empty disk. If that cannot be done, {}",
                 names.join(", "),
                 match can_abandon {
-                    true => format!("run `{}`", abandon_command(names.iter().map(String::as_str))),
+                    true => self.how_to_abandon(&names).await,
                     false => format!("and this node's disk is not an old copy, run {skip}"),
                 }
             ),
@@ -101,6 +103,24 @@ impl Node {
                 .into(),
             Ok(None) | Err(_) => reason?,
         })
+    }
+
+    /// Without a leader, the order must name each storage node that is silent.
+    async fn how_to_abandon(&self, voters: &[String]) -> String {
+        let silent = self.net.call(self.net.me(), FindSilentWitnesses, ROLL_CALL_TIMEOUT).await;
+        let silent = silent.unwrap_or_default();
+        let command =
+            |also: &[String]| abandon_command(voters.iter().chain(also).map(String::as_str));
+        if silent.is_empty() {
+            return format!("run `{}`", command(&[]));
+        }
+        format!(
+            "start at least {}, and then run `{}`. If no storage node that is down can be started, \
+             run `{}`",
+            silent.join(", "),
+            command(&[]),
+            command(&silent)
+        )
     }
 
     /// A key node would refuse every admin, and would not start again.

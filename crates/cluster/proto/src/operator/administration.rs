@@ -91,6 +91,10 @@ pub struct RecordLifecycleChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WhyNoVote;
 
+/// Likewise. Replies with the names of the storage nodes that an abandonment would be refused for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSilentWitnesses;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NoVote {
     /// Its replica waits to hear from the others (rule 11).
@@ -108,4 +112,5 @@ requests! {
     RecordLockRelease => ControlResult<()>, "control.record-lock-release", Foreground, [Storage];
     RecordLifecycleChange => ControlResult<()>, "control.record-lifecycle", Foreground, [Storage];
     WhyNoVote => Option<NoVote>, "operator.why-no-vote", Consensus, [Key];
+    FindSilentWitnesses => Vec<String>, "operator.silent-witnesses", Consensus, [Key];
 }

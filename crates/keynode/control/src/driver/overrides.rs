@@ -18,7 +18,8 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::{
     Abandon, AbandonWithoutLeader, AbandonedNodes, AbandonedWithoutLeader, Abandonment, Administer,
-    Administration, NoVote, Order, OverrideError, SkipOwnRecovery, SkipRecovery, WhyNoVote,
+    Administration, FindSilentWitnesses, NoVote, Order, OverrideError, SkipOwnRecovery,
+    SkipRecovery, WhyNoVote,
 };
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::Absence;
@@ -41,6 +42,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The judge may have to replay its log.
 const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Anybody may ask a node for its health, and that must not flood the storage nodes.
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(1);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +122,8 @@ pub(super) struct Overrides {
     excuses_absences: AtomicBool,
     /// The state at the end of the log, with that place.
     logged: tokio::sync::Mutex<Option<((u64, u64), State)>>,
+    /// For advice alone, with the time at which they were asked.
+    silent_witnesses: tokio::sync::Mutex<Option<(Instant, Vec<String>)>>,
     /// So that a copy of an order is judged only once the first is held.
     turn: tokio::sync::Mutex<()>,
 }
@@ -134,8 +139,18 @@ impl Overrides {
             (has_replica && whose == *mine).then_some(held)
         });
         let held = Mutex::new(held.unwrap_or_default());
-        let (roll, excuses_absences, logged, turn) = Default::default();
-        Self { configured, roll, views, held, memory, excuses_absences, logged, turn }
+        let (roll, excuses_absences, logged, silent_witnesses, turn) = Default::default();
+        Self {
+            configured,
+            roll,
+            views,
+            held,
+            memory,
+            excuses_absences,
+            logged,
+            silent_witnesses,
+            turn,
+        }
     }
 
     fn remember(&self, held: &[Hold]) {
@@ -187,6 +202,9 @@ impl Service {
         self.handle(Self::abandon_without_leader);
         self.handle(|service, _, AskVoterState| async move { service.voter_state() });
         self.handle(|service, _, WhyNoVote| async move { service.why_no_vote().await });
+        self.handle(|service, _, FindSilentWitnesses| async move {
+            service.silent_witnesses().await.unwrap_or_default()
+        });
         self.handle(|service, _, JudgeSkip(SkipOwnRecovery { order, node })| async move {
             overrides::judge_skip(&service.logged_state().await?, order, node)
         });
@@ -267,6 +285,18 @@ impl Service {
             }
             _ => NoVote::Restarted,
         })
+    }
+
+    async fn silent_witnesses(&self) -> ControlResult<Vec<String>> {
+        let mut last = self.overrides.silent_witnesses.lock().await;
+        if let Some((_, names)) = last.as_ref().filter(|(at, _)| at.elapsed() < ROLL_CALL_LASTS) {
+            return Ok(names.clone());
+        }
+        let RollCall { roll, heard, .. } = self.gather_voter_roll(VoterRoll::default()).await?;
+        let view = self.logged_state().await?.view;
+        let unheard = overrides::unheard_witnesses(&view, &roll, &heard);
+        let names = unheard.iter().filter_map(|id| Some(view.nodes.get(id)?.name.clone()));
+        Ok(last.insert((Instant::now(), names.collect())).1.clone())
     }
 
     /// Acts on what the log says of `trust_syncs` and of abandoned voters, before that is applied.
