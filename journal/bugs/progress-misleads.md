@@ -14,10 +14,13 @@ Test: `a_sweep_that_is_held_up_has_no_time_left_and_no_rate_beyond_what_it_has_d
 **The metric `swept_bytes_total` counted those tries too,** so the alert on a stalled sweep could not fire. It now counts only records that were rewritten, and later blocks make up for an output that was given up.
 To count at each swap would have been simpler, but under a low limit an output takes longer than the alert waits. Test: `the_metric_of_swept_bytes_leaves_out_failed_tries`.
 
+**A job's p99 left out the requests whose clients hung up.** Eight of twelve writes were given up after 3 s, and the worst p99 was 6 ms. A request was timed at its answer, and a hang-up drops it before that. A drop guard now times it.
+A request whose body has not all been read is still left out, since that wait may be the client's own. Test: `test_a_jobs_p99_counts_the_writes_whose_clients_hung_up`, which was the expected failure.
+
 ## Figures that stay inexact
 
 **The audit's count of a revoked key's uses can be too high.** It is synced before the key leaves, and the answer may then be lost. An exact count would have to be written afterwards, and a crash could make it too low, which is the false evidence.
 
-**A job's p99 can be too low** if a request waits through two stalls of its node, or its client hangs up. A frozen process cannot see when a request reached its socket, so those waits are [presumed](../job-timelines.md). No fix was tried.
-
-`test_a_jobs_p99_counts_the_writes_whose_clients_hung_up` shows the second case. Eight of twelve writes were given up after 3 s, and the job's worst p99 was 6 ms.
+**A job's p99 can be too low** if a request waits through two stalls of its node. A frozen process cannot see when a request reached its socket, so those waits are [presumed](../job-timelines.md), one stall at a time.
+To join stalls that follow closely was rejected on paper. A busy node's timer is late again and again while it serves, so the joined stall would grow without end, and stop the sweep. The kernel's time of arrival for each request would be exact, and was not built.
+`a_request_that_waits_through_two_stalls_counts_for_both` is expected to fail.

@@ -10,7 +10,7 @@ from raw import connect, sign
 
 from .faults import failing
 from .lab import Bucket, Lab, in_parallel
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 PATIENCE_S = 3
 
@@ -31,7 +31,6 @@ def timeline(lab: Lab) -> Any:
     return json.loads(lab.api("/tenants/acme/timeline").body)
 
 
-@open_bug("progress-misleads", strict=False)
 def test_a_jobs_p99_counts_the_writes_whose_clients_hung_up(lab: Lab) -> None:
     """A node that stands still on a busy machine raises the figure too, and hides the bug."""
     slowness = failing(lab, "sync", "*/segments/*.seg", "hold")

@@ -145,4 +145,25 @@ mod tests {
             () = latency.watch_for_stalls() => {}
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "open bug: progress-misleads"]
+    async fn a_request_that_waits_through_two_stalls_counts_for_both() {
+        let latency = ForegroundLatency::default();
+        let story = async {
+            latency.record_read(Duration::from_millis(1));
+            sleep(2 * SLICE).await;
+            for _ in 0..2 {
+                tokio::time::advance(Duration::from_millis(500)).await;
+                // Enough for a timer, but not for the requests in the sockets.
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            () = story => {}
+            () = latency.watch_for_stalls() => {}
+        }
+        assert!(latency.p99() > Duration::from_millis(400));
+        assert!(latency.p99() > Duration::from_millis(900), "open bug: progress-misleads");
+    }
 }

@@ -40,7 +40,7 @@ use tokio::time::Instant;
 pub(crate) use self::body::Exchange;
 pub(crate) use self::connections::{Stop, serve};
 
-use self::body::{Payload, RequestBody};
+use self::body::{ExchangeState, Payload, RequestBody};
 use self::documents::Document;
 use crate::admission::Gate;
 use crate::api::{self, Late, Operations};
@@ -71,6 +71,24 @@ pub(crate) struct Front {
     metrics: Metrics,
     recorder: Arc<Recorder>,
     trusted_proxies: Vec<AddressRange>,
+}
+
+/// Counts the wait of a client that hangs up, since the slowest requests end so.
+struct Unanswered<'a> {
+    front: &'a Front,
+    exchange: &'a Exchange,
+    method: &'a Method,
+    started: Instant,
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        let state = self.exchange.lock();
+        // Until its body has come, the wait may be the client's own.
+        if !state.body_unread {
+            self.front.record_wait(&state, self.method, self.started, Duration::ZERO);
+        }
+    }
 }
 
 impl Front {
@@ -121,8 +139,10 @@ impl Front {
         let condition = api::sole_condition(request.headers());
         let exchange = Exchange::new(request.body());
         let mut entry = logging::LogEntry::begin(self, &request, &exchange);
+        let unanswered = Unanswered { front: self, exchange: &exchange, method: &method, started };
         let outcome =
             contain(pin!(self.route(request, &exchange))).await.unwrap_or_else(|| Err(bug()));
+        std::mem::forget(unanswered);
         let mut state = exchange.lock();
         state.pass = None;
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
@@ -150,15 +170,9 @@ impl Front {
         if has_failed {
             self.count_failure(message.unwrap_or_else(|| status.to_string()));
         }
-        if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
-            // A slow client says nothing about this node's load.
-            let latency = started.elapsed().saturating_sub(state.waited_for_client);
-            let wait = if has_failed { latency.max(WAIT_OF_A_FAILURE) } else { latency };
-            match method.is_safe() {
-                true => self.member.foreground().record_read(wait),
-                false => self.member.foreground().record_write(wait),
-            }
-            self.metrics.latency.observe(latency.as_secs_f64());
+        if sent_bytes.unwrap_or(0) <= SMALL_BYTES {
+            let least = if has_failed { WAIT_OF_A_FAILURE } else { Duration::ZERO };
+            self.record_wait(&state, &method, started, least);
         }
         self.metrics.requests.inc();
         entry.note_answer(&response);
@@ -173,6 +187,24 @@ impl Front {
         match throttle.zip(paced_caller) {
             Some((throttle, caller)) => response.map(|it| PacedBody::wrap(it, throttle, caller)),
             None => response,
+        }
+    }
+
+    fn record_wait(
+        &self,
+        state: &ExchangeState,
+        method: &Method,
+        started: Instant,
+        least: Duration,
+    ) {
+        if state.is_timed && state.received_bytes <= SMALL_BYTES {
+            // A slow client says nothing about this node's load.
+            let latency = started.elapsed().saturating_sub(state.waited_for_client);
+            match method.is_safe() {
+                true => self.member.foreground().record_read(latency.max(least)),
+                false => self.member.foreground().record_write(latency.max(least)),
+            }
+            self.metrics.latency.observe(latency.as_secs_f64());
         }
     }
 
