@@ -9,7 +9,7 @@ A model-run test of the core found it, with `core-no_inodes_and_a_split_stop_rea
 **Fix.** Each ballast also holds 32 empty files with no name (`O_TMPFILE`). Whatever makes a file or a folder on a volume with no free inode closes one of them, and tries again. The ballast takes freed inodes back four times a second, or each second under the store.
 New data counts the free inodes itself, so it takes none of those. If even those are gone, [the split's child waits](sync-for-split-or-erasure-ends-full-node.md).
 
-**Not taken.** Named files would outlast a restart, but every listing, backup and check of a folder would have to know them.
+**Later.** The files [got names](no-inodes-stop-revocation.md), so that they outlast a restart. That also ended the cost in open files, and the need for `O_TMPFILE`.
 
 **Cost.** 32 open files for each volume, and one more `statvfs` for each append of new data.
 

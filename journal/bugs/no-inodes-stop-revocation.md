@@ -12,5 +12,9 @@ A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_
 
 **Tests.** `test_a_key_is_revoked_on_volumes_without_inodes` was an expected failure, and now also demands the warning. `test_a_job_ends_on_volumes_without_inodes` covers the storage nodes.
 
-**Open.** The reserve's files have no name, so they go when the process ends. A model-run test with a program that took inodes all the time stopped revocations again by restarting two voters.
-Named files would outlast that, if every listing, backup and erasure of those folders learned of them. That was not built. `test_a_key_is_revoked_on_volumes_whose_inodes_were_taken_during_a_restart` is expected to fail.
+**A second fix.** The reserve's files had no name, so they went when the process ended. A model-run test with a program that took inodes all the time stopped revocations again by restarting two voters.
+They now have names, and a start finds them. The fear had been that every listing, backup and erasure would have to know them. But those all list a folder through one function, which leaves them out.
+
+**Cost.** A stopped node's spare inodes no longer come free for an offline command on the same volume. Deleting the files frees them.
+
+**Tests.** `test_a_key_is_revoked_on_volumes_whose_inodes_were_taken_during_a_restart` was the expected failure, and passes unchanged. `test_a_job_ends_on_volumes_whose_inodes_were_taken_during_a_restart` covers the storage nodes.

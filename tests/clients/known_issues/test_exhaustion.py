@@ -175,7 +175,6 @@ def test_a_key_is_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     expect(within(10, lambda: "inodes" in lab.attempt("status").stdout), "`status` does not warn")
 
 
-@open_bug("no-inodes-stop-revocation")
 def test_a_key_is_revoked_on_volumes_whose_inodes_were_taken_during_a_restart(lab: Lab) -> None:
     lab.plan()
     for name in VOTERS:
@@ -198,6 +197,19 @@ def test_a_job_ends_on_volumes_without_inodes(lab: Lab) -> None:
     found_on_small_disks(lab, 400)
     lab.bucket("acme").store(200)
     use_up_inodes(lab, *STORAGE)
+
+    lab.begin_job("acme")
+
+    expect(within(60, lambda: lab.is_done("acme")), f"the job stands: {lab.blockers('acme')}")
+
+
+def test_a_job_ends_on_volumes_whose_inodes_were_taken_during_a_restart(lab: Lab) -> None:
+    found_on_small_disks(lab, 400)
+    lab.bucket("acme").store(200)
+    for name in STORAGE:
+        lab.dev("stop", name)
+        use_up_inodes(lab, name)
+        lab.start(name)
 
     lab.begin_job("acme")
 

@@ -97,10 +97,6 @@ pub trait Disk: Send + Sync + 'static {
     fn free_inodes(&self) -> io::Result<Option<u64>> {
         Ok(None)
     }
-    /// Takes an inode until the file is dropped, or the process ends.
-    fn create_unnamed(&self) -> io::Result<Arc<dyn File>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
     /// False if the file system is known to put an overwrite in new blocks, and so to keep the old bytes.
     fn overwrites_in_place(&self) -> io::Result<bool> {
         Ok(true)

@@ -14,6 +14,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
+use crate::ledger::is_spare;
 use crate::numbers::{self, Counted};
 use crate::pending::watch;
 use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space, Threads};
@@ -314,7 +315,9 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.entries(false)
+        let mut names = self.entries(false)?;
+        names.retain(|name| !is_spare(name));
+        Ok(names)
     }
 
     fn list_folders(&self) -> io::Result<Vec<String>> {
@@ -377,13 +380,6 @@ impl Disk for RealDisk {
     fn free_inodes(&self) -> io::Result<Option<u64>> {
         let stat = self.call_on("lookup", "", |dir| Ok(rustix::fs::statvfs(dir)?))?;
         Ok((stat.f_files > 0).then_some(stat.f_favail))
-    }
-
-    fn create_unnamed(&self) -> io::Result<Arc<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.write(self.writable).mode(0o600).custom_flags(OFlags::TMPFILE.bits() as i32);
-        let file = self.call_on("creation", "", |dir| options.open(dir))?;
-        Ok(Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }))
     }
 
     fn share_a_volume(&self, one: &str, other: &str) -> bool {

@@ -1,7 +1,8 @@
 //! The file that holds a volume's earmarked space. It is given up whole, and made again once it fits.
 //!
-//! Beside it are some empty files with no name, which are given up one by one once no inode is free.
+//! Beside it are some empty files, which are given up one by one once no inode is free.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -19,13 +20,23 @@ const MOST_GROWTH_STEPS: u64 = 32;
 /// For files that are not made through a [`Disk`], and so get none from here.
 const INODES_LEFT: u64 = 4;
 
+fn spare_name(number: u64) -> String {
+    format!("{BALLAST}-{number}")
+}
+
+/// Whether this file only holds an inode. No listing shows those, so nothing else need know of them.
+pub(crate) fn is_spare(name: &str) -> bool {
+    name.starts_with(BALLAST) && (0..HEADROOM_INODES).any(|number| spare_name(number) == name)
+}
+
 pub struct Ballast {
     folder: Arc<dyn Disk>,
     bytes: AtomicU64,
     /// False for a file that an earlier start left: if it was copied, it may have its size and no
     /// blocks. The lock is held while the file changes.
     is_solid: Mutex<bool>,
-    inodes: Mutex<Vec<Arc<dyn File>>>,
+    /// The numbers of the empty files.
+    spares: Mutex<BTreeSet<u64>>,
     lacks_inodes: AtomicBool,
 }
 
@@ -34,15 +45,20 @@ impl Ballast {
     /// first [`Self::tend`] it changes only if the volume is full. Blocks.
     pub fn open(folder: &Arc<dyn Disk>) -> io::Result<Arc<Self>> {
         let bytes = folder.open(BALLAST, Access::Cached).and_then(|file| file.size()).unwrap_or(0);
+        let is_there = |number: &u64| folder.file_id(&spare_name(*number)).is_some();
+        let spares = match folder.free_inodes()? {
+            Some(_) => (0..HEADROOM_INODES).filter(is_there).collect(),
+            None => BTreeSet::new(),
+        };
         let ledger = folder.ledger();
         let mut slot = ledger.ballast.lock();
         let ballast = slot.upgrade().unwrap_or_else(|| {
-            let (is_solid, inodes, lacks_inodes) = Default::default();
+            let (is_solid, lacks_inodes) = Default::default();
             Arc::new(Self {
                 folder: folder.clone(),
                 bytes: bytes.into(),
                 is_solid,
-                inodes,
+                spares: Mutex::new(spares),
                 lacks_inodes,
             })
         });
@@ -73,8 +89,8 @@ impl Ballast {
     }
 
     pub(super) fn release_inode(&self) -> bool {
-        let file = self.inodes.lock().pop();
-        file.is_some()
+        let spare = self.spares.lock().pop_last();
+        spare.is_some_and(|number| self.folder.remove(&spare_name(number)).is_ok())
     }
 
     /// As of the last [`Self::tend`].
@@ -84,12 +100,17 @@ impl Ballast {
 
     /// Takes back what the node has freed, before another program does.
     fn take_inodes(&self) -> io::Result<()> {
-        let wanted = HEADROOM_INODES.saturating_sub(self.inodes.lock().len() as u64);
-        for _ in 0..wanted.min(self.folder.free_inodes()?.unwrap_or(0).saturating_sub(INODES_LEFT))
-        {
-            // Not every file system makes such files, and the volume serves without them.
-            let Ok(file) = self.folder.create_unnamed() else { break };
-            self.inodes.lock().push(file);
+        let held = self.spares.lock().clone();
+        if held.len() < HEADROOM_INODES as usize {
+            let to_take = self.folder.free_inodes()?.unwrap_or(0).saturating_sub(INODES_LEFT);
+            let missing = (0..HEADROOM_INODES).filter(|number| !held.contains(number));
+            for number in missing.take(to_take as usize) {
+                match self.folder.create(&spare_name(number), Access::Cached) {
+                    // The volume serves without them.
+                    Err(error) if error.kind() != io::ErrorKind::AlreadyExists => break,
+                    _ => self.spares.lock().insert(number),
+                };
+            }
         }
         self.folder.lacks_inodes().map(|lacks| self.lacks_inodes.store(lacks, Relaxed))
     }

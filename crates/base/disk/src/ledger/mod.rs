@@ -16,6 +16,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
+pub(crate) use self::ballast::is_spare;
 pub use self::ballast::{BALLAST, Ballast};
 use self::quota::Quota;
 use crate::{Disk, Space};
