@@ -8,7 +8,13 @@ Partly open. Found by a model-run test of [the fix for clocks that step back](cl
 
 **Fix.** One function now makes both kinds of gap.
 
-**Left open.** Once the node has started again, after the date that its batch had reached, nothing shows that its clock was ahead. The gap then begins up to 30 s late. `read` is not affected, since its search has no end.
-Beginning every crash's gap 30 s earlier would close that, but would widen a stated limit. Trusting a clock less far ahead only moves the moment, and would date reads too early while control's leader stalls.
+**A second fix.** Once the node has started again, after the date that its batch had reached, nothing showed that its clock had been ahead. The gap then began up to 30 s late. `read` was not affected, since its search has no end.
+Beginning every crash's gap 30 s earlier would have closed that, but would widen a stated limit. Trusting a clock less far ahead only moves the moment, and would date reads too early while control's leader stalls.
 
-**Tests.** `test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap`, whose case with a restart is expected to fail, and `a_clock_that_went_back_hides_no_gap_and_makes_none`.
+So from format 6 each batch says how far its end is ahead of the storage nodes' common time, if that is over 2 s, and a gap after it begins that much earlier. Records keep their dates.
+
+**Cost.** A stall of control's leader looks like a lead, so a crash just then has a gap that is wider by the stall, and by 30 s at most.
+
+**Left open.** If most clocks are ahead together, and are set back together, there is no lead to see.
+
+**Tests.** `test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap`, whose case with all clocks is expected to fail, `a_crashs_gap_begins_earlier_by_the_lead_of_the_gateways_clock` and `a_clock_that_went_back_hides_no_gap_and_makes_none`.

@@ -106,12 +106,19 @@ LATE_GAP = open_bug("gap-begins-after-lost-read", strict=False)
 
 
 @pytest.mark.time_limit(240)
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=LATE_GAP)])
+@pytest.mark.parametrize(
+    ("restarts", "nodes"),
+    [
+        pytest.param(False, STORAGE[:1], id="stays-down"),
+        pytest.param(True, STORAGE[:1], id="restarts"),
+        pytest.param(True, [*STORAGE, *VOTERS], id="all-clocks", marks=LATE_GAP),
+    ],
+)
 def test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap(
-    lab: Lab, restarts: bool
+    lab: Lab, restarts: bool, nodes: list[str]
 ) -> None:
     """The read's record may be stored before the crash."""
-    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+    bucket, clock = found_with_clock(lab, nodes)
     shift(clock, 25)
 
     def stored() -> int:

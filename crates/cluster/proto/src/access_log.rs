@@ -142,6 +142,10 @@ pub struct Extent {
     pub to: Timestamp,
     /// The gateway stopped cleanly after it.
     pub is_last: bool,
+    /// How far `to` may be ahead of the other nodes' clocks. If the gateway's clock is then set back,
+    /// it answers further requests before that date.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub lead: Duration,
 }
 
 impl Extent {

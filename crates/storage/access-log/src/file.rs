@@ -6,6 +6,7 @@
 //! that a start reads none of them.
 
 use std::io;
+use std::time::Duration;
 
 use keyfall_crypto::SealingKey;
 use keyfall_disk::{File, Format};
@@ -41,26 +42,42 @@ pub struct Entry {
 
 impl Entry {
     pub fn name(&self) -> String {
-        let Extent { id: LogSegmentId { gateway, start, number }, batches, from, to, is_last } =
-            self.extent;
+        let Extent {
+            id: LogSegmentId { gateway, start, number },
+            batches,
+            from,
+            to,
+            is_last,
+            lead,
+        } = self.extent;
         let id = format!("{}-{}-{number}", gateway.0, start.0);
         match self.is_open {
             true => id + OPEN,
             false => {
-                format!("{id}-{batches}-{}-{}-{}-{}", from.0, to.0, u8::from(is_last), self.bytes)
+                let lead =
+                    if lead.is_zero() { String::new() } else { format!("-{}", lead.as_millis()) };
+                format!(
+                    "{id}-{batches}-{}-{}-{}-{}{lead}",
+                    from.0,
+                    to.0,
+                    u8::from(is_last),
+                    self.bytes
+                )
             }
         }
     }
 
     pub fn of_closed(name: &str) -> Option<Self> {
-        let numbers: Vec<u64> = name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let mut numbers: Vec<u64> =
+            name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let lead = Duration::from_millis(if numbers.len() > 8 { numbers.pop()? } else { 0 });
         let [gateway, start, number, batches, from, to, is_last, bytes] =
             numbers.try_into().ok()?;
         let [gateway, number, batches] =
             [gateway, number, batches].map(|it| u32::try_from(it).ok());
         let id = LogSegmentId { gateway: NodeId(gateway?), start: Start(start), number: number? };
         let (from, to) = (Timestamp(from), Timestamp(to));
-        let extent = Extent { id, batches: batches?, from, to, is_last: is_last == 1 };
+        let extent = Extent { id, batches: batches?, from, to, is_last: is_last == 1, lead };
         Some(Self { extent, bytes, is_open: false })
     }
 }

@@ -482,3 +482,12 @@ async fn a_file_that_a_start_could_not_read_is_later_listed_and_purged() {
     assert_eq!(rig.keys(node, GLOBEX).await, ["stays"]);
     assert_eq!(rig.keys(node, ACME).await.len(), 0);
 }
+
+#[test]
+fn a_closed_files_name_has_the_lead_of_its_gateways_clock_only_if_there_is_one() {
+    for (name, lead_ms) in [("1-2-3-4-50-60-0-700", 0), ("1-2-3-4-50-60-0-700-25000", 25_000)] {
+        let entry = crate::file::Entry::of_closed(name).unwrap();
+        assert_eq!((entry.extent.lead.as_millis(), entry.bytes), (lead_ms, 700));
+        assert_eq!(entry.name(), name);
+    }
+}

@@ -31,6 +31,8 @@ struct Progress {
     /// The start and the number of the last segment that was read.
     place: (Start, u32),
     covered_to: Timestamp,
+    /// As in that segment's [`Extent`].
+    lead: Duration,
     /// It served nothing from then until its next start.
     has_stopped: bool,
     /// Where the reading must come to, as of when it began.
@@ -58,9 +60,9 @@ impl Gap {
         gaps
     }
 
-    fn between(gateway: NodeId, stored_to: Timestamp, end: Timestamp) -> Self {
+    fn between(gateway: NodeId, stored_to: Timestamp, lead: Duration, end: Timestamp) -> Self {
         match stored_to <= end {
-            true => Self(gateway, stored_to, end),
+            true => Self(gateway, stored_to.minus(lead), end),
             false => Self(gateway, end.minus(UNSTORED_AT_MOST), stored_to.plus(UNSTORED_AT_MOST)),
         }
     }
@@ -81,6 +83,7 @@ impl Cursor {
         let progress = Progress {
             place: (Start(first.0.saturating_sub(1)), 0),
             covered_to: joined_at,
+            lead: Duration::ZERO,
             has_stopped: life.joined.is_some(),
             goal,
             goal_time,
@@ -95,7 +98,7 @@ impl Cursor {
     }
 
     /// Takes the next segment that was read. Returns the gap before it.
-    pub fn cover(&mut self, Extent { id, from, to, is_last, .. }: Extent) -> Option<Gap> {
+    pub fn cover(&mut self, Extent { id, from, to, is_last, lead, .. }: Extent) -> Option<Gap> {
         let stream = self.streams.get_mut(&id.gateway)?;
         let Progress { place: (start, number), covered_to, has_stopped, .. } = *stream;
         let follows = match id.start == start {
@@ -104,7 +107,8 @@ impl Cursor {
         };
         stream.place = (id.start, id.number);
         (stream.covered_to, stream.has_stopped) = (to, is_last);
-        (!follows).then(|| Gap::between(id.gateway, covered_to, from))
+        let earlier_lead = std::mem::replace(&mut stream.lead, lead);
+        (!follows).then(|| Gap::between(id.gateway, covered_to, earlier_lead, from))
     }
 
     /// The gaps after each gateway's last segment.
@@ -112,7 +116,7 @@ impl Cursor {
         self.streams.iter().filter_map(|(id, it)| {
             let is_whole = it.has_stopped && it.place.0 >= it.goal.0
                 || it.place == it.goal && it.covered_to >= it.goal_time;
-            (!is_whole).then(|| Gap::between(*id, it.covered_to, it.goal_time))
+            (!is_whole).then(|| Gap::between(*id, it.covered_to, it.lead, it.goal_time))
         })
     }
 
@@ -154,7 +158,14 @@ mod tests {
 
     fn extent((start, number, from, to, is_last): Segment) -> Extent {
         let id = LogSegmentId { gateway: ID, start: Start(start), number };
-        Extent { id, batches: 1, from: Timestamp(from), to: Timestamp(to), is_last }
+        Extent {
+            id,
+            batches: 1,
+            from: Timestamp(from),
+            to: Timestamp(to),
+            is_last,
+            lead: Duration::ZERO,
+        }
     }
 
     fn gaps(segments: &[Segment], down_since: Option<u64>) -> Vec<(u64, u64)> {
@@ -200,6 +211,25 @@ mod tests {
         assert!(matches!(crashed_at_45[..], [(..=45, 60_045..)]), "{crashed_at_45:?}");
         let died_before_75 = gaps(&WHOLE, Some(75));
         assert!(matches!(died_before_75[..], [(..=70, 80..)]), "{died_before_75:?}");
+    }
+
+    #[test]
+    fn a_crashs_gap_begins_earlier_by_the_lead_of_the_gateways_clock() {
+        let life = GatewayLife {
+            id: ID,
+            joined: Some((Start(1), Timestamp(5))),
+            latest_start: Start(2),
+            down_since: Some(Timestamp(900)),
+            refusing: None,
+        };
+        let mut cursor = Cursor::new(true);
+        cursor.add(life, None, Timestamp(1000));
+        let ahead = |segment, ms| Extent { lead: Duration::from_millis(ms), ..extent(segment) };
+        assert_eq!(cursor.cover(ahead((1, 0, 10, 100, false), 25)), None);
+        cursor = Cursor::decode(&cursor.encode()).unwrap();
+        let gap = |from, to| Some(Gap(ID, Timestamp(from), Timestamp(to)));
+        assert_eq!(cursor.cover(ahead((2, 0, 200, 300, false), 10)), gap(75, 200));
+        assert_eq!(cursor.finish().next(), gap(290, 900));
     }
 
     #[test]
