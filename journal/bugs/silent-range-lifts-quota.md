@@ -16,8 +16,13 @@ That left two faults. What the silent range held did not count, and no partial c
 
 **Why no answer is exact.** What a range committed between its last count and its silence is known only to that range. Control must either refuse a tenant for data that may be gone, or admit one that may be full, and it admits. The expected failure and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody` tell it the same: a delete somewhere, and then silence. Reporting where each delete fell would send names to the key nodes, and help only tenants that delete in few ranges.
 
-**Left.** Without a figure, a silent range's data does not count. A delete just before the silence keeps that range's data from counting. An overwrite by a smaller object is not reported as a delete, so the larger one can still count.
+**A third fix.** The size of a delete can be reported without its name. From format 6 the catalog's reply to a PUT, a delete, a completion or an expiry says what it freed, and the gateway adds that up for control. A silent range then stands at its last count, less all that was freed anywhere before it fell silent. That is never more than it holds, so nobody is refused for it. It also ends the wrong refusal after an overwrite by a smaller object, which was not reported at all.
+It costs a few bytes in each reply that frees something.
+
+**Left.** A silent range's data does not count if it has no figure, as under a new leader, or if the size of one delete before the silence is unknown. That includes a delete that timed out in that very range, which may have freed all of it, so no sound bound exists. The tenant can then pass its quota by what that range holds.
+A part that is replaced by a smaller one, and an overwrite with no known outcome, are not reported as freeing anything.
 
 **Test.** `a_range_that_gives_no_count_does_not_lift_the_quota_on_the_others`, `a_range_that_gives_no_count_holds_what_it_held` and `what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody`.
+For the third fix: `a_silent_range_counts_with_all_but_what_was_deleted_or_overwritten_before`, `one_delete_of_unknown_size_voids_what_is_known_of_the_others` and `a_reply_tells_what_its_change_has_freed_from_format_6`.
 
-**Expected failure.** `a_silent_range_counts_though_the_tenant_deleted_something_before` shows what is left.
+**Expected failure.** `a_silent_range_counts_though_the_tenant_deleted_something_before` shows what is left, with a delete of unknown size.

@@ -40,6 +40,15 @@ impl std::iter::Sum for Usage {
     }
 }
 
+impl Usage {
+    pub fn saturating_sub(self, less: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(less.bytes),
+            objects: self.objects.saturating_sub(less.objects),
+        }
+    }
+}
+
 impl Quota {
     pub fn limits_storage(self) -> bool {
         self.bytes.is_some() || self.objects.is_some()
@@ -64,12 +73,23 @@ pub struct Activity {
     /// Overwrites count in full.
     pub added: Usage,
     pub has_deleted: bool,
+    /// By deletes and overwrites, if the catalog has said that of each.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub freed: Option<Usage>,
 }
 
 impl Activity {
     pub fn add(&mut self, more: Self) {
         self.added = [self.added, more.added].into_iter().sum();
+        let freed = [self.most_freed(), more.most_freed()].into_iter().sum::<Option<Usage>>();
         self.has_deleted |= more.has_deleted;
+        // An idle tenant is known by having the default.
+        self.freed = freed.filter(|it| self.has_deleted || *it != Usage::default());
+    }
+
+    /// `None` if it may be anything.
+    pub fn most_freed(self) -> Option<Usage> {
+        self.freed.or((!self.has_deleted).then(Usage::default))
     }
 }
 

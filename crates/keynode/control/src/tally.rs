@@ -1,7 +1,7 @@
 //! What a tenant stores in each range, so that its quota can be judged while one gives no count.
 
 use keyfall_proto::catalog::Span;
-use keyfall_proto::quota::Usage;
+use keyfall_proto::quota::{Activity, Usage};
 
 /// Its parts are in the order of their spans, which do not overlap.
 #[derive(Default)]
@@ -16,14 +16,14 @@ struct Part {
     usage: Usage,
     /// It has missed a count. A range that gives none is taken to commit nothing either.
     is_silent: bool,
-    /// The tenant deleted something after this was counted, and before it fell silent.
-    may_have_shrunk: bool,
+    /// Less all that the tenant freed anywhere after this was counted, and before it fell silent.
+    least: Usage,
 }
 
 impl Tally {
     /// `found` is in order. A span that overlaps the one before it would count rows twice.
     pub fn note_count(&mut self, found: impl IntoIterator<Item = (Span, Usage)>) {
-        let part = |(span, usage)| Part { span, usage, is_silent: false, may_have_shrunk: false };
+        let part = |(span, usage)| Part { span, usage, is_silent: false, least: usage };
         let mut fresh: Vec<_> = found.into_iter().map(part).collect();
         fresh.dedup_by(|next, last| next.span.intersect(&last.span).is_some());
         self.parts.retain_mut(|old| {
@@ -42,14 +42,16 @@ impl Tally {
         self.note_count(found);
     }
 
-    pub fn note_delete(&mut self) {
-        self.has_deleted = true;
-        self.parts.iter_mut().for_each(|part| part.may_have_shrunk |= !part.is_silent);
+    pub fn note_activity(&mut self, activity: Activity) {
+        self.has_deleted |= activity.has_deleted;
+        for part in self.parts.iter_mut().filter(|part| !part.is_silent) {
+            part.least = part.least.saturating_sub(activity.most_freed().unwrap_or(part.least));
+        }
     }
 
     /// Leaves out what may have been deleted, so that nobody is refused for it.
     pub fn least(&self) -> Usage {
-        self.parts.iter().filter(|part| !part.may_have_shrunk).map(|part| part.usage).sum()
+        self.parts.iter().map(|part| part.least).sum()
     }
 
     /// What a tenant at its quota is judged by. If some of `whole` was never counted, only a delete

@@ -75,6 +75,17 @@ impl ObjectChange {
         }
         is_newer
     }
+
+    /// Whether the reply says what it has freed, for which earlier formats have no place.
+    pub fn tells_freed(&self) -> bool {
+        match self {
+            Self::Put { commit, .. }
+            | Self::Delete { commit, .. }
+            | Self::CompleteUpload { commit, .. } => commit.keeps_traces,
+            Self::Expire(expiry) => expiry.commit.keeps_traces,
+            _ => false,
+        }
+    }
 }
 
 pub(crate) fn remember(

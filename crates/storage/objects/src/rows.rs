@@ -112,6 +112,12 @@ pub(crate) fn store(rows: &mut dyn RowsMut, table: Table, key: Vec<u8>, value: &
     rows.put(table, key, FormatVersion::V1.encode_whole(value, head));
 }
 
+/// Of the key and the value of a row of the object at `position`.
+pub(crate) fn most_row_bytes(position: &Position, value: &impl Serialize) -> u64 {
+    const SUFFIX_AND_HEAD_BYTES: usize = 32;
+    (position.0.len() + SUFFIX_AND_HEAD_BYTES + keyfall_types::to_marked(value).len()) as u64
+}
+
 pub(crate) fn scan_span<'a>(rows: &'a dyn Rows, table: Table, span: &Span) -> Scan<'a> {
     if span.end.as_ref().is_some_and(|end| *end <= span.start) {
         return Box::new(std::iter::empty());

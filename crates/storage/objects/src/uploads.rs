@@ -99,14 +99,14 @@ pub(crate) fn chosen_parts(
 }
 
 /// Ends an upload. The parts in `kept` become its manifest, and the others are released.
-/// Returns the number of rows removed.
+/// Returns all that it had.
 pub(crate) fn close(
     rows: &mut dyn RowsMut,
     at: &Position,
     id: UploadId,
     kept: &[Part],
     now: Timestamp,
-) -> usize {
+) -> Vec<Part> {
     let uploaded: Vec<Part> = parts(rows, at, id, 0).collect();
     for part in &uploaded {
         rows.delete(Table::Parts, &part_key(at, id, part.number));
@@ -118,7 +118,7 @@ pub(crate) fn close(
     if !kept.is_empty() {
         store(rows, Table::Manifests, row_key(at, &id.0), &kept);
     }
-    1 + uploaded.len()
+    uploaded
 }
 
 /// Aborts a bounded number of the uploads in `span`. True if none is left.
@@ -127,7 +127,7 @@ pub(crate) fn abort_some(rows: &mut dyn RowsMut, span: &Span, now: Timestamp) ->
     let mut removed = 0;
     for (key, _) in keys {
         let (name, suffix) = name_of(&key);
-        removed += close(rows, &name.position(), id_of(suffix), &[], now);
+        removed += 1 + close(rows, &name.position(), id_of(suffix), &[], now).len();
         if removed >= ROWS_PER_COMMAND {
             return false;
         }

@@ -1,13 +1,15 @@
 //! Applies changes to one object. Each checks everything before it writes anything.
 
 use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::quota::Usage;
 use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
 use crate::client_changes::{self, Change, Imported};
+use crate::rows::most_row_bytes;
 use crate::{
     Amendment, Assembly, Attributes, Author, Body, BucketConfig, Changed, Clock, Commit, Condition,
-    Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Origin, Refusal, Reply, RowsMut,
-    Table, Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
+    Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Origin, Part, Refusal, Reply,
+    RowsMut, Table, Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -17,6 +19,7 @@ pub(crate) struct Writer<'a> {
     bucket: &'a BucketConfig,
     name: &'a ObjectName,
     at: Position,
+    freed: Usage,
 }
 
 impl<'a> Writer<'a> {
@@ -27,11 +30,11 @@ impl<'a> Writer<'a> {
         bucket: &'a BucketConfig,
         name: &'a ObjectName,
     ) -> Self {
-        Self { rows, clock, surveyed, bucket, name, at: name.position() }
+        Self { rows, clock, surveyed, bucket, name, at: name.position(), freed: Usage::default() }
     }
 
     pub fn apply(mut self, change: ObjectChange) -> Reply {
-        let now = self.clock.now;
+        let (now, tells_freed) = (self.clock.now, change.tells_freed());
         let changed = match change {
             ObjectChange::Put { body, attributes, commit } => {
                 self.put(body, attributes, &commit)?
@@ -60,7 +63,8 @@ impl<'a> Writer<'a> {
             ObjectChange::AbortUpload(upload) => self.abort(upload)?,
             ObjectChange::Expire(expiry) => self.expire(&expiry)?,
         };
-        Ok(changed.into())
+        let freed = if tells_freed { self.freed } else { Usage::default() };
+        Ok(Changed { freed, ..changed }.into())
     }
 
     fn put(&mut self, body: Body, attributes: Attributes, commit: &Commit) -> Outcome {
@@ -83,7 +87,7 @@ impl<'a> Writer<'a> {
         let upload = uploads::find(self.rows, &self.at, id)?;
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly)?;
         let current = self.current_for_write(commit)?;
-        uploads::close(self.rows, &self.at, id, &parts, self.clock.release_time());
+        self.close(id, &upload, &parts);
         let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
         let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
         let object = Object {
@@ -98,10 +102,17 @@ impl<'a> Writer<'a> {
         Ok(self.push(current, Some(object), commit))
     }
 
-    fn abort(&mut self, upload: UploadId) -> Outcome {
-        uploads::find(self.rows, &self.at, upload)?;
-        uploads::close(self.rows, &self.at, upload, &[], self.clock.release_time());
+    fn abort(&mut self, id: UploadId) -> Outcome {
+        self.close(id, &uploads::find(self.rows, &self.at, id)?, &[]);
         Ok(self.report(None))
+    }
+
+    fn close(&mut self, id: UploadId, upload: &Upload, kept: &[Part]) {
+        let parts = uploads::close(self.rows, &self.at, id, kept, self.clock.release_time());
+        let size = |parts: &[Part]| parts.iter().map(|part| part.size).sum::<u64>();
+        let records: u64 = parts.iter().map(|part| most_row_bytes(&self.at, part)).sum();
+        self.freed.bytes +=
+            size(&parts).saturating_sub(size(kept)) + records + most_row_bytes(&self.at, upload);
     }
 
     fn expire(&mut self, expiry: &Expiry) -> Outcome {
@@ -405,6 +416,11 @@ impl<'a> Writer<'a> {
         if let Some(exposure) = &commit.exposure {
             exposed::remember(self.rows, &self.at, exposure, version);
         }
+        self.freed.objects += u64::from(version.object.is_some());
+        self.freed.bytes += match &version.object {
+            Some(object) => object.size,
+            None => most_row_bytes(&self.at, version),
+        };
         let now = self.clock.release_time();
         match version.object.as_ref().map(|object| object.layout) {
             Some(Layout::Whole(write)) => extents::release(self.rows, &self.at, write, now),
@@ -421,6 +437,7 @@ impl<'a> Writer<'a> {
             modified: self.clock.now,
             lifecycle: self.bucket.lifecycle,
             imported_id: version.and_then(|version| version.imported_id.clone()),
+            freed: Usage::default(),
         }
     }
 }

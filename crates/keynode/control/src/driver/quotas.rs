@@ -173,9 +173,7 @@ impl Service {
             let found = self.count_by_range(id, SLOW_COUNT).await?;
             let mut tallies = counts.tallies.lock();
             let tally = tallies.entry(id).or_default();
-            if facts.0.has_deleted {
-                tally.note_delete();
-            }
+            tally.note_activity(facts.0);
             tally.note_count(found.iter().flat_map(by_span));
             let bound = match tenant.is_at_quota {
                 true => tally.most(&Span::of_tenant(id)),
@@ -262,9 +260,7 @@ impl Service {
         let Some(before) = tenant() else { return Ok(()) };
         let last = counts.whole.lock().remove(&id);
         let since = self.activity.lock().remove(&id).unwrap_or_default();
-        if since.has_deleted {
-            counts.tallies.lock().entry(id).or_default().note_delete();
-        }
+        counts.tallies.lock().entry(id).or_default().note_activity(since);
         // A tenant at its quota will delete, and by then it must be known which ranges are silent.
         let has_news = before.is_at_quota
             || since != Activity::default()

@@ -8,7 +8,7 @@ use keyfall_member::Member;
 use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::control::{ReportSurveys, SurveyCounts, SurveyFinding};
 use keyfall_proto::operator::*;
-use keyfall_proto::quota::Quota;
+use keyfall_proto::quota::{Activity, Quota, Usage};
 use keyfall_types::{RangeId, SurveyId, TenantId};
 use tokio::time::sleep;
 
@@ -84,6 +84,12 @@ impl Limited {
         });
     }
 
+    fn report_freed(&self, bytes: u64, has_deleted: bool) {
+        let freed = Some(Usage { bytes, objects: 1 });
+        let activity = Activity { has_deleted, freed, ..Activity::default() };
+        self.member.update_load(|load| load.activity.entry(self.id).or_default().add(activity));
+    }
+
     /// Answers for the ranges that are not `None`. Returns whether a count was waiting.
     async fn answer(&mut self, ranges: [Option<u64>; 2]) -> bool {
         let (view, whole) = (self.member.view(), Span::of_tenant(self.id));
@@ -138,7 +144,7 @@ async fn a_range_that_gives_no_count_holds_what_it_held() {
 async fn a_delete_ends_a_refusal_that_rests_on_a_range_whose_figure_is_lost() {
     let mut tenant = Limited::new().await;
     // As an earlier leader noted it.
-    let usage = keyfall_proto::quota::Usage { bytes: 1200, objects: 1 };
+    let usage = Usage { bytes: 1200, objects: 1 };
     let change = Administration::NoteUsage { tenant: "full".into(), usage };
     tenant.cluster.call(Administer { order: order(), change }).await.unwrap();
     tenant.report(100, false, 0);
@@ -154,6 +160,31 @@ async fn what_may_have_been_deleted_before_a_range_fell_silent_refuses_nobody() 
     let mut tenant = Limited::new().await;
     assert!(!tenant.is_refused_with([Some(0), Some(900)]).await);
     tenant.report(500, true, 0);
+    assert!(!tenant.is_refused_with([Some(500), None]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_range_counts_with_all_but_what_was_deleted_or_overwritten_before() {
+    for has_deleted in [true, false] {
+        let mut tenant = Limited::new().await;
+        assert!(!tenant.is_refused_with([Some(100), Some(800)]).await);
+        tenant.report_freed(100, has_deleted);
+        assert!(!tenant.is_refused_with([Some(100), None]).await);
+        tenant.report(150, false, 0);
+        assert!(!tenant.is_refused_with([Some(250), None]).await);
+        tenant.report(50, false, 0);
+        assert!(tenant.is_refused_with([Some(300), None]).await);
+        tenant.report_freed(300, true);
+        assert!(!tenant.is_refused_with([Some(0), None]).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_delete_of_unknown_size_voids_what_is_known_of_the_others() {
+    let mut tenant = Limited::new().await;
+    assert!(!tenant.is_refused_with([Some(0), Some(900)]).await);
+    tenant.report(500, true, 0);
+    tenant.report_freed(1, true);
     assert!(!tenant.is_refused_with([Some(500), None]).await);
 }
 

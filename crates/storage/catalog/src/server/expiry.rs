@@ -13,11 +13,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_access_log::Recorder;
 use keyfall_objects::{
-    Aging, Author, BucketName, Clock, Command, Commit, Expiry, ExpirySearch, Growth, Lifecycle,
-    ObjectChange, Query, buckets_with_lifecycle, growth,
+    Aging, Author, BucketName, Changed, Clock, Command, Commit, Expiry, ExpirySearch, Growth,
+    Lifecycle, ObjectChange, Query, buckets_with_lifecycle, growth,
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
-use keyfall_proto::quota::Quota;
+use keyfall_proto::quota::{Activity, Quota};
 use keyfall_sched::{Class, Scheduler};
 use keyfall_types::{FormatVersion, RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
@@ -238,14 +238,14 @@ impl Expirer {
             }
             reply => reply?,
         };
-        let has_expired = reply.is_ok();
+        let changed = reply.clone().ok().and_then(|answer| Changed::try_from(answer).ok());
         entry.end(reply);
-        if has_expired {
+        if let Some(Changed { freed, .. }) = changed {
             self.expired.inc();
             if member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
-                member.update_load(|load| {
-                    load.activity.entry(tenant).or_default().has_deleted = true
-                });
+                let freed = has_format_6.then_some(freed);
+                let expired = Activity { has_deleted: true, freed, ..Activity::default() };
+                member.update_load(|load| load.activity.entry(tenant).or_default().add(expired));
             }
         }
         Ok(false)

@@ -52,6 +52,12 @@ impl Unreported<'_> {
     pub fn settle(mut self) {
         self.is_settled = true;
     }
+
+    /// The same, if the catalog has said what it freed.
+    pub fn settle_with(mut self, freed: Usage) {
+        self.activity.freed = Some(freed);
+        self.settle();
+    }
 }
 
 impl Drop for Unreported<'_> {
@@ -85,7 +91,7 @@ pub(super) fn of_bucket(bucket: &BucketName, change: &HomeChange) -> Activity {
     let bytes = (RECORD_BYTES + 2 * bucket.name.len() + to_marked(change).len()) as u64;
     // A setting may replace a larger one.
     let has_deleted = !matches!(change.without_author(), HomeChange::Create { .. });
-    Activity { added: Usage { bytes, objects: 0 }, has_deleted }
+    Activity { added: Usage { bytes, objects: 0 }, has_deleted, freed: None }
 }
 
 pub(super) fn of_object(name: &ObjectName, change: &ObjectChange) -> Activity {
@@ -106,5 +112,5 @@ pub(super) fn of_object(name: &ObjectName, change: &ObjectChange) -> Activity {
             | ObjectChange::AbortUpload(_)
             | ObjectChange::CompleteUpload { .. }
     );
-    Activity { added: Usage { bytes, objects }, has_deleted }
+    Activity { added: Usage { bytes, objects }, has_deleted, freed: None }
 }

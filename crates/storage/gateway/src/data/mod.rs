@@ -139,12 +139,15 @@ impl Backend {
         // The range's leader looks again, but its view may be older than this one.
         change.note_exposure(self.member.view().exposure_to_note(name.tenant));
         let unreported = self.report_later(name.tenant, || activity::of_object(&name, &change));
-        let changed =
+        let tells_freed = change.tells_freed();
+        let changed: Result<Changed, _> =
             self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;
-        if let Some(unreported) = unreported
-            && !matches!(changed, Err(Failure::Unknown(_)))
-        {
-            unreported.settle();
+        match (unreported, &changed) {
+            (None, _) | (_, Err(Failure::Unknown(_))) => {}
+            (Some(it), changed) if tells_freed => {
+                it.settle_with(changed.as_ref().map(|it| it.freed).unwrap_or_default());
+            }
+            (Some(it), _) => it.settle(),
         }
         changed
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyfall_proto::quota::Activity;
 use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
 use s3s::S3Result;
@@ -88,7 +89,8 @@ impl Drop for Uploading<'_> {
                 load.uploading.insert(self.tenant, all - self.reported);
             }
             // These bytes may be what took the tenant to its quota.
-            load.activity.entry(self.tenant).or_default().has_deleted |= is_at_quota;
+            let ended = Activity { has_deleted: is_at_quota, ..Activity::default() };
+            load.activity.entry(self.tenant).or_default().add(ended);
         });
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use keyfall_proto::catalog::Position;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::exposure::ExposedPage;
+use keyfall_proto::quota::Usage;
 use keyfall_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +126,9 @@ pub struct Changed {
     /// As in a [`Version`].
     #[serde(default, with = "keyfall_types::since_v5")]
     pub imported_id: Option<String>,
+    /// At least what the tenant's usage has lost. Zero unless [`crate::ObjectChange::tells_freed`].
+    #[serde(default, with = "keyfall_types::since_v6")]
+    pub freed: Usage,
 }
 
 impl Changed {

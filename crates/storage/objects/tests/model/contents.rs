@@ -178,3 +178,46 @@ fn a_manifest_that_the_disk_cannot_read_causes_no_panic_and_no_short_object() {
     assert!(ranges.read(Query::Version { name: name("a"), version: None, bytes }).is_err());
     ranges.delete("a", None, false).unwrap();
 }
+
+/// Returns what the change says it has freed, which covers what a count finds it to have.
+fn freed_by(
+    ranges: &mut Ranges,
+    added: u64,
+    change: impl FnOnce(&mut Ranges) -> Result<Changed, Refusal>,
+) -> (u64, u64) {
+    let usage = |ranges: &Ranges| {
+        let ((span, rows), now) = (&ranges.all[0], Timestamp(0));
+        let clock = Clock { now, retention_now: now, steady: None };
+        let census = extents::census(rows, span, None, clock, usize::MAX);
+        census.counts.bytes + census.record_bytes
+    };
+    let (before, freed) = (usage(ranges), change(ranges).unwrap().freed);
+    assert!(usage(ranges) + freed.bytes >= before + added, "{freed:?} of {before}");
+    (freed.bytes, freed.objects)
+}
+
+#[test]
+fn a_reply_tells_what_its_change_has_freed_from_format_6() {
+    let (mut ranges, put) =
+        (Ranges::with_bucket(false), |it: &mut Ranges| it.put("a", Lock::default()));
+    assert_eq!(freed_by(&mut ranges, 10, put), (0, 0));
+    assert_eq!(freed_by(&mut ranges, 10, put), (10, 1));
+    let parts = upload_parts(&mut ranges, &[vec![5000], vec![6000]]);
+    let completion = freed_by(&mut ranges, 0, |it| complete(it, &parts[..1]));
+    assert!(matches!(completion, (6010..7000, 1)), "{completion:?}");
+    assert_eq!(freed_by(&mut ranges, 0, |it| it.delete("a", None, false)), (5000, 1));
+
+    put(&mut ranges).unwrap();
+    let commit = Commit { keeps_traces: false, ..ranges.commit() };
+    let delete = ObjectChange::Delete { version: None, bypass_governance: false, commit };
+    assert_eq!(ranges.change("a", delete).unwrap().freed, Default::default());
+
+    let mut versioned = Ranges::with_bucket(true);
+    put(&mut versioned).unwrap();
+    let marker = versioned.delete("a", None, false).unwrap();
+    assert_eq!(marker.freed, Default::default());
+    assert!(matches!(
+        freed_by(&mut versioned, 0, |it| it.delete("a", marker.version, false)),
+        (1.., 0)
+    ));
+}
