@@ -11,3 +11,6 @@ A model-run test of S3 found it, with `repro/open/s3-hung_up_puts_escape_the_quo
 **The cost.** Up to seven more counts after such writes, if they could have reached the quota.
 
 **The test.** `test_puts_whose_clients_hang_up_count_for_the_quota`, with a commit 0.3 s or 4 s after the hang-up, failed without the fix and passes with it. The script and its control hold.
+
+**The script's margin.** Three later runs were not set up: all 450 PUTs timed out, and the tenant did not reach its quota. Only some of the PUTs that are given up commit, in one run 50 of 504, and the script needs 40 in its 15 s. By the code, the range refuses a commit once its gateway has said that nobody waits for it.
+Three further runs held. So did a copy of the script that writes for 45 s: the tenant was stopped at 1.25 times its quota, where 0.2.0 let it reach 9.6 times and go on.
