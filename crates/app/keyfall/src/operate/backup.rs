@@ -241,6 +241,8 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
     check_apart_from_nodes(&dir, &config)?;
+    // A node that runs as root can update any folder.
+    check_owner(&data_dir, geteuid()).or_else(|_| check_owner(&dir, geteuid()))?;
     if resolved(&places.backup_key)?.starts_with(resolved(&dir)?) {
         return Err(exit::usage("keep the backup key and the backup apart"));
     }
