@@ -94,6 +94,8 @@ impl SkippedDates {
     pub fn look(&mut self, wall: Timestamp) {
         let unjumped = self.unjumped_now();
         let before = std::mem::replace(&mut self.lead, wall.since(unjumped));
+        // Clocks that overshot have been set back, and later dates may be set by them.
+        self.jumps.iter_mut().for_each(|(_, landed)| *landed = wall.min(*landed));
         self.jumps.retain(|(lead, landed)| unjumped.plus(*lead) <= *landed);
         if self.lead > before + LEAST_JUMP && self.jumps.len() < MOST_JUMPS {
             self.jumps.push((before, wall));
@@ -139,6 +141,16 @@ mod tests {
         skipped.look(landed.plus(hour));
         assert_eq!(dates.map(|date| skipped.contains(date)), [false, true, false]);
         assert!(skipped.contains(landed.plus(hour / 2)));
+    }
+
+    #[test]
+    fn dates_past_the_correction_of_an_overshoot_do_not_count_as_skipped() {
+        let (start, hour) = (Timestamp(1_800_000_000_000), Duration::from_hours(1));
+        let mut skipped = SkippedDates::new(None, start).unwrap();
+        skipped.look(start.plus(2 * hour));
+        skipped.look(start.plus(hour));
+        let dates = [start.plus(hour / 2), start.plus(hour * 3 / 2)];
+        assert_eq!(dates.map(|date| skipped.contains(date)), [true, false]);
     }
 
     #[test]
