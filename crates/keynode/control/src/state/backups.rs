@@ -178,12 +178,13 @@ impl State {
         self.publish_backup_places();
     }
 
-    /// Whether some backup can be expected to get each new key unasked.
+    /// Whether some backup can be expected to get each new key unasked. A voter that takes no calls
+    /// is sick, and never hears of the key.
     fn has_kept_backup(&self) -> bool {
         let voters = || {
             self.view
                 .key_voters()
-                .filter(|id| self.is_up(*id))
+                .filter(|id| self.view.is_fit(*id))
                 .map(|id| self.view.nodes[&id].name.as_str())
         };
         self.backups.iter().any(|(place, record)| {
@@ -200,7 +201,7 @@ impl State {
         }
     }
 
-    /// No job waits for a backup that fails, or whose voter is down.
+    /// No job waits for a backup that fails, or whose voter is down or sick.
     pub(super) fn end_waits_for_backup(&mut self) {
         let (newest, is_kept) = (self.newest_backup(), self.has_kept_backup());
         let waiting = self.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);

@@ -64,6 +64,9 @@ impl State {
             condition.catalog_only = standing.catalog_only;
             condition.groups_short = standing.copies_missing.keys().copied().collect();
         });
+        if was_fit && !self.view.is_fit(id) {
+            self.end_waits_for_backup();
+        }
         self.note_segments_depth(id, standing.segments_depth);
         let takes_no_groups = standing.catalog_only && format >= FormatVersion::V6;
         if standing.is_full() || standing.fill_failure.is_some() || takes_no_groups {

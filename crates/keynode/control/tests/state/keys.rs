@@ -342,7 +342,11 @@ fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
         world.apply(Command::Keys(KeyCommand::Backup(record))).unwrap();
     }
     let finish: fn(&mut World) = |it| take(it, BackupStep::Finish(it.state.view.revision));
-    let ends = [finish, |it| take(it, BackupStep::Keep(false)), |it| it.kill(2)];
+    let sicken: fn(&mut World) = |it| {
+        let troubles = [(keyfall_proto::standing::Work::Peers, "it takes no calls".into())].into();
+        it.stand(2, keyfall_proto::standing::Standing { troubles, ..Default::default() });
+    };
+    let ends = [finish, |it| take(it, BackupStep::Keep(false)), |it| it.kill(2), sicken];
     let is_held = |world: &World| world.state.view.tenants[&TENANT].pace().paused;
     for end in ends {
         let mut world = World::new(3);
