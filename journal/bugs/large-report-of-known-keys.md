@@ -6,4 +6,4 @@ A model found it by [reading the code](../suspicions-hangs.md).
 
 **Fix.** From format 6 the leader commits it in pieces of 1 MiB. Only the last marks the node as heard, so no number goes to a second key meanwhile.
 
-**Test.** `a_report_of_many_forgotten_keys_fits_the_log_and_counts_only_once_it_is_whole`, on the state machine. It was not shown on processes, which would take over 100,000 versions under such a release.
+**Test.** `a_report_of_many_forgotten_keys_fits_the_log_and_counts_only_once_it_is_whole`, on the state machine, fails without the pieces. It was not shown on processes, which would take over 100,000 versions under such a release.

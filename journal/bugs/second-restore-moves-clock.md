@@ -42,6 +42,6 @@ Two restores that both ran in format 4 have no such note, and are not corrected.
 `a_late_disk_of_the_era_that_was_heard_leaves_the_clock_alone` guards the other side. They measure the clock, and set no retention.
 
 **Two restores in format 4.** As the format rises to 6, control now makes the missing note, with the present reading. That is no lower than the one that the restore took up, so a disk of an unheard era sets the clock back by at least the gain.
-Later periods then end late by up to the time between that restore and the upgrade. The test is `two_restores_in_format_4_gain_no_time_for_a_disk_that_comes_after_the_upgrade`.
+Later periods then end late by up to the time between that restore and the upgrade. The test is `two_restores_in_format_4_gain_no_time_for_a_disk_that_comes_after_the_upgrade`, which fails without the note.
 
 **Expected failure.** `two_restores_in_format_4_gain_no_time` shows what is left: a disk that turns up while the format is still 4. Both releases must apply its command alike, and the disk's reading is gone once its node has started, so nothing can correct that later.
