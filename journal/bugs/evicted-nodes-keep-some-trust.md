@@ -35,3 +35,7 @@ Three remedies for that were thought through, and none was built.
 - To send it no view. It needs the groups and the keys' states to hand over what may be last copies, and to learn that it was resumed.
 - To stop once it has reported its erasure. A node in the wrong hands never reports.
 - To send it a view without names. A stored view is what a restore recalls, and the newest on any disk wins, so that would put blank names into a restored control. Later changes also come as differences, so a resumed node would keep the blanks. It needs a second kind of view, in memory and on disk.
+
+The second was then tried: control sent no view to a node that had reported the erasure of its catalog. The test still failed, since the node gets views until it reports, and a tenant can be made meanwhile.
+A test of evictions, which fetches the view with such a node's identity, timed out. By the code, such a node would also wait at its next start without saying why. So it was taken out again.
+The third would need a mark in the stored view and a record of each rejoining, which was too large a change before the release.

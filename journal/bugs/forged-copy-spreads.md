@@ -34,4 +34,4 @@ It costs nothing while keys are given. A fetch with a missing key among others t
 - A forgery with another digest that names an open write still holds up its group's moves until that write's node restarts. The range cannot tell it from a chunk that is about to be committed, and to drop either copy on a guess could lose the true one.
   The fill could end in doubt, since a write that is open during a survey confirms its own chunks. That was only reasoned, and not built: the former member would still have to keep its copies, so a drain would wait as long. `a_forged_copy_that_names_an_open_write_holds_up_no_move` is the expected failure.
 
-**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`. For the second fix, `a_key_that_no_key_node_gives_keeps_only_its_own_copies_from_being_opened` and `a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened`.
+**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`. For the second fix, `a_key_that_no_key_node_gives_keeps_only_its_own_copies_from_being_opened` and `a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened`. Each failed with its part of the fix switched off.
