@@ -15,3 +15,5 @@ Script: `repro/open/stress-far_date_fails_exposure_hash`.
 **Left open.** A certificate that 0.2.0 issued for such a list keeps its hash.
 
 **Test.** `test_an_imported_date_in_9999_does_not_spoil_the_exposure_list` and `a_date_that_text_cannot_carry_is_hashed_as_it_is_shown`.
+
+**Expected failure.** `test_a_list_with_a_date_in_9999_matches_a_certificate_of_the_earlier_release` shows what is left, in a stored cluster that 0.2.0 wrote.

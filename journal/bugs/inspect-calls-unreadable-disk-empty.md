@@ -11,3 +11,5 @@ A model-run review of the design found it. Its script is `repro/open/design-insp
 **The cost.** `inspect` fails on a key node's directory, and on that of a node that has never run.
 
 **The test.** `test_inspect_fails_on_a_folder_that_it_may_not_read`, `inspect_refuses_a_missing_folder` and `test_migrate_does_not_take_a_bare_mount_point_for_current_data`.
+
+**Expected failure.** `test_inspect_refuses_the_bare_mount_point_of_segments_of_format_4` shows the disk from before format 5.

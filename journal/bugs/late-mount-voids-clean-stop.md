@@ -13,3 +13,5 @@ A model-run test of power cuts and volumes found it, with `repro/open/power-late
 **What remains.** A second reboot before the log was opened still counts as a power cut. A note on the disk would also be in an old image.
 
 **The tests.** `rule_11_a_clean_stop_outlasts_starts_that_never_open_the_log`, `rule_11_a_clean_stop_is_not_passed_on_once_the_log_was_open_here_or_elsewhere` and `test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node`.
+
+**Expected failure.** `test_a_second_clean_reboot_for_a_missing_mount_serves_beside_a_dead_node` shows what remains.

@@ -25,20 +25,23 @@ from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
 
-# A new cluster whose only order, under release 0.2.0, was the one that the test repeats.
-# Its `answer.json` is what that release answered, to the order and to a repeat.
-WEBHOOK_FIXTURE = Path(__file__).with_name("fixtures") / "webhook-of-0.2.0.tar.xz"
+
+def start_after_0_2_0(lab: Lab, fixture: str) -> None:
+    """Each fixture is a new cluster in which that release did only what its test describes."""
+    archive = Path(__file__).with_name("fixtures") / f"{fixture}-of-0.2.0.tar.xz"
+    lab.directory.mkdir()
+    run("tar", "xf", archive, "-C", lab.directory)
+    lab.order("pki", "renew", "--dir", lab.directory)
+    lab.up()
 
 
 @open_bug("webhook-repeat-is-refused-in-upgrade")
 def test_the_repeat_of_a_webhook_order_that_the_earlier_release_took_shows_its_secret(
     lab: Lab,
 ) -> None:
-    lab.directory.mkdir()
-    run("tar", "xf", WEBHOOK_FIXTURE, "-C", lab.directory)
-    lab.order("pki", "renew", "--dir", lab.directory)
+    """That release gave `answer.json` both to the order and to a repeat."""
+    start_after_0_2_0(lab, "webhook")
     first = json.loads((lab.directory / "answer.json").read_text())
-    lab.up()
     answers = []
 
     def is_answered() -> bool:
@@ -49,6 +52,30 @@ def test_the_repeat_of_a_webhook_order_that_the_earlier_release_took_shows_its_s
 
     shown = json.loads(answers[-1].body)
     expect(shown == first, f"the repeat gets {shown}", sign=b"a later order" in answers[-1].body)
+
+
+@open_bug("far-date-fails-exposure-hash")
+def test_a_list_with_a_date_in_9999_matches_a_certificate_of_the_earlier_release(lab: Lab) -> None:
+    """That release imported one version of 9999-12-31, and ran a job."""
+    start_after_0_2_0(lab, "far-date")
+    require(within(60, lambda: '"far"' in lab.attempt("exposure", "acme").stdout), "no list")
+
+    listing = lab.attempt("exposure", "acme")
+
+    expect(listing.returncode == 0, listing.stderr, sign="hashed" in listing.stderr)
+
+
+@open_bug("inspect-calls-unreadable-disk-empty")
+def test_inspect_refuses_the_bare_mount_point_of_segments_of_format_4(lab: Lab) -> None:
+    unpack_and_renew(lab, 4)
+    data = lab.data("storage-1")
+    require(lab.admin("inspect", str(data)), "it has no copies")
+    (data / "segments").rename(lab.scratch / "volume")
+    (data / "segments").mkdir()
+
+    done = lab.attempt("inspect", data, "--json")
+
+    expect(done.returncode, f"it exits 0, and prints {done.stdout}")
 
 
 @open_bug("strangers-volume-at-the-upgrade")

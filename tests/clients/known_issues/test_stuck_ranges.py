@@ -13,7 +13,7 @@ from cluster import run
 
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .scenes import acme, insist, problems
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(360)
 
@@ -105,7 +105,7 @@ def test_zones_of_three_one_and_one_nodes_outlast_the_first(lab: Lab) -> None:
     expect(is_served, "with one zone of three down, reads fail", sign="no-quorum" in problems(lab))
 
 
-def test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node(lab: Lab) -> None:
+def reboot_without_a_mount_beside_a_dead_node(lab: Lab) -> Bucket:
     bucket = acme(lab, 1)
     catalog, volume = lab.data("storage-2") / "catalog", lab.scratch / "volume"
     lab.kill("storage-3")
@@ -116,11 +116,31 @@ def test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node(lab: Lab) ->
     catalog.mkdir()
     lab.dev("start", "storage-2", "--no-wait")
     require(within(30, lambda: "folder-waits" in problems(lab)), "it does not wait for the mount")
+    return bucket
 
-    run("mount", "--bind", volume, catalog)
+
+def test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node(lab: Lab) -> None:
+    bucket = reboot_without_a_mount_beside_a_dead_node(lab)
+
+    run("mount", "--bind", lab.scratch / "volume", lab.data("storage-2") / "catalog")
     time.sleep(3)
     lab.start("storage-2")
 
     require(within(30, lambda: lab.member("storage-2")["up"]), "it did not come back")
     is_served = within(20, lambda: bucket.send("PUT", "key").status == 200)
     expect(is_served, "two nodes of three serve nothing", sign="no-quorum" in problems(lab))
+
+
+@open_bug("late-mount-voids-clean-stop")
+def test_a_second_clean_reboot_for_a_missing_mount_serves_beside_a_dead_node(lab: Lab) -> None:
+    bucket = reboot_without_a_mount_beside_a_dead_node(lab)
+
+    lab.dev("stop", "storage-2")
+    lab.order("erase-proof", lab.data("storage-2"))
+    run("mount", "--bind", lab.scratch / "volume", lab.data("storage-2") / "catalog")
+    lab.start("storage-2")
+
+    require(within(30, lambda: lab.member("storage-2")["up"]), "it did not come back")
+    is_served = within(10, lambda: bucket.send("PUT", "key").status == 200)
+    waits = is_served or within(60, lambda: "abandon storage-3" in problems(lab))
+    expect(is_served, "two nodes of three serve nothing", sign=waits)
