@@ -121,10 +121,20 @@ async fn refuse_if_set(bucket: &Bucket, kind: &'static str) -> Result<(), Failur
     let is_set = match (found, kind) {
         (None, _) => false,
         (Some(_), "policy") => true,
-        (Some(grants), "acl") => !grants.texts("URI").map_err(Source)?.is_empty(),
+        (Some(grants), "acl") => grants_to_others(&grants).map_err(Source)?,
         (Some(found), _) => !found.root().map_err(Source)?.children.is_empty(),
     };
     if is_set { Err(Failure::not_carried("Keyfall has none")) } else { Ok(()) }
+}
+
+/// Whether an ACL names a group, or any account but the bucket's owner.
+fn grants_to_others(acl: &Response) -> Result<bool, Error> {
+    let owner = acl.root()?.children.into_iter().filter(|it| it.name == "Owner");
+    let owner = owner.flat_map(|it| it.children).find(|it| it.name == "ID").map(|it| it.text);
+    let is_other = |id: String| !id.is_empty() && Some(&id) != owner.as_ref();
+    Ok(acl.texts("ID")?.into_iter().any(is_other)
+        || !acl.texts("URI")?.is_empty()
+        || !acl.texts("EmailAddress")?.is_empty())
 }
 
 /// The same for any two ways in which stores write one setting. Empty if nothing is set.
@@ -165,6 +175,23 @@ mod tests {
     fn meaning(xml: &str) -> Vec<Element> {
         let body = format!("<Configuration>{xml}</Configuration>").into();
         meaning_of(Some(&Response { status: 200, headers: Default::default(), body })).unwrap()
+    }
+
+    #[test]
+    fn an_acl_counts_if_it_names_anyone_but_the_owner() {
+        for (owner, grantee, counts) in [
+            ("<ID>me</ID>", "<ID>me</ID><DisplayName>Me</DisplayName>", false),
+            ("<ID></ID>", "<Type>CanonicalUser</Type>", false),
+            ("<ID>me</ID>", "<ID>partner</ID>", true),
+            ("", "<ID>partner</ID>", true),
+            ("<ID>me</ID>", "<EmailAddress>partner@example.com</EmailAddress>", true),
+            ("<ID>me</ID>", "<URI>http://acs.amazonaws.com/groups/global/AllUsers</URI>", true),
+        ] {
+            let list = format!("<List><Grant><Grantee>{grantee}</Grantee></Grant></List>");
+            let body = format!("<Policy><Owner>{owner}</Owner>{list}</Policy>").into();
+            let acl = Response { status: 200, headers: Default::default(), body };
+            assert_eq!(grants_to_others(&acl).unwrap(), counts, "{grantee}");
+        }
     }
 
     #[test]
