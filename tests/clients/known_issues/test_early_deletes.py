@@ -14,9 +14,7 @@ from source_buckets import HELD, Source
 
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, need, open_bug, require
-
-pytestmark = open_bug("import-misjudges-early-deletes")
+from .verdicts import expect, need, require
 
 
 @pytest.fixture
@@ -67,3 +65,20 @@ def test_a_version_that_was_deleted_by_its_id_before_its_first_copy_stays_delete
     _, problems = minio.run_import(tenant, source.option, "--final")
 
     expect(not versions(tenant, source), f"it is copied, and the problems are {problems}")
+
+
+def test_a_key_that_was_deleted_with_its_etag_before_its_first_copy_stays_deleted(
+    lab: Lab, minio: Minio
+) -> None:
+    tenant, source = begin_move(lab, minio)
+    etag = source.s3.head_object(**source.put("deleted"))["ETag"]
+    source.put("other")
+    time.sleep(1.5)
+    for key, named in (("deleted", etag), ("other", f'"{"0" * 32}"')):
+        tenant.client().delete_object(Bucket=source.name, Key=key, IfMatch=named)
+
+    _, problems = minio.run_import(tenant, source.option, "--final")
+
+    assert versions(tenant, source) == ["other"]
+    assert [it["key"] for it in problems] == ["deleted"]
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []

@@ -123,8 +123,43 @@ pub(crate) fn cleared_at(rows: &dyn Rows, at: &Position) -> Option<Timestamp> {
 }
 
 pub(crate) fn note_cleared(rows: &mut dyn RowsMut, at: &Position, date: Timestamp) {
-    if cleared_at(rows, at) < Some(date) {
-        store(rows, Table::ClientChanges, at.0.to_vec(), &date);
+    EarlyDelete { id: None, etag: None }.note(rows, at, date);
+}
+
+/// A client's delete, during a move, that found nothing. The source may have what it names.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct EarlyDelete {
+    pub id: Option<VersionId>,
+    pub etag: Option<Etag>,
+}
+
+impl EarlyDelete {
+    /// One that names nothing clears the key. The others' rows have longer keys than a version's.
+    fn key(self, at: &Position) -> Vec<u8> {
+        match self {
+            Self { id: None, etag: None } => at.0.to_vec(),
+            _ => row_key(at, &postcard::to_stdvec(&self).expect("it always serialises")),
+        }
+    }
+
+    pub fn note(self, rows: &mut dyn RowsMut, at: &Position, date: Timestamp) {
+        if self.date(rows, at) < Some(date) {
+            store(rows, Table::ClientChanges, self.key(at), &date);
+        }
+    }
+
+    fn date(self, rows: &dyn Rows, at: &Position) -> Option<Timestamp> {
+        load(rows, Table::ClientChanges, &self.key(at))
+    }
+
+    /// Whether one named this version, by its id, its ETag or both.
+    pub fn has_named(rows: &dyn Rows, at: &Position, id: VersionId, origin: &Origin) -> bool {
+        let names = [(Some(id), None), (Some(id), origin.etag), (None, origin.etag)];
+        names.into_iter().filter(|name| *name != (None, None)).any(|(id, etag)| {
+            // A later write can have the same ETag, and the null id.
+            let is_unique = id.is_some_and(|id| id != VersionId::NULL);
+            Self { id, etag }.date(rows, at).is_some_and(|date| is_unique || origin.modified < date)
+        })
     }
 }
 

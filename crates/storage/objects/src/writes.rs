@@ -4,7 +4,7 @@ use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::quota::Usage;
 use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
-use crate::client_changes::{self, Change, Imported};
+use crate::client_changes::{self, Change, EarlyDelete, Imported};
 use crate::rows::most_row_bytes;
 use crate::{
     Amendment, Assembly, Attributes, Author, Body, BucketConfig, Changed, Clock, Commit, Condition,
@@ -70,6 +70,7 @@ impl<'a> Writer<'a> {
     fn put(&mut self, body: Body, attributes: Attributes, commit: &Commit) -> Outcome {
         self.check_lockable(attributes.lock)?;
         let current = self.current_for_write(commit)?;
+        self.check_not_deleted_early(commit, attributes.lock)?;
         extents::adopt(self.rows, &self.at, &body.written);
         let object = Object {
             size: body.written.size(),
@@ -87,6 +88,7 @@ impl<'a> Writer<'a> {
         let upload = uploads::find(self.rows, &self.at, id)?;
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly)?;
         let current = self.current_for_write(commit)?;
+        self.check_not_deleted_early(commit, upload.attributes.lock)?;
         self.close(id, &upload, &parts);
         let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
         let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
@@ -131,10 +133,12 @@ impl<'a> Writer<'a> {
 
     fn delete_key(&mut self, commit: &Commit) -> Outcome {
         self.check_chosen_id(commit)?;
+        self.check_not_deleted_early(commit, Lock::default())?;
         let current = history::current(self.rows, &self.at);
         if self.bucket.versioning != Versioning::Never {
             if !commit.conditions.is_empty() {
                 let Some(latest) = history::latest(self.rows, &self.at) else {
+                    self.note_early_delete(None, commit);
                     return Ok(self.report(None));
                 };
                 check_conditions(&commit.conditions, &latest)?;
@@ -144,6 +148,7 @@ impl<'a> Writer<'a> {
                 && current.is_none()
                 && !self.replaces_null()
             {
+                self.note_early_delete(None, commit);
                 return Ok(self.report(None));
             }
             return Ok(self.push(current, None, commit));
@@ -155,14 +160,32 @@ impl<'a> Writer<'a> {
             self.rows.delete(Table::Current, &self.at.0);
             self.note_removal(&only, commit.author);
             self.release(&only, commit);
-        } else if commit.author == Author::Client
-            && commit.conditions.is_empty()
-            && self.is_moving()
-        {
-            // The source may have the key. Nothing here can tell whether it would meet a condition.
-            client_changes::note_cleared(self.rows, &self.at, self.clock.now);
+        } else {
+            self.note_early_delete(None, commit);
         }
         Ok(self.report(None))
+    }
+
+    /// For a delete that succeeds and changes nothing. A condition on the size or the date is taken to
+    /// hold, since an import reports what it leaves out.
+    fn note_early_delete(&mut self, id: Option<VersionId>, commit: &Commit) {
+        let etag = commit.conditions.iter().find_map(|condition| match condition {
+            Condition::Etag(text) => Some(Etag::parse(text)),
+            _ => None,
+        });
+        let matches_nothing = etag == Some(None);
+        if commit.author == Author::Client && self.is_moving() && !matches_nothing {
+            EarlyDelete { id, etag: etag.flatten() }.note(self.rows, &self.at, self.clock.now);
+        }
+    }
+
+    /// A lock would have refused that delete.
+    fn check_not_deleted_early(&self, commit: &Commit, lock: Lock) -> Result<(), Refusal> {
+        let is_named = |(id, origin)| EarlyDelete::has_named(self.rows, &self.at, id, origin);
+        let undoes = commit.author == Author::Import
+            && !lock.protects(self.clock, false)
+            && commit.chosen_id.zip(commit.origin.as_deref()).is_some_and(is_named);
+        if undoes { Err(Refusal::ChangedByClient) } else { Ok(()) }
     }
 
     fn is_moving(&self) -> bool {
@@ -176,6 +199,7 @@ impl<'a> Writer<'a> {
 
     fn delete_version(&mut self, id: VersionId, bypass: bool, commit: &Commit) -> Outcome {
         let Ok(version) = history::find(self.rows, &self.at, Some(id)) else {
+            self.note_early_delete(Some(id), commit);
             return Ok(Changed { version: Some(id), ..self.report(None) });
         };
         // The only place where a version that may be locked is removed (rule 8).
@@ -306,6 +330,14 @@ impl<'a> Writer<'a> {
         }
         let is_in_place =
             version.id == VersionId::NULL && self.bucket.versioning != Versioning::Enabled;
+        // A client that removes its own marker, or its own version of a key that it has not deleted,
+        // only takes that back.
+        let takes_back = || {
+            version.imported_id.is_none()
+                && (version.object.is_none()
+                    || history::current(self.rows, &self.at).is_some()
+                        && client_changes::cleared_at(self.rows, &self.at).is_none())
+        };
         let ends_imported_key = || {
             version.imported_id.is_some()
                 && history::latest(self.rows, &self.at)
@@ -313,6 +345,7 @@ impl<'a> Writer<'a> {
         };
         let date = match author {
             Author::Client if is_in_place || ends_imported_key() => Some(self.clock.now),
+            Author::Client if takes_back() => None,
             // The version that covered this one may go too, and its date must outlast it.
             Author::Client => self.clients_latest(),
             _ => self.clients_latest().or(version.object.as_ref().map(|_| version.modified)),

@@ -128,6 +128,106 @@ fn a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move()
     }
 }
 
+impl Ranges {
+    fn being_moved(has_versions: bool) -> Self {
+        let mut ranges = Self::with_bucket(has_versions);
+        ranges.change_bucket(HomeChange::SetMoveEnd(Some(Timestamp(9000)))).unwrap();
+        ranges.set_time(3000);
+        ranges
+    }
+
+    fn delete_with(&mut self, version: Option<VersionId>, commit: Commit) {
+        let commit = Commit { author: Author::Client, ..commit };
+        let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
+        self.change("a", delete).unwrap();
+    }
+
+    /// Appends a key's first version, which has `ETAG`.
+    fn import_first(&mut self, id: &str, ms: u64, lock: Lock) -> Result<(), Refusal> {
+        let origin =
+            Origin { id: id.into(), modified: Timestamp(ms), etag: Some(ETAG), after: None };
+        let (chosen_id, origin) = (version_named(id), Some(origin.into()));
+        let commit = Commit { chosen_id, origin, author: Author::Import, ..self.commit() };
+        let (body, attributes) = (self.body(&[10]), Attributes { lock, ..Attributes::default() });
+        self.change("a", ObjectChange::Put { body, attributes, commit }).map(drop)
+    }
+}
+
+const ETAG: Etag = Etag { md5: [7; 16], parts: 0 };
+
+#[test]
+fn markers_and_versions_that_a_client_took_back_keep_no_uncopied_version_out() {
+    for (markers, outcome) in [([true; 2], Ok(())), ([false; 2], Ok(())), ([false, true], UNDOES)] {
+        for order in [[0, 1], [1, 0]] {
+            let mut ranges = Ranges::being_moved(true);
+            let own = markers.map(|is_marker| match is_marker {
+                true => ranges.delete_as_client(None, 3000),
+                false => ranges.put("a", Lock::default()).unwrap().version,
+            });
+            order.into_iter().for_each(|nth| _ = ranges.delete_as_client(own[nth], 4000));
+            // Removing the marker first takes the delete back.
+            let outcome = if order[0] == 0 { outcome.clone() } else { Ok(()) };
+            assert_eq!(ranges.import_as(Author::Import, FIRST, 2000), outcome);
+        }
+    }
+}
+
+#[test]
+fn a_delete_by_id_keeps_out_only_that_version_and_only_during_a_move() {
+    for (ms, outcome) in [(3000, UNDOES), (9000, Ok(()))] {
+        let mut ranges = Ranges::being_moved(true);
+        ranges.delete_as_client(version_named(SECOND), ms);
+        ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+        // The source's clock is ahead.
+        assert_eq!(ranges.import_as(Author::Import, SECOND, 9999), outcome);
+        if outcome.is_err() {
+            ranges.import_as(Author::Undeleter, SECOND, 9999).unwrap();
+        }
+    }
+    for has_versions in [false, true] {
+        let mut ranges = Ranges::being_moved(has_versions);
+        ranges.delete_as_client(Some(VersionId::NULL), 3000);
+        assert_eq!(ranges.import_as(Author::Import, "null", 2000), UNDOES);
+        ranges.import_as(Author::Import, "null", 4000).unwrap();
+    }
+}
+
+#[test]
+fn a_delete_by_id_keeps_no_locked_version_out() {
+    let mut ranges = Ranges::being_moved(true);
+    ranges.change_bucket(HomeChange::SetObjectLock(None)).unwrap();
+    ranges.delete_as_client(version_named(FIRST), 3000);
+    assert_eq!(ranges.import_first(FIRST, 2000, Lock::default()), UNDOES);
+    ranges.import_first(FIRST, 2000, Lock { legal_hold: Some(true), ..Lock::default() }).unwrap();
+}
+
+#[test]
+fn a_conditional_delete_keeps_out_only_an_older_write_with_that_etag() {
+    let other = Etag { parts: 1, ..ETAG }.to_string();
+    for (has_versions, id, by_id) in
+        [(false, "null", false), (true, FIRST, false), (true, FIRST, true)]
+    {
+        for (etag, outcome) in [(&*ETAG.to_string(), UNDOES), (&other, Ok(())), ("x", Ok(()))] {
+            let mut ranges = Ranges::being_moved(has_versions);
+            let commit =
+                Commit { conditions: vec![Condition::Etag(etag.into())], ..ranges.commit() };
+            ranges.delete_with(version_named(id).filter(|_| by_id), commit);
+            assert_eq!(ranges.import_first(id, 2000, Lock::default()), outcome);
+            if outcome.is_err() && !by_id {
+                ranges.import_first(id, 4000, Lock::default()).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_delete_that_adds_no_marker_at_the_quota_keeps_an_uncopied_version_out() {
+    let mut ranges = Ranges::being_moved(true);
+    let commit = Commit { is_at_quota: true, ..ranges.commit() };
+    ranges.delete_with(None, commit);
+    assert_eq!(ranges.import_as(Author::Import, FIRST, 2000), UNDOES);
+}
+
 #[test]
 fn a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up() {
     let mut ranges = Ranges::with_bucket(true);
