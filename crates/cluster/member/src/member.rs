@@ -317,8 +317,13 @@ impl Member {
     /// The higher of this node's wall clock and the least time that it can be, so that no jump revives
     /// a credential.
     pub fn expiry_clock(&self, credential: &Credential) -> Timestamp {
+        Timestamp::now().max(self.least_time_for(credential).unwrap_or_default())
+    }
+
+    /// The least time, less what may be an error of the clocks at the founding.
+    pub fn least_time_for(&self, credential: &Credential) -> Option<Timestamp> {
         let lead = self.view().credential_leads.get(credential).copied().unwrap_or_default();
-        Timestamp::now().max(self.least_time().unwrap_or_default().minus(lead))
+        self.least_time().map(|time| time.minus(lead))
     }
 
     /// The same for a presigned URL. Its life may be far shorter than an outage that the least time

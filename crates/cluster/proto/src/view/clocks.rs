@@ -17,6 +17,8 @@ const SETTLES_AFTER: Duration = Duration::from_mins(15);
 /// Control notes a lap a moment after it has begun, and a client's clock may be a little behind.
 const LAP_MARGIN: Duration = Duration::from_secs(10);
 const MOST_LAPS: usize = 16;
+/// The start of 2025. A clock that shows less has been reset, as by a flat battery.
+const EARLIEST_TRUE_TIME: Timestamp = Timestamp(1_735_689_600_000);
 /// A smaller step of most nodes' clocks may be only the delay of their renewals.
 const LEAST_CORRECTION: Duration = Duration::from_secs(30);
 
@@ -63,6 +65,24 @@ impl Credential {
 
     pub fn token(holder: &str) -> Self {
         Self(format!("token {holder}"))
+    }
+
+    /// The dates of all lifecycle rules.
+    pub fn rules() -> Self {
+        Self("rules".into())
+    }
+
+    /// What becomes of its `own` lead once the least time is `lead` ahead of the wall clocks.
+    pub fn lead_after(&self, own: Duration, lead: Duration, least_time: Timestamp) -> Duration {
+        if *self != Self::rules() {
+            // Clocks that have come forward again were behind, and must not be followed back.
+            own.min(lead)
+        } else if least_time.minus(lead) >= EARLIEST_TRUE_TIME {
+            // A rule deletes, so it goes by the lowest clocks that may have been right.
+            own.max(lead)
+        } else {
+            own
+        }
     }
 }
 
@@ -158,6 +178,16 @@ mod tests {
         assert_eq!(after_step(110, 112), [at(45).minus(LAP_MARGIN), at(200)]);
         assert_eq!(after_step(120, 114), [at(50), at(200)]);
         assert_eq!(after_step(130, 136), [at(44).minus(LAP_MARGIN), at(200)]);
+    }
+
+    #[test]
+    fn rules_keep_the_highest_lead_of_clocks_that_may_have_been_right() {
+        let least_time = EARLIEST_TRUE_TIME.plus(HOUR * 100);
+        let after = |it: Credential| {
+            [0, 9, 101].map(|hours| it.lead_after(HOUR * 8, HOUR * hours, least_time))
+        };
+        assert_eq!(after(Credential::rules()), [8, 9, 8].map(|it| HOUR * it));
+        assert_eq!(after(Credential::token("rules")), [0, 8, 8].map(|it| HOUR * it));
     }
 
     #[test]

@@ -77,6 +77,7 @@ pub struct ClusterView {
     #[serde(default, with = "keyfall_types::since_v6")]
     pub clocks: ClockHistory,
     /// For a credential that expires, how far the least time was ahead when it was made, if at all.
+    /// For lifecycle rules, the furthest that it has been ahead.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub credential_leads: OrdMap<Credential, std::time::Duration>,
     /// Where backups are, for a control that is restored from one that does not know of the others.

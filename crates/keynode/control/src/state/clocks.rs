@@ -23,6 +23,14 @@ impl State {
         self.clock_lag.is_none_or(|old| old.abs_diff(lag) > LAG_PRECISION).then_some(lag)
     }
 
+    /// As a gateway judges it whose wall clock shows `now`.
+    pub fn has_access_key_expired(&self, id: &str, now: Timestamp) -> bool {
+        let lead = self.view.credential_leads.get(&Credential::access_key(id)).copied();
+        let least_time = self.least_time().unwrap_or_default().minus(lead.unwrap_or_default());
+        let end = self.view.access_keys.get(id).and_then(|key| key.rights.expires_at());
+        end.is_some_and(|end| end <= now.max(least_time))
+    }
+
     fn comparable_least_time(&self) -> Option<Timestamp> {
         // A restored control's steady clock may still leap, as disks bring their readings.
         self.least_time().filter(|_| self.format() >= FormatVersion::V6 && !self.awaits_disks())
@@ -38,9 +46,11 @@ impl State {
         let steady = self.steady_now();
         self.view.clocks.upgraded_at.get_or_insert(steady);
         self.view.clocks.note_lead(lead, least_time);
-        // Clocks that have come forward again were behind, and must not be followed back.
-        for (credential, own) in self.view.credential_leads.clone() {
-            self.set_lead(credential, own.min(lead));
+        let mut leads = self.view.credential_leads.clone();
+        leads.entry(Credential::rules()).or_default();
+        for (credential, own) in leads {
+            let own = credential.lead_after(own, lead, least_time);
+            self.set_lead(credential, own);
         }
     }
 

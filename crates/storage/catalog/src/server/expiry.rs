@@ -18,6 +18,7 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::{Activity, Quota};
+use keyfall_proto::view::Credential;
 use keyfall_sched::{Class, Scheduler};
 use keyfall_types::{FormatVersion, RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
@@ -175,8 +176,8 @@ impl Expirer {
         drop(self.scheduler.turn(Class::Compaction, PAGE_BYTES).await);
         let member = &self.server.member;
         let steady = member.steady_clock().filter(|_| !member.view().restoration.awaits_disks);
-        let least_time =
-            steady.ok_or("the steady clock is not known")?.plus(member.known_downtime());
+        let least_time = steady.and(member.least_time_for(&Credential::rules()));
+        let least_time = least_time.ok_or("the steady clock is not known")?;
         let clock =
             Clock { now: Timestamp::now(), retention_now: member.retention_clock(), steady };
         let upgraded_at = member.view().clocks.upgraded_at;
