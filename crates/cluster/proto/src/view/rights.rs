@@ -119,6 +119,13 @@ impl Rights {
         self.terms.as_ref().is_some_and(|terms| terms.imports)
     }
 
+    /// Whether it lacks any action or bucket, or will end.
+    pub fn is_limited(&self) -> bool {
+        Action::ALL.into_iter().any(|action| !self.authorize(action, Resource::Tenant))
+            || self.buckets().is_some()
+            || self.expires_at().is_some()
+    }
+
     pub fn expires_at(&self) -> Option<Timestamp> {
         self.terms.as_ref()?.expires_at
     }

@@ -270,12 +270,14 @@ impl Service {
         let created = |tenant: String| {
             let id = state.tenant_named(&tenant)?;
             let record = &state.tenants[&id];
+            let keys = record.access_keys.iter().map(|(id, _)| id);
+            let keys = keys.filter_map(|id| Some((id, &state.view.access_keys.get(id)?.rights)));
             // An import's key can backdate versions, so its secret is only for the import.
-            let imports = |id: &String| {
-                state.view.access_keys.get(id).is_some_and(|key| key.rights.imports())
-            };
+            let keys = keys.filter(|(id, rights)| {
+                !rights.imports() && !state.has_access_key_expired(id, Timestamp::now())
+            });
             let access_key =
-                record.access_keys.iter().map(|(id, _)| id.clone()).find(|id| !imports(id));
+                keys.min_by_key(|(_, rights)| rights.is_limited()).map(|(id, _)| id.clone());
             let (created, revision) = (record.has_version_from(&order), state.view.revision);
             // A repeat of the order that made the tenant shows a secret again, and maybe a later one.
             if let Some(key) = access_key.clone().filter(|_| !made.contains(&id)) {
