@@ -51,7 +51,7 @@ paths:
         "200": { description: All tenants, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/TenantSummary" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
-      summary: Create tenants. For one that exists, returns its oldest credentials
+      summary: Create tenants. For one that exists, returns its oldest credentials that have not expired, and prefers those without limits
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody:
         required: true
@@ -619,7 +619,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that chains are in an archive. The key nodes then erase them
-      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } }, exports: { description: The hashes of the exports of evidence in the archive. The audit records them again, type: array, items: { type: string } } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object, properties: { chain: { type: string }, entries: { type: integer }, hash: { type: string }, file_sha256: { description: Of the archive's file of the chain as far as that entry. Without it nothing is archived, type: string } } } }, exports: { description: The hashes of the exports of evidence in the archive. The audit records them again, type: array, items: { type: string } } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

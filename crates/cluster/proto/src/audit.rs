@@ -202,6 +202,13 @@ pub struct VerifyAudit {
     pub repair: bool,
 }
 
+/// The SHA-256 of the asked voter's file of each chain, as far as its head. Only a holder of a copy
+/// knows that. The reply leaves out the chains of which the voter cannot read that much.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HashChains {
+    pub heads: Vec<ChainHead>,
+}
+
 /// Has the other voters read their copies. The report names only what keeps this one from leaving.
 /// Control asks its own node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -266,6 +273,7 @@ requests! {
     ListReadChunks => Result<ReadChunks, KeyError>, "audit.read-chunks", Background, [Key];
     NewestAudit => Result<Vec<AuditLine>, KeyError>, "audit.newest", Background, [Key];
     VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
+    HashChains => BTreeMap<ChainHead, String>, "audit.hash-chains", Background, [Key];
     SkipAuditWait => bool, "audit.skip-wait", Foreground, [Key];
     CheckRemaining => Result<AuditReport, KeyError>, "audit.check-remaining", Background, [Key];
 }

@@ -43,6 +43,12 @@ impl Archive {
         self.copies.iter().map(|copy| copy.tip().head_of(&copy.name)).collect()
     }
 
+    /// Of the chain's file as far as `head`. It shows the cluster that there is a copy.
+    pub fn sha256(&self, head: &ChainHead) -> io::Result<String> {
+        let copy = self.copies.iter().find(|copy| copy.name == head.chain);
+        copy.ok_or(io::ErrorKind::NotFound)?.sha256(head.entries)
+    }
+
     /// Those that its entries concern.
     pub fn tenants(&self) -> BTreeSet<TenantId> {
         self.copies.iter().flat_map(|copy| copy.tenants()).collect()

@@ -10,8 +10,8 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
     AUDIT_GAP, AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining,
-    CloseChain, ListAudit, ListReadChunks, NewestAudit, OperatorAction, ReadChunks, RecordActions,
-    SkipAuditWait, VerifyAudit,
+    CloseChain, HashChains, ListAudit, ListReadChunks, NewestAudit, OperatorAction, ReadChunks,
+    RecordActions, SkipAuditWait, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::{Names, quoted};
@@ -312,6 +312,7 @@ impl Audit {
         self.on(async |audit, asked: ListReadChunks| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
+        self.on(async |audit, asked: HashChains| audit.0.library.hash_chains(asked).await);
         self.on(async |audit, CheckRemaining { leaving }| {
             Ok(audit.0.library.check_remaining(leaving).await)
         });

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Disk, File, RealDisk};
+use keyfall_disk::{Disk, RealDisk};
 use keyfall_proto::audit::{AuditProblem, ChainFault, ChainHead};
 use tokio::time::sleep;
 
-use crate::copy::{CHAIN_SUFFIX, ChainCopy};
+use crate::copy::{CHAIN_SUFFIX, ChainCopy, read_piece};
 use crate::frame::{PIECE_BYTES, Tip};
 
 /// Only an archive has it beside its chains.
@@ -75,6 +75,12 @@ pub fn update_chains(from: &Path, to: &Path, left_out: &[String]) -> io::Result<
     Ok(copied)
 }
 
+/// The names of the folder's chains. Blocks.
+pub fn chains_in(dir: &Path) -> io::Result<Vec<String>> {
+    let dir = audit_dir(dir);
+    if dir.try_exists()? { chains_on(&RealDisk::read_only(&dir)?) } else { Ok(Vec::new()) }
+}
+
 /// The folder's chains that have nothing beyond their `archived` heads. Only reads, and blocks.
 pub fn chains_within<'a>(
     dir: &Path,
@@ -120,13 +126,6 @@ fn open_both(from: &Path, to: &Path) -> io::Result<[Arc<dyn Disk>; 2]> {
 fn chains_on(disk: &dyn Disk) -> io::Result<Vec<String>> {
     let names = disk.list()?;
     Ok(names.iter().filter_map(|name| Some(name.strip_suffix(CHAIN_SUFFIX)?.into())).collect())
-}
-
-fn read_piece(file: &dyn File, offset: u64, end: Tip) -> io::Result<Vec<u8>> {
-    let mut piece = vec![0; (end.bytes - offset).min(PIECE_BYTES as u64) as usize];
-    let read = file.read_at(&mut piece, offset)?;
-    piece.truncate(read);
-    Ok(piece)
 }
 
 /// Writes the source's sound entries over the target's damage. Every copy has the same bytes, so

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use aws_lc_rs::digest;
 use keyfall_disk::{Access, Disk, File, Format, frame, unframe};
 use keyfall_proto::audit::{ChainFault, ChainHead};
 use keyfall_types::{TenantId, Timestamp};
@@ -98,6 +99,13 @@ struct Writer {
     linked: bool,
     /// A failed append may have left bytes after the tip.
     dirty: bool,
+}
+
+pub(crate) fn read_piece(file: &dyn File, offset: u64, end: Tip) -> io::Result<Vec<u8>> {
+    let mut piece = vec![0; end.bytes.saturating_sub(offset).min(PIECE_BYTES as u64) as usize];
+    let read = file.read_at(&mut piece, offset)?;
+    piece.truncate(read);
+    Ok(piece)
 }
 
 impl ChainCopy {
@@ -270,12 +278,26 @@ impl ChainCopy {
         (index, file)
     }
 
+    /// Of the file, up to the end of that many entries.
+    pub fn sha256(&self, entries: u64) -> io::Result<String> {
+        let (file, mut end) = (self.file()?, self.tip());
+        if end.entries != entries {
+            let mut walk = Walk::new(file.clone(), Tip::origin(&self.name), end.bytes);
+            while walk.tip.entries < entries {
+                walk.next().map_err(io::Error::other)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            }
+            end = walk.tip;
+        }
+        let mut hash = digest::Context::new(&digest::SHA256);
+        for offset in (0..end.bytes).step_by(PIECE_BYTES) {
+            hash.update(&read_piece(&*file, offset, end)?);
+        }
+        Ok(hex::encode(hash.finish()))
+    }
+
     pub fn read_piece(&self, offset: u64) -> io::Result<Vec<u8>> {
-        let mut piece =
-            vec![0; self.tip().bytes.saturating_sub(offset).min(PIECE_BYTES as u64) as usize];
-        let read = self.file()?.read_at(&mut piece, offset)?;
-        piece.truncate(read);
-        Ok(piece)
+        let end = self.tip();
+        read_piece(&*self.file()?, offset, end)
     }
 
     /// Checks and syncs the whole frames of `piece` that are new. Returns the copy's length, which

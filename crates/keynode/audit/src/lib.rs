@@ -28,8 +28,8 @@ mod verify;
 pub use archive::Archive;
 pub use audit::Audit;
 pub use backup::{
-    ARCHIVE_NAMES_FILE, Copied, chains_within, copy_chains, erase_chains_within, update_chains,
-    wait_for_heads,
+    ARCHIVE_NAMES_FILE, Copied, chains_in, chains_within, copy_chains, erase_chains_within,
+    update_chains, wait_for_heads,
 };
 pub use entry::{Counted, Release, Share};
 pub use proof::note_start;

@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keyfall_disk::Queue;
-use keyfall_proto::audit::{AuditProblem, AuditReport, ChainFault, ChainHead, VerifyAudit};
+use keyfall_proto::audit::{
+    AuditProblem, AuditReport, ChainFault, ChainHead, HashChains, VerifyAudit,
+};
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +208,20 @@ impl Library {
             checked.await.map_err(|error| error.to_string())?;
         }
         Ok(findings)
+    }
+
+    pub async fn hash_chains(
+        &self,
+        HashChains { heads }: HashChains,
+    ) -> BTreeMap<ChainHead, String> {
+        let mut hashes = BTreeMap::new();
+        for head in heads {
+            let entries = head.entries;
+            let hash =
+                self.with_copy(&head.chain, Queue::Background, move |copy| copy.sha256(entries));
+            hashes.extend(hash.await.ok().map(|hash| (head, hash)));
+        }
+        hashes
     }
 
     /// Certificates are left out: entries that every voter has lost must not keep one from leaving.

@@ -5,7 +5,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
+use keyfall_admin::bodies::{ArchiveAudit, ArchivedChain, ClosedAudit, Done};
 use keyfall_audit::{ARCHIVE_NAMES_FILE, Archive, update_chains};
 use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
@@ -63,7 +63,11 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         is_sound && copied.entries.contains_key(chain)
     });
     let order = async |heads: &[ChainHead], exports: &[String]| {
-        let (place, heads, exports) = (place(&config, &dir), heads.into(), exports.into());
+        let with_hash = |head: &ChainHead| {
+            Ok(ArchivedChain { head: head.clone(), file_sha256: Some(archive.sha256(head)?) })
+        };
+        let heads = heads.iter().map(with_hash).collect::<Result<_>>()?;
+        let (place, exports) = (place(&config, &dir), exports.into());
         api.post::<Done>("/audit/archived", &ArchiveAudit { place, heads, exports }).await
     };
     // They stay in the cluster for `pki attest`.

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keyfall_audit::{Copied, copy_chains, erase_chains_within, update_chains, wait_for_heads};
+use keyfall_audit::{
+    Copied, chains_in, copy_chains, erase_chains_within, update_chains, wait_for_heads,
+};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Disk, Format, RealDisk};
 use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
@@ -14,7 +16,7 @@ use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::{BackupStep, quoted};
-use keyfall_types::Revision;
+use keyfall_types::{FormatVersion, Revision};
 use tokio::time::timeout;
 
 use crate::NodeConfig;
@@ -149,6 +151,8 @@ impl Folder {
         }
         let has_state = earlier.is_some();
         check_is_there(dir, place, earlier.as_ref(), &backup)?;
+        // A folder whose audit cannot be read still takes the keys.
+        let erasable = chains_in(dir).map(|held| erasable_chains(earlier.as_ref(), &backup, &held));
         // Control may have come from an older backup.
         let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
         backup.0.note_own_backup(place, BackupStep::Begin)?;
@@ -192,7 +196,8 @@ impl Folder {
             backup.0.note_own_backup(place, BackupStep::Finish(revision))?;
             backup.save(&file)?;
         }
-        erase_chains_within(dir, backup.0.view.archived_chains.values())
+        erasable
+            .and_then(|heads| erase_chains_within(dir, heads.iter()))
             .with_context(|| format!("cannot erase the archived audit from {shown}"))?;
         let mut gaps = Vec::from_iter((!lacking.is_empty()).then(|| {
             let lacking = Vec::from_iter(lacking.iter().map(|key| key.fingerprint.to_string()));
@@ -294,6 +299,16 @@ fn is_lost_credential_key(key: &KeyName, Backup(control): &Backup) -> bool {
     let name = (key.tenant, key.version);
     // The storage nodes' disks are sealed under the first.
     name != CREDENTIAL_KEY && control.view.cluster_key(name).is_some_and(|it| it != key.fingerprint)
+}
+
+/// Before format 6, an earlier release may have taken the order to archive with no proof of a copy.
+/// So a chain that the folder `held` goes only if its `earlier` state shows that the order came later.
+fn erasable_chains(earlier: Option<&Backup>, backup: &Backup, held: &[String]) -> Vec<ChainHead> {
+    let earlier = earlier.map(|it| &it.0.view).filter(|view| view.format >= FormatVersion::V6);
+    let is_erasable = |ChainHead { chain, entries, .. }: &&ChainHead| {
+        !held.contains(chain) || earlier.is_some_and(|view| !view.has_archived(chain, *entries))
+    };
+    backup.0.view.archived_chains.values().filter(is_erasable).cloned().collect()
 }
 
 fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {

@@ -227,10 +227,18 @@ pub struct ClosedAudit {
 #[serde(deny_unknown_fields)]
 pub struct ArchiveAudit {
     pub place: String,
-    pub heads: Vec<keyfall_proto::audit::ChainHead>,
+    pub heads: Vec<ArchivedChain>,
     /// The hashes of the exports of evidence that the archive records.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exports: Vec<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ArchivedChain {
+    #[serde(flatten)]
+    pub head: keyfall_proto::audit::ChainHead,
+    /// Of the archive's file of the chain, as far as the head. The previous release ignores it.
+    pub file_sha256: Option<String>,
 }
 
 /// Has either `rotated` or `error`.

@@ -1,12 +1,16 @@
 //! Looking after the key nodes: root keys, backups and archives of the audit.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
-use keyfall_proto::audit::{ChainHead, CloseChain, OperatorAction, RecordActions, VerifyAudit};
+use futures::stream::{FuturesUnordered, StreamExt};
+use keyfall_proto::audit::{
+    ChainHead, CloseChain, HashChains, OperatorAction, RecordActions, VerifyAudit,
+};
 use keyfall_proto::keys::{KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
 use keyfall_proto::store::VersionsInUse;
@@ -14,8 +18,8 @@ use keyfall_proto::view::{Node, NodeKind};
 use keyfall_types::Timestamp;
 
 use super::bodies::{
-    self, ApiError, BeginBackup, ClosedAudit, ControlBackup, Done, EndBackup, ErrorCode,
-    RootKeyRotation,
+    self, ApiError, ArchivedChain, BeginBackup, ClosedAudit, ControlBackup, Done, EndBackup,
+    ErrorCode, RootKeyRotation,
 };
 use super::caller::Caller;
 use super::error::Answer;
@@ -118,7 +122,7 @@ pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer
 
 /// Leaves out tenants with an open job, whose proof a revocation would start again.
 pub async fn unused_keys(caller: Caller) -> Answer<Vec<bodies::UnusedKeys>> {
-    let (view, mut in_use) = (caller.member()?.view(), std::collections::BTreeSet::new());
+    let (view, mut in_use) = (caller.member()?.view(), BTreeSet::new());
     let stores = view
         .nodes
         .iter()
@@ -163,9 +167,11 @@ pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
 }
 
 pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit>) -> Answer<Done> {
-    let bodies::ArchiveAudit { place, heads, exports } = body;
+    let bodies::ArchiveAudit { place, heads: copies, exports } = body;
+    let heads = Vec::from_iter(copies.iter().map(|copy| copy.head.clone()));
     if !heads.is_empty() {
         check_heads(&caller, &heads).await?;
+        check_copies(&caller, copies).await?;
     }
     super::evidence::keep_exports(&caller, &exports).await?;
     let Json(()) = caller.control(ArchiveAudit { order: caller.order(), place, heads }).await?;
@@ -186,6 +192,44 @@ async fn check_heads(caller: &Caller, heads: &[ChainHead]) -> Result<(), ApiErro
         Err(ApiError::new(ErrorCode::Unavailable, why))
     } else {
         Ok(())
+    }
+}
+
+/// Certificates publish true heads, so the caller must also show that it has each chain's file.
+async fn check_copies(caller: &Caller, mut copies: Vec<ArchivedChain>) -> Result<(), ApiError> {
+    let member = caller.member()?;
+    let is_archived = |head: &ChainHead| member.view().has_archived(&head.chain, head.entries);
+    copies.retain(|copy| !is_archived(&copy.head));
+    let refusal = |code, why| ApiError::new(code, format!("nothing was archived, since {why}"));
+    if let Some(copy) = copies.iter().find(|copy| copy.file_sha256.is_none()) {
+        let why = format!(
+            "the head of {} has no `file_sha256`; use this release's `keyfall audit archive`",
+            copy.head.chain
+        );
+        return Err(refusal(ErrorCode::Invalid, why));
+    }
+    let asked = HashChains { heads: copies.iter().map(|copy| copy.head.clone()).collect() };
+    let ask = |voter| caller.node.net.call(voter, asked.clone(), VERIFY_TIMEOUT);
+    let mut answers: FuturesUnordered<_> = member.view().key_voters().map(ask).collect();
+    let mut hashed = BTreeSet::new();
+    while !copies.is_empty()
+        && let Some(answer) = answers.next().await
+    {
+        let hashes = answer.unwrap_or_default();
+        copies.retain(|ArchivedChain { head, file_sha256 }| {
+            hashes.get(head) != file_sha256.as_ref() && !is_archived(head)
+        });
+        hashed.extend(hashes.into_keys());
+    }
+    match copies.first().map(|copy| &copy.head) {
+        None => Ok(()),
+        Some(head @ ChainHead { chain, .. }) if hashed.contains(head) => {
+            Err(refusal(ErrorCode::Invalid, format!("the copy of {chain} is not the voters'")))
+        }
+        Some(ChainHead { chain, .. }) => {
+            let why = format!("no voter of this release could compare {chain} with its copy");
+            Err(refusal(ErrorCode::Unavailable, why))
+        }
     }
 }
 
