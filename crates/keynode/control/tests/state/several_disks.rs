@@ -361,6 +361,26 @@ fn a_certificate_stays_as_it_was_issued_when_a_node_gets_further_disks() {
 }
 
 #[test]
+#[should_panic = "open bug: further-disks-displace-certificates"]
+fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
+    let mut world = world_of(&[8; 3]);
+    let run_job = |world: &mut World, serial| {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.prove();
+        world.report_keys(&KEY_NODES);
+        world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+        assert!(certificate(&world.state, serial).is_some());
+    };
+    run_job(&mut world, 1);
+    // These stand for other tenants' certificates.
+    let facts = world.state.destructions[&1].clone();
+    world.state.destructions.extend((100..100_000_u64).map(|serial| (serial, facts.clone())));
+    run_job(&mut world, 2);
+    let is_kept = certificate(&world.state, 1).is_some();
+    assert!(is_kept, "open bug: further-disks-displace-certificates");
+}
+
+#[test]
 fn a_disk_for_the_catalog_awaits_no_group_that_moved_while_it_was_down() {
     let mut world = world_of(&[2; 4]);
     world.stand(11, Standing { catalog_only: true, ..Standing::default() });
