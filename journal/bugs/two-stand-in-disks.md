@@ -42,3 +42,9 @@ Control marks such a node, and gateways acknowledge no chunk without a copy on a
 **Tests.** `test_no_write_is_acknowledged_on_bare_mount_points_alone`, `a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_it` and `a_group_whose_only_mounted_disk_is_silent_comes_last_and_one_with_none_is_closed`.
 
 **Expected failures.** `test_no_write_is_acknowledged_on_wrong_empty_disks_alone`, for a wrong disk and for a renamed folder, and `test_no_delete_is_acknowledged_on_bare_mount_points_alone` show what is left. They show the acknowledgement, and put no disk back.
+
+**A wrong empty disk has no fix** while new disks are refilled with no operator. A node finds the same files on it as on a replacement, and control gets the same messages.
+
+**An attempt for the delete.** It was built and run: a range's leader gave no vote to a replica on a marked node if most voters would then be on such nodes. The delete got 503 in the one run, and both tests of missed mounts in `operator` passed.
+But the nodes then never settled, `status` named no problem while the range had only two working voters, and the two tests of bare mount points could not reach their scenes. It was not kept.
+It needs advice in `status`, new scenes for those tests, and a check that the disks can still return in either order, which an earlier rule had got wrong.
