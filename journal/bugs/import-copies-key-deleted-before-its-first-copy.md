@@ -12,6 +12,9 @@ A model found it by reading, while it fixed `older-write-of-source-undoes-client
 
 **Not chosen.** One date for each range needs no mark, but one deleted test object would keep every new key out. Reading the deletes from the access log would scan all of a busy tenant's log in each run.
 
+**An attempt at deletes before the first run.** No bucket knows that it will be imported into, so the attempt remembered deletes in every bucket that has no move's end. In the catalog's model that kept the key out. But 10,000 keys that were written and deleted left 10,000 rows of 56 bytes, with their names, for the life of the bucket and under no quota. Every tenant with temporary keys would fill the catalog, so it was dropped.
+Two others were only weighed. Refusing a first run into a bucket that a client made breaks a documented use. A mark for each range that a client has deleted something, on which a first run refuses, is sound, but needs a stored field that follows splits and merges, and a question to every range.
+
 **Cost.** A row for each key that is deleted during a move, until its bucket is deleted. It counts for no quota. Each run changes the bucket's state once or twice.
 
 **Tests.** `test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it`, `test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted` and `a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move`.
