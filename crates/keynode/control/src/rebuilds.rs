@@ -47,6 +47,17 @@ pub(crate) fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BT
     Some(lost_among(state, disks(range))).filter(|lost| lost.len() * 2 >= range.voters.len().max(1))
 }
 
+/// Whether a range has lost a voter, and would stop without the present disk of `id` too.
+pub(crate) fn is_needed_for_majority(state: &State, id: NodeId) -> bool {
+    let present = (id, state.view.nodes[&id].incarnation);
+    let mut ranges = state.directory.onward_from(&Position::default());
+    !is_gone(state, id)
+        && ranges.any(|range| {
+            let lost = lost_among(state, disks(range)).len();
+            disks(range).any(|it| it == present) && lost > 0 && (lost + 1) * 2 >= range.voters.len()
+        })
+}
+
 /// Each range, once for each set of voters of which it needs a majority.
 ///
 /// The directory has what the ranges last reported. A range that has stopped in a change of voters

@@ -11,6 +11,7 @@ use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, S
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, Reason, State, invalid};
+use crate::rebuilds::is_needed_for_majority;
 
 const FORMER_DISKS_KEPT: usize = 64;
 /// No disk has this number, so it stands for the folders that a node's disks have gone on without.
@@ -162,8 +163,8 @@ impl State {
     }
 
     /// An earlier disk lacks what the present one took meanwhile. So it may displace a witness only
-    /// beside two others, of which one has every write. A stand-in, like an empty disk, is a
-    /// fault and no choice, so it is always taken.
+    /// beside two others, of which one has every write, and a voter only beside a majority.
+    /// A stand-in, like an empty disk, is a fault and no choice, so it is always taken.
     pub(super) fn check_returning_disk(
         &self,
         id: NodeId,
@@ -181,12 +182,18 @@ impl State {
             group.witnesses().any(|node| node == id) && group.witnesses().count() <= MAJORITY
         });
         let unfilled = short.and_then(|group| group.members.iter().find(|member| !member.filled));
-        let Some(awaited) = unfilled else { return Ok(()) };
+        let (why, awaited) = match unfilled {
+            Some(awaited) => {
+                ("may have the only copy of some writes", &*self.view.nodes[&awaited.node].name)
+            }
+            None if self.format() >= FormatVersion::V6 && is_needed_for_majority(self, id) => {
+                ("is needed for a range's majority", "every storage node")
+            }
+            None => return Ok(()),
+        };
         invalid(format!(
-            "the disk that this node last ran on may have the only copy of some writes. Start it on \
-             that one, and put this disk back once {} has settled. If that one is gone, start it \
-             once on an empty directory first",
-            self.view.nodes[&awaited.node].name
+            "the disk that this node last ran on {why}. Start it on that one, and put this disk back \
+             once {awaited} has settled. If that one is gone, start it once on an empty directory first"
         ))
     }
 

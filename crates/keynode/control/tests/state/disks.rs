@@ -205,6 +205,26 @@ fn a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write() 
     assert!(world.apply(Command::Register(NodeId(12), world.registration(12))).is_err());
 }
 
+#[test]
+fn a_returning_disk_does_not_take_a_ranges_majority() {
+    let mut world = World::new(3);
+    let own = world.disks.clone();
+    for id in 11..13 {
+        world.wipe(id);
+        world.refill(id);
+    }
+    report_disks(&mut world, [2, 2, 1]);
+    world.disks.extend([(11, own[&11]), (12, own[&12])]);
+    world.start(11);
+    world.refill(11);
+
+    let refusal = world.apply(Command::Register(NodeId(12), world.registration(12))).unwrap_err();
+
+    assert!(refusal.to_string().contains("a range's majority"), "{refusal}");
+    report_disks(&mut world, [1, 2, 1]);
+    assert_eq!(world.start(12).disk.incarnation, Incarnation::FIRST);
+}
+
 fn start_without_folder(world: &mut World, id: u32) {
     world.kill(id);
     let request = Register { suspects_folder: true, ..world.registration(id) };
