@@ -16,6 +16,9 @@ The test now forces each case. In one the node stops before the image. In the ot
 
 **`a_view_that_takes_long_to_send_arrives_and_no_voter_sends_it_twice`** failed in CI, and then in 11 of 1,200 runs. Each voter had sent two views. They were of two revisions: an order of control's own had committed just before the test's, and its view rightly came first. The test counted views for each voter, and now counts them for each voter and revision. It then passed 1,200 runs, of which 12 had two revisions.
 
+**`after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voters`** failed once in about 1,300 runs of tests that start processes, drawn at random on a busy machine. It stopped a key voter one second after the founding, when another had yet to get its vote. The manual has operators wait until nodes have settled, and so does the Python harness. The Rust harness now waits for the key nodes too.
+Another 57,000 runs, of 1,854 tests that start no process and take under 12 s, had no failure.
+
 ## Expected failures that are not strict
 
 `test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` and `test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot` show their bugs only if a flood or a volume's filling is quick enough. A reading found that a slow machine would pass them, and so fail CI. They are not strict, at the price that a set-up which stops showing the bug goes unnoticed.

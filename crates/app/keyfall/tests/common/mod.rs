@@ -63,6 +63,11 @@ impl Cluster {
         let first_port = ports.local_addr().unwrap().port() + 1;
         let cluster = Self::empty(ports);
         cluster.dev(&format!("up --port {first_port} {options}"));
+        // A founder gets its vote only by hearing the others, so none may be stopped before that.
+        let is_settled = |node: &Value| node["kind"] == "storage" || node["settled"] == true;
+        eventually("the founders' votes", || {
+            cluster.json("node list").as_array().unwrap().iter().all(is_settled).then_some(())
+        });
         cluster
     }
 
