@@ -19,6 +19,8 @@ The test now forces each case. In one the node stops before the image. In the ot
 **`after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voters`** failed once in about 1,300 runs of tests that start processes, drawn at random on a busy machine. It stopped a key voter one second after the founding, when another had yet to get its vote. The manual has operators wait until nodes have settled, and so does the Python harness. The Rust harness now waits for the key nodes too.
 Another 57,000 runs, of 1,854 tests that start no process and take under 12 s, had no failure.
 
+**`a_forged_copy_that_names_an_open_write_holds_up_no_move`**, a new expected failure, passed in the next build. A fill hears two members, and had chosen the two with the true copy. The test now tries each member as the forger, and two of the three show the bug.
+
 ## Expected failures that are not strict
 
 `test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` and `test_a_full_audit_in_format_5_lists_an_order_or_says_that_it_cannot` show their bugs only if a flood or a volume's filling is quick enough. A reading found that a slow machine would pass them, and so fail CI. They are not strict, at the price that a set-up which stops showing the bug goes unnoticed.

@@ -113,7 +113,9 @@ async fn status_names_the_storage_node_to_start_before_a_voter_can_be_abandoned(
     await_words("start at least storage-1, and then run `keyfall node abandon key-1`");
     cluster.dev("start storage-1 --no-wait");
     await_words("If that cannot be done, run `keyfall node abandon key-1`");
-    cluster.run("node abandon key-1 --yes");
+    // A node that is still starting may miss a roll call.
+    let abandon = || (cluster.try_run("node abandon key-1 --yes").0 == 0).then_some(());
+    eventually("the abandonment", abandon);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -361,13 +361,17 @@ fn a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart() {
 #[test]
 #[should_panic = "open bug: forged-copy-spreads"]
 fn a_forged_copy_that_names_an_open_write_holds_up_no_move() {
-    simulate(async {
-        let scene = Scene::of(4).await;
-        let (chunk, _open) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
-        let (members, others) = scene.placement(chunk.group);
-        scene.forge(&members[1], &chunk).await;
-        scene.take_steps(vec![scene.step_to_move(chunk.group, members[0].id, others[0].id)]).await;
-        let has_moved = until(LONG, || is_member(&scene, &others[0], &chunk)).await;
-        assert!(has_moved, "open bug: forged-copy-spreads");
-    });
+    // A fill hears two members, and may choose the two that have the true copy.
+    for forger in 0..3 {
+        simulate(async move {
+            let scene = Scene::of(4).await;
+            let (chunk, _open) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
+            let (members, others) = scene.placement(chunk.group);
+            scene.forge(&members[forger], &chunk).await;
+            let step = scene.step_to_move(chunk.group, members[0].id, others[0].id);
+            scene.take_steps(vec![step]).await;
+            let has_moved = until(LONG, || is_member(&scene, &others[0], &chunk)).await;
+            assert!(has_moved, "open bug: forged-copy-spreads");
+        });
+    }
 }
