@@ -6,7 +6,9 @@ A model-run test of nodes that do not run as root found it. It has no script.
 
 **Cause.** `join`, `migrate` and `backup restore` refuse root in another user's folder. `backup create` did not.
 
-**Fix.** It refuses root if both the node's data directory and the backup's folder belong to another user. A node that runs as root can update any folder, such as one on NFS that maps root to another user.
+**Fix.** It refuses root if the backup's folder belongs to the node's user, and that is not root.
+
+**What failed on the way.** A model-run test of the fix had root make the folder, which then did not exist to be checked. The nearest one that exists now counts. A reading found that the first version also refused a third user's medium, such as NFS that maps root to nobody.
 
 **Cost.** A script that does this as root must now run as the node's user, as the manual says.
 

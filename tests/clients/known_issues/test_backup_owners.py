@@ -7,7 +7,7 @@ import os
 from .lab import Lab
 from .verdicts import expect
 
-NOBODY = 65534
+NOBODY, ANOTHER_USER = 65534, 1000
 
 
 def test_root_writes_no_backup_in_the_folder_of_a_node_that_is_not_root(lab: Lab) -> None:
@@ -16,12 +16,13 @@ def test_root_writes_no_backup_in_the_folder_of_a_node_that_is_not_root(lab: Lab
     folder = lab.scratch / "backup"
     folder.mkdir()
     os.chown(folder, NOBODY, NOBODY)
-    places = [folder, "--node", lab.config("key-1"), "--backup-key", lab.scratch / "backup.key"]
+    options = ["--node", str(lab.config("key-1")), "--backup-key", str(lab.scratch / "backup.key")]
     os.chown(lab.data("key-1"), NOBODY, NOBODY)
 
-    refused = lab.attempt("backup", "create", *map(str, places))
+    for place in (folder, folder / "new"):
+        refused = lab.attempt("backup", "create", place, *options)
 
-    expect(not any(folder.iterdir()), "root has written in the node's folder")
-    expect(refused.returncode == 1 and "as that user" in refused.stderr, refused.stderr)
-    os.chown(lab.data("key-1"), 0, 0)
-    assert lab.attempt("backup", "create", *map(str, places)).returncode == 0
+        expect(not any(folder.iterdir()), f"root has written in {place}")
+        expect(refused.returncode == 1 and "as that user" in refused.stderr, refused.stderr)
+    os.chown(folder, ANOTHER_USER, ANOTHER_USER)
+    assert lab.attempt("backup", "create", folder, *options).returncode == 0

@@ -4,6 +4,7 @@
 
 use std::fs::{File, TryLockError};
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -241,8 +242,11 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
     check_apart_from_nodes(&dir, &config)?;
-    // A node that runs as root can update any folder.
-    check_owner(&data_dir, geteuid()).or_else(|_| check_owner(&dir, geteuid()))?;
+    // The node may keep a folder of its own current, and could not replace root's files there.
+    let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
+    if dir.ancestors().find_map(owner) == owner(&data_dir) {
+        check_owner(&data_dir, geteuid())?;
+    }
     if resolved(&places.backup_key)?.starts_with(resolved(&dir)?) {
         return Err(exit::usage("keep the backup key and the backup apart"));
     }
