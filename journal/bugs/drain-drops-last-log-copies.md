@@ -8,6 +8,8 @@
 
 **Fix.** A draining node reports only once two holders have taken each file that it can read. Other nodes' departures no longer wait for a draining node, or it could hold up an eviction, and so a job.
 
+**What failed on the way.** A model-run test of that fix drained a node whose only copy was still open, and lost 20 of 20 records under a gap. Only closed files are handed over, so a draining node now closes its files. `a_drain_waits_for_a_file_that_was_still_open` fails without that.
+
 **Cost.** A drain waits while two new holders of some file are down, sick or full. `status` says so, and `node evict` goes on without the copies.
 
 **Left.** An eviction, and the drain of a node that is sick or down, must not wait without limit. They lose records only if all three holders go before any copy succeeds, and then no node is left that could make one.

@@ -148,6 +148,10 @@ impl Rig {
         self.nodes[&GATEWAY].0.recorder.flush(true).await;
         sleep(LONG).await;
         before(self);
+        self.drain_the_holders()
+    }
+
+    fn drain_the_holders(&mut self) -> Vec<NodeId> {
         let drained = self.holders();
         self.change(|view| {
             for node in &drained {
@@ -241,6 +245,23 @@ async fn a_drain_waits_until_two_of_the_new_holders_have_the_files() {
             assert_eq!(rig.keys(*node, ACME).await, ["kept"]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_a_file_that_was_still_open() {
+    let mut rig = Rig::new().await;
+    rig.record(ACME, "kept");
+    sleep(LONG).await;
+    let drained = rig.drain_the_holders();
+    let heirs = rig.holders();
+    heirs.iter().for_each(|node| rig.network.isolate(*node));
+    sleep(LONG * 2).await;
+    assert!(!drained.iter().any(|node| rig.has_handed_over(*node)));
+
+    rig.network.heal();
+    sleep(LONG * 2).await;
+    assert!(drained.iter().all(|node| rig.has_handed_over(*node)));
+    assert_eq!(rig.keys(heirs[0], ACME).await, ["kept"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -199,7 +199,11 @@ impl Upkeep {
             self.unchanged.insert((id, batches), since);
             let has_next =
                 entries.get(place + 1).is_some_and(|it| it.extent.id.gateway == id.gateway);
-            let has_ended = is_last || !view.is_up(id.gateway) || since.elapsed() > HEARTBEAT * 3;
+            let has_ended = is_last
+                || !view.is_up(id.gateway)
+                || since.elapsed() > HEARTBEAT * 3
+                // It gets no more batches, and only closed files are handed over.
+                || view.condition(self.member.me()).draining;
             if has_next || has_ended {
                 outcome = outcome.and(self.holder.in_turn(move |holder| holder.close(id)).await);
                 // Only this node may have its last batch.
