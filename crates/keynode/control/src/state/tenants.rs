@@ -178,6 +178,9 @@ impl State {
         names.iter().filter_map(holder).try_for_each(|id| self.refuse_if_deleting(*id))?;
         let new: BTreeSet<_> = names.iter().filter(|name| holder(name).is_none()).collect();
         // Not in `check_name`, since an old log may have made such a tenant.
+        if let Some(name) = new.iter().find(|it| self.tenant_with_lasting_name(it).is_some()) {
+            return invalid(format!("another tenant answers to {name:?}; choose another name"));
+        }
         match new.iter().find(|name| matches!(name.as_str(), "." | "..")) {
             Some(name) => {
                 invalid(format!("browsers drop {name:?} from a URL; choose another name"))

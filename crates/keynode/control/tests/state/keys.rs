@@ -112,6 +112,12 @@ fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused()
 }
 
 #[test]
+fn no_new_tenant_takes_anothers_lasting_name() {
+    let state = World::new(3).state;
+    assert!(state.new_tenant_names(&[state.lasting_name(TENANT).unwrap()]).is_err());
+}
+
+#[test]
 fn a_late_copy_of_a_reprotection_orders_no_destruction() {
     for format in [keyfall_types::FormatVersion::V4, keyfall_types::FormatVersion::NEWEST] {
         let (mut world, first) = (World::in_format(3, u32::MAX, format), order());
