@@ -9,6 +9,8 @@ With `evict_after=10s` the refusal lapsed. Then 13 ranges were lost with every r
 
 **Fix.** From format 6, a disk is also refused while a range that has lost a voter needs the node's present disk for its majority. The manual and `status` say to put the disks back one at a time.
 
+**What failed on the way.** The advice first said to let each node settle. A model-run test showed that the first cannot if all three of a range's voters had missed their mounts.
+
 **Cost.** A node whose stand-in is gone must start once on an empty directory first, as for a group.
 
 **Test.** `a_returning_disk_does_not_take_a_ranges_majority` fails without the fix and passes with it.

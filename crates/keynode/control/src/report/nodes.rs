@@ -156,7 +156,7 @@ impl Reporter {
         let names: Vec<_> = nodes.into_iter().map(|node| self.name(*node)).collect();
         let advice = format!(
             "{} catalog range(s) cannot serve, since {} are abandoned, or have other disks than when those ranges last ran. \
-             Start the nodes on the disks that they had then, one at a time, and let each settle. If those are \
+             Start the nodes on the disks that they had then, one at a time. If those are \
              gone for good, see what may be lost with `keyfall node rebuild-ranges --dry-run`.",
             lost.len(),
             names.join(", "),
