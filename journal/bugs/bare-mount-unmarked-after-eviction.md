@@ -8,6 +8,9 @@ A model-run test of the [fix for stand-ins](two-stand-in-disks.md) found it. It 
 
 **Fix.** Any other disk that lies deeper is marked.
 
+**What failed on the way.** A model-run test of that fix restored two other backups. One lacked nodes that had joined since, whose marks then went, and 26 of 100 acknowledged objects could not be read. The other brought back marks that `node resume` had ended, and every PUT got 503.
+So a mark now carries the depth in the view, and a restore takes it from there, or forgets the depth of a disk that has been replaced. `a_restore_keeps_what_was_found_of_bare_mount_points_since_the_backup` fails without that.
+
 **Cost.** An evicted node that is meant to return in a deeper folder needs `keyfall node resume`.
 
 **Test.** `a_bare_mount_point_is_marked_after_an_eviction_or_a_restore_too` fails without the fix and passes with it. Both of the finder's cases hold.

@@ -40,7 +40,7 @@ pub fn choose_group<'a>(
         // Bare mount points alone make no majority.
         let mounted = group.members.iter().zip(scores);
         let mounted =
-            mounted.filter(|(one, _)| counts(one) && !view.condition(one.node).is_unmounted);
+            mounted.filter(|(one, _)| counts(one) && !view.condition(one.node).is_unmounted());
         let Some(best_mounted) = mounted.map(|(_, score)| score).min() else { continue };
         scores.sort();
         // First the member that completes the majority, then the last.
@@ -114,7 +114,8 @@ mod tests {
     #[test]
     fn a_group_whose_only_mounted_disk_is_silent_comes_last_and_one_with_none_is_closed() {
         let mut view = view([group([1, 2, 3]), group([2, 3, 4])]);
-        let bare = keyfall_proto::view::Condition { is_unmounted: true, ..Default::default() };
+        let unmounted = Some((keyfall_types::Incarnation::FIRST, 1));
+        let bare = keyfall_proto::view::Condition { unmounted, ..Default::default() };
         view.conditions.extend([1, 2].map(|id| (NodeId(id), bare.clone())));
         assert_eq!(chosen(&view, 3), Some(2));
         view.conditions.extend([3, 4].map(|id| (NodeId(id), bare.clone())));

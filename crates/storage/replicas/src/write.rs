@@ -126,7 +126,7 @@ impl Inner {
             .collect();
         let (mut synced, mut failures_allowed) = (0, witnesses.clone().count() - MAJORITY);
         // A mended mount hides what was written beneath it, so one copy must be elsewhere.
-        let is_mounted = |node| !view.condition(node).is_unmounted;
+        let is_mounted = |node| !view.condition(node).is_unmounted();
         let mut mounted_left = witnesses.filter(|one| is_mounted(one.node)).count();
         let mut has_mounted_copy = false;
         while synced < MAJORITY || !has_mounted_copy {

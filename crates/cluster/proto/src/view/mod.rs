@@ -334,9 +334,16 @@ pub struct Condition {
     /// It is leaving, and its latest start has shown that its disk has no copies.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub has_emptied_disk: bool,
-    /// It seems to run on a bare mount point. Every write needs a copy on a disk that does not.
+    /// The disk whose mount seems to be missing, and how deep its segments lay.
     #[serde(default, with = "keyfall_types::since_v6")]
-    pub is_unmounted: bool,
+    pub unmounted: Option<(Incarnation, u32)>,
+}
+
+impl Condition {
+    /// Whether it seems to run on a bare mount point. Every write needs a copy on a disk that does not.
+    pub fn is_unmounted(&self) -> bool {
+        self.unmounted.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -174,7 +174,7 @@ impl Reporter {
 
     pub(super) fn unmounted_disks(&self) -> impl Iterator<Item = Blocker> {
         let members = self.state.storage_members().map(|(id, _)| id);
-        members.filter(|id| self.state.view.condition(*id).is_unmounted).map(|id| {
+        members.filter(|id| self.state.view.condition(*id).is_unmounted()).map(|id| {
             let advice = format!(
                 "It seems to run on a bare mount point, so each write also needs a copy on another \
                  node's proper disk. Stop it, mount its disk, and start it. If it is meant to run \

@@ -164,6 +164,7 @@ impl State {
         }
         self.take_condition(id, later);
         self.take_node(id, later);
+        self.take_segments_depth(id, later);
         self.take_exit(id, later, had_erased_all);
     }
 

@@ -263,7 +263,7 @@ fn a_bare_mount_point_stays_marked_until_its_disk_is_back_or_an_operator_takes_i
     };
     let is_marked_at = |world: &mut World, depth| {
         world.stand(11, at(depth));
-        world.state.view.condition(NodeId(11)).is_unmounted
+        world.state.view.condition(NodeId(11)).is_unmounted()
     };
     assert!(!is_marked_at(&mut world, 1));
     world.wipe(11);
@@ -311,7 +311,7 @@ fn a_bare_mount_point_is_marked_after_an_eviction_or_a_restore_too() {
             world.start(11);
         }
         world.stand(11, at(4));
-        assert!(world.state.view.condition(NodeId(11)).is_unmounted, "restored: {is_restored}");
+        assert!(world.state.view.condition(NodeId(11)).is_unmounted(), "restored: {is_restored}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::{Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group, MAJORITY};
 use keyfall_types::{FormatVersion, Incarnation, NodeId};
 
 use crate::state::State;
@@ -43,14 +43,22 @@ impl State {
         }
         let (former, present) = (&self.nodes[&id].former_disks, self.view.nodes[&id].incarnation);
         // The same disk may move deeper. A mount point that was used before resumes a lower number.
-        let is_unmounted = former
-            .segments_depth
-            .is_some_and(|(disk, known)| depth > Some(known) && disk != present);
+        let unmounted =
+            former.segments_depth.filter(|(disk, known)| depth > Some(*known) && *disk != present);
         let depth = depth.map(|depth| (present, depth));
-        if !is_unmounted && former.segments_depth != depth {
+        if unmounted.is_none() && former.segments_depth != depth {
             self.nodes[&id].former_disks.segments_depth = depth;
         }
-        self.change_condition(id, |condition| condition.is_unmounted = is_unmounted);
+        self.change_condition(id, |condition| condition.unmounted = unmounted);
+    }
+
+    /// A lost control may have marked a bare mount point since the backup, or accepted another disk.
+    pub(in crate::state) fn take_segments_depth(&mut self, id: NodeId, later: &ClusterView) {
+        if later.format >= FormatVersion::V6 && self.format() >= FormatVersion::V6 {
+            let known = &mut self.nodes[&id].former_disks.segments_depth;
+            let of_same_disk = known.filter(|(disk, _)| *disk == later.nodes[&id].incarnation);
+            *known = later.condition(id).unmounted.or(of_same_disk);
+        }
     }
 
     /// Ranges stop when many nodes miss their only mount. They see no further disk, so on a node
@@ -76,7 +84,7 @@ impl State {
     /// only if a group waits. In a group with no witness it says
     /// that all three disks are lost.
     pub(in crate::state) fn give_up_earlier_disk(&mut self, id: NodeId) {
-        if self.view.condition(id).is_unmounted {
+        if self.view.condition(id).is_unmounted() {
             self.note_segments_depth(id, None);
         }
         let groups = || self.groups_kept_on(id).map(|(_, group)| group);

@@ -654,3 +654,30 @@ fn status_offers_to_abandon_voters_only_if_most_remain() {
     let advice = advice_without(3);
     assert!(advice.contains("add 2 voter(s)") && !advice.contains("abandon"), "{advice}");
 }
+
+#[test]
+fn a_restore_keeps_what_was_found_of_bare_mount_points_since_the_backup() {
+    let at = |depth| keyfall_proto::standing::Standing {
+        segments_depth: Some(depth),
+        ..Default::default()
+    };
+    let (accepted, newer) = (11, 14);
+    let mut world = World::new(3);
+    world.stand(accepted, at(1));
+    let backup = world.state.clone();
+    world.start(newer);
+    world.stand(newer, at(1));
+    for id in [accepted, newer] {
+        world.standings.insert(id, at(4));
+        world.wipe(id);
+    }
+    world.change_node(accepted, NodeChange::Resume).unwrap();
+    let marks = |world: &World| {
+        [accepted, newer].map(|id| world.state.view.condition(NodeId(id)).is_unmounted())
+    };
+    assert_eq!(marks(&world), [false, true]);
+
+    restore_and_start(&mut world, &backup);
+
+    assert_eq!(marks(&world), [false, true]);
+}
