@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 from botocore.config import Config
-from botocore.exceptions import ClientError
+from botocore.exceptions import BotoCoreError, ClientError
 
 from cluster import run
 
@@ -147,5 +147,5 @@ def test_a_node_that_is_cut_off_does_not_deny_that_the_upgrade_has_ended(lab: La
     rule: Any = {"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}
     try:
         s3.put_bucket_cors(Bucket="data", CORSConfiguration={"CORSRules": [rule]})
-    except ClientError as error:
+    except (BotoCoreError, ClientError) as error:
         expect("upgrade is finished" not in str(error), "it says that the upgrade goes on")

@@ -59,7 +59,7 @@ def test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_lea
     insist(lab, "evidence", "export", "finished", "--out", folder)
     signer = json.loads(lab.order("evidence", "verify", folder, *ca, "--json"))["signer"]
     name = next(row["name"] for row in lab.admin("node", "list") if row["id"] == signer)
-    lab.order("audit", "archive", lab.scratch / "archive", "--node", lab.config("key-1"), "--yes")
+    insist(lab, "audit", "archive", lab.scratch / "archive", "--node", lab.config("key-1"), "--yes")
     lab.up()
     require(within(30, lambda: lab.admin("status")["format"] > 5), "the format did not rise")
     lab.dev("stop", name)
