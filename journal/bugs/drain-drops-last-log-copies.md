@@ -17,3 +17,7 @@ A node still settles after a peer has failed three calls or six rounds.
 
 **Tests.** `a_drain_waits_until_two_of_the_new_holders_have_the_files`, `a_drain_does_not_wait_for_a_file_that_no_holder_can_read` and `a_draining_node_that_keeps_its_files_of_the_access_log_holds_up_only_its_drain`.
 `a_new_disk_lacks_its_files_until_a_silent_holder_has_offered_them` is expected to fail, and shows the early settling.
+
+**Still open: a restart.** A model-run test of the fix stopped and started a node whose drain was rightly waiting. It came back evicted, erased its files, and 0 of 20 reads were listed, under a gap, in both runs. Without the restart all 20 stayed.
+By the code, control waits only for a node that is up, so the departure completes at the stop, and an evicted node erases its files without offering them. No fix was tried. In that test `status` said nothing of the wait after a minute, though `node list` and `node drain --wait` did.
+`test_a_node_keeps_the_last_copy_of_a_log_though_it_restarts_during_its_drain` is expected to fail. It did so in nine runs of nine, and passed without the restart.

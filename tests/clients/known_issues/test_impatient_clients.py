@@ -32,7 +32,6 @@ def timeline(lab: Lab) -> Any:
 
 
 def test_a_jobs_p99_counts_the_writes_whose_clients_hung_up(lab: Lab) -> None:
-    """A node that stands still on a busy machine raises the figure too, and hides the bug."""
     slowness = failing(lab, "sync", "*/segments/*.seg", "hold")
     lab.plan()
     lab.up(slowness.env)
