@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::catalog::Position;
+use keyfall_proto::catalog::{Position, Span};
 use keyfall_types::{Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{load, row_key, store};
+use crate::rows::{decode, load, row_key, scan_span, store};
 use crate::{
     Amendment, Author, BucketName, Etag, HomeChange, Origin, Refusal, Rows, RowsMut, Table,
     Version, settings,
@@ -126,6 +126,13 @@ pub(crate) fn note_cleared(rows: &mut dyn RowsMut, at: &Position, date: Timestam
     EarlyDelete { id: None, etag: None }.note(rows, at, date);
 }
 
+/// Whether a client or a rule has deleted one of the key's imported versions.
+pub(crate) fn has_lost_imported(rows: &dyn Rows, at: &Position) -> bool {
+    scan_span(rows, Table::ClientChanges, &Span::starting_with(at.0.to_vec()))
+        .filter(|(key, _)| key.len() == at.0.len() + VersionId::NULL.0.len())
+        .any(|(_, row)| decode::<(Content, Changes)>(&row).1.contains(&Change::Deletion))
+}
+
 /// A client's delete, during a move, that found nothing. The source may have what it names.
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct EarlyDelete {
@@ -152,14 +159,12 @@ impl EarlyDelete {
         load(rows, Table::ClientChanges, &self.key(at))
     }
 
-    /// Whether one named this version, by its id, its ETag or both.
+    /// Whether one named this version by its id, and by no other ETag than its own.
     pub fn has_named(rows: &dyn Rows, at: &Position, id: VersionId, origin: &Origin) -> bool {
-        let names = [(Some(id), None), (Some(id), origin.etag), (None, origin.etag)];
-        names.into_iter().filter(|name| *name != (None, None)).any(|(id, etag)| {
-            // A later write can have the same ETag, and the null id.
-            let is_unique = id.is_some_and(|id| id != VersionId::NULL);
-            Self { id, etag }.date(rows, at).is_some_and(|date| is_unique || origin.modified < date)
-        })
+        // A later write can have the null id again.
+        let covers = |date| id != VersionId::NULL || origin.modified < date;
+        let date = |etag| Self { id: Some(id), etag }.date(rows, at);
+        [None, origin.etag].into_iter().filter_map(date).any(covers)
     }
 }
 

@@ -48,7 +48,7 @@ pub enum Table {
     Settings,
     /// The id of an imported version; what clients have changed of it, or that one has deleted it.
     /// Or nothing; the date before which clients have done away with all of the key's versions.
-    /// Or an id, an ETag or both; when a client deleted that version before any import had copied it.
+    /// Or an id and perhaps an ETag; when a client deleted that version before any import had copied it.
     ClientChanges,
 }
 

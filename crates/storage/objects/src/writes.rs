@@ -173,8 +173,14 @@ impl<'a> Writer<'a> {
             Condition::Etag(text) => Some(Etag::parse(text)),
             _ => None,
         });
-        let matches_nothing = etag == Some(None);
-        if commit.author == Author::Client && self.is_moving() && !matches_nothing {
+        let id = match (id, etag) {
+            (_, Some(None)) => return,
+            // It would have removed no version, and nothing here knows which is the source's latest.
+            (None, Some(_)) if self.bucket.versioning != Versioning::Never => return,
+            (None, Some(_)) => Some(VersionId::NULL),
+            _ => id,
+        };
+        if commit.author == Author::Client && self.is_moving() {
             EarlyDelete { id, etag: etag.flatten() }.note(self.rows, &self.at, self.clock.now);
         }
     }
@@ -316,6 +322,15 @@ impl<'a> Writer<'a> {
         latest.filter(|it| it.imported_id.is_none()).map(|it| it.modified)
     }
 
+    /// Whether an object is, or may be, among the versions that have come since the last imported one.
+    fn may_have_own_object(&self) -> bool {
+        const MOST_SEARCHED: usize = 16;
+        let Some(latest) = history::latest(self.rows, &self.at) else { return false };
+        let older = history::older_than(self.rows, &self.at, latest.sequence);
+        let own = std::iter::once(latest).chain(older).take_while(|it| it.imported_id.is_none());
+        own.enumerate().any(|(nth, it)| it.object.is_some() || nth == MOST_SEARCHED)
+    }
+
     fn note_removal(&mut self, version: &Version, author: Author) {
         if !matches!(author, Author::Client | Author::Rule) {
             return;
@@ -330,14 +345,13 @@ impl<'a> Writer<'a> {
         }
         let is_in_place =
             version.id == VersionId::NULL && self.bucket.versioning != Versioning::Enabled;
-        // A client that removes its own marker, or its own version of a key that it has not deleted,
-        // only takes that back.
-        let takes_back = || {
-            version.imported_id.is_none()
-                && (version.object.is_none()
-                    || history::current(self.rows, &self.at).is_some()
-                        && client_changes::cleared_at(self.rows, &self.at).is_none())
-        };
+        let is_own_marker = version.imported_id.is_none() && version.object.is_none();
+        // No version names its author. But a rule's marker covered an object, and if that was a
+        // client's, its removal has noted a date already.
+        let follows_imported = || client_changes::has_lost_imported(self.rows, &self.at);
+        let is_clients_marker = || is_own_marker && (version.sequence == 1 || !follows_imported());
+        // Above a client's object, a marker's removal may be the first step of a purge.
+        let takes_back = || is_own_marker && !self.may_have_own_object() && !follows_imported();
         let ends_imported_key = || {
             version.imported_id.is_some()
                 && history::latest(self.rows, &self.at)
@@ -348,7 +362,9 @@ impl<'a> Writer<'a> {
             Author::Client if takes_back() => None,
             // The version that covered this one may go too, and its date must outlast it.
             Author::Client => self.clients_latest(),
-            _ => self.clients_latest().or(version.object.as_ref().map(|_| version.modified)),
+            _ => self.clients_latest().or_else(|| {
+                (version.object.is_some() || is_clients_marker()).then_some(version.modified)
+            }),
         };
         if let Some(date) = date {
             client_changes::note_cleared(self.rows, &self.at, date);
@@ -439,7 +455,7 @@ impl<'a> Writer<'a> {
             history::hand_down_birth(self.rows, &self.at, &null);
         }
         // An ordinary overwrite is spared the search, since no import replaces what it writes.
-        if null.imported_id.is_some() {
+        if null.imported_id.is_some() || null.object.is_none() {
             self.note_removal(&null, commit.author);
         }
         self.release(&null, commit);

@@ -156,8 +156,8 @@ impl Ranges {
 const ETAG: Etag = Etag { md5: [7; 16], parts: 0 };
 
 #[test]
-fn markers_and_versions_that_a_client_took_back_keep_no_uncopied_version_out() {
-    for (markers, outcome) in [([true; 2], Ok(())), ([false; 2], Ok(())), ([false, true], UNDOES)] {
+fn markers_that_a_client_took_back_keep_no_uncopied_version_out_but_a_purge_does() {
+    for (markers, outcome) in [([true; 2], Ok(())), ([false; 2], UNDOES), ([false, true], UNDOES)] {
         for order in [[0, 1], [1, 0]] {
             let mut ranges = Ranges::being_moved(true);
             let own = markers.map(|is_marker| match is_marker {
@@ -165,10 +165,72 @@ fn markers_and_versions_that_a_client_took_back_keep_no_uncopied_version_out() {
                 false => ranges.put("a", Lock::default()).unwrap().version,
             });
             order.into_iter().for_each(|nth| _ = ranges.delete_as_client(own[nth], 4000));
-            // Removing the marker first takes the delete back.
-            let outcome = if order[0] == 0 { outcome.clone() } else { Ok(()) };
             assert_eq!(ranges.import_as(Author::Import, FIRST, 2000), outcome);
         }
+    }
+}
+
+#[test]
+fn a_purge_finds_the_clients_object_under_any_number_of_markers() {
+    for count in [2, 3, 40] {
+        let mut ranges = Ranges::being_moved(true);
+        let mut own = vec![ranges.put("a", Lock::default()).unwrap().version];
+        own.extend((0..count).map(|nth| ranges.delete_as_client(None, 4000 + nth)));
+        own.into_iter().rev().for_each(|id| _ = ranges.delete_as_client(id, 5000));
+        assert_eq!(ranges.import_as(Author::Import, FIRST, 4000 + count - 3), UNDOES);
+        ranges.import_as(Author::Undeleter, FIRST, 2000).unwrap();
+    }
+}
+
+#[test]
+fn a_rule_that_clears_a_clients_lone_marker_keeps_its_date() {
+    for (enabled, count) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+        let mut ranges = Ranges::being_moved(false);
+        ranges.change_bucket(HomeChange::SetVersioning { enabled }).unwrap();
+        let mut markers: Vec<_> = (0..count).map(|_| ranges.delete_as_client(None, 3000)).collect();
+        markers.dedup();
+        let last = markers.pop().unwrap();
+        markers.into_iter().for_each(|id| _ = ranges.delete_as_client(id, 4000));
+        ranges.delete_as(Author::Rule, last, 5000);
+        assert_eq!(ranges.import_as(Author::Import, FIRST, 2000), UNDOES);
+        ranges.import_as(Author::Import, FIRST, 3500).unwrap();
+    }
+}
+
+#[test]
+fn during_a_move_a_rules_own_marker_leaves_no_date_but_a_clients_next_one_does() {
+    for enabled in [true, false] {
+        for (deletes_at, outcome) in [(None, Ok(())), (Some(5000), UNDOES), (Some(7000), UNDOES)] {
+            let mut ranges = Ranges::being_moved(false);
+            ranges.change_bucket(HomeChange::SetVersioning { enabled: true }).unwrap();
+            ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+            ranges.change_bucket(HomeChange::SetVersioning { enabled }).unwrap();
+            let mut marker = ranges.delete_as(Author::Rule, None, 3000);
+            ranges.delete_as(Author::Rule, version_named(FIRST), 4000);
+            if deletes_at == Some(7000) {
+                ranges.delete_as(Author::Rule, marker, 6000);
+            }
+            if let Some(ms) = deletes_at {
+                let rules = std::mem::replace(&mut marker, ranges.delete_as_client(None, ms));
+                if enabled {
+                    ranges.delete_as_client(rules, ms);
+                }
+            }
+            ranges.delete_as(Author::Rule, marker, 8000);
+            assert_eq!(ranges.import_as(Author::Import, SECOND, 2000), outcome);
+        }
+    }
+}
+
+#[test]
+fn a_delete_that_names_only_an_etag_keeps_out_no_version_with_an_id() {
+    for had_versions in [true, false] {
+        let mut ranges = Ranges::being_moved(had_versions);
+        let conditions = vec![Condition::Etag(ETAG.to_string())];
+        let commit = Commit { conditions, ..ranges.commit() };
+        ranges.delete_with(None, commit);
+        ranges.change_bucket(HomeChange::SetVersioning { enabled: true }).unwrap();
+        ranges.import_first(FIRST, 2000, Lock::default()).unwrap();
     }
 }
 
@@ -204,9 +266,7 @@ fn a_delete_by_id_keeps_no_locked_version_out() {
 #[test]
 fn a_conditional_delete_keeps_out_only_an_older_write_with_that_etag() {
     let other = Etag { parts: 1, ..ETAG }.to_string();
-    for (has_versions, id, by_id) in
-        [(false, "null", false), (true, FIRST, false), (true, FIRST, true)]
-    {
+    for (has_versions, id, by_id) in [(false, "null", false), (true, FIRST, true)] {
         for (etag, outcome) in [(&*ETAG.to_string(), UNDOES), (&other, Ok(())), ("x", Ok(()))] {
             let mut ranges = Ranges::being_moved(has_versions);
             let commit =
