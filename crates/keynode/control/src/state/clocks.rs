@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_proto::grant::Grant;
-use keyfall_proto::view::{ClusterView, Credential, changes};
+use keyfall_proto::view::{ClusterView, Credential, changes, one_of_each_node};
 use keyfall_types::{FormatVersion, Timestamp};
 
 use super::State;
@@ -11,10 +11,22 @@ use super::State;
 /// The lag is noted again once it is wrong by more than this.
 pub(super) const LAG_PRECISION: Duration = Duration::from_secs(1);
 
+fn lead_of_rules(view: &ClusterView) -> Duration {
+    view.credential_leads.get(&Credential::rules()).copied().unwrap_or_default()
+}
+
 impl State {
     /// The lead to note, if any. `wall_clocks` has the reading of each storage node that is up, in order.
     pub fn new_clock_lead(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
-        self.view.clocks.new_lead(self.comparable_least_time()?, wall_clocks)
+        let least_time = self.comparable_least_time()?;
+        let lead = self.view.clocks.new_lead(least_time, wall_clocks)?;
+        let of_rules = lead_of_rules(&self.view);
+        if Credential::rules().lead_after(of_rules, lead, least_time) == of_rules {
+            return Some(lead);
+        }
+        // The rules' lead never falls, so most of all storage nodes must be that far behind.
+        let members = one_of_each_node(self.storage_members().map(|(id, _)| id)).count();
+        self.view.clocks.new_lead(least_time, &[*wall_clocks.get(members / 2)?])
     }
 
     /// The same for the lag.
@@ -51,6 +63,13 @@ impl State {
         for (credential, own) in leads {
             let own = credential.lead_after(own, lead, least_time);
             self.set_lead(credential, own);
+        }
+    }
+
+    /// The clocks may have been corrected since the backup, and be fast again now.
+    pub(super) fn take_lead_of_rules(&mut self, later: &ClusterView) {
+        if self.format() >= FormatVersion::V6 {
+            self.set_lead(Credential::rules(), lead_of_rules(&self.view).max(lead_of_rules(later)));
         }
     }
 

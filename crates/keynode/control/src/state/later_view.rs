@@ -30,6 +30,7 @@ impl State {
             cluster_keys: _,
             restoration: _,
             backup_places: _,
+            credential_leads: _,
             // Key nodes erase what is archived, so only control may say so.
             archived_chains: _,
             // These are the restored control's own.
@@ -39,12 +40,12 @@ impl State {
             surveys: _,
             pairing: _,
             clocks: _,
-            credential_leads: _,
         } = later;
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
         self.take_resumptions(later);
         self.take_backup_places(later);
+        self.take_lead_of_rules(later);
         self.take_forgotten_disks(later);
         tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;

@@ -27,6 +27,7 @@ mod range_losses;
 mod range_zones;
 mod restore;
 mod rights;
+mod rule_clocks;
 mod safety;
 mod several_disks;
 mod status;
