@@ -1,15 +1,16 @@
-"""No wrong clock makes a lifecycle rule act early."""
+"""Lifecycle rules under wrong clocks."""
 
 from __future__ import annotations
 
 import re
 import time
+from functools import partial
 
 from .faults import WallClock
 from .lab import STORAGE, Lab
 from .scenes import as_importer, metrics, with_new_key
-from .test_tenant_limits import set_rules
-from .verdicts import expect, require, within
+from .test_tenant_limits import document_of, set_rules
+from .verdicts import expect, open_bug, require, within
 
 HOUR = 3600
 DAY = 24 * HOUR
@@ -23,13 +24,17 @@ def on_midnight_before(moment: float) -> str:
     return time.strftime("<Date>%FT00:00:00Z</Date>", time.gmtime(moment))
 
 
-def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab: Lab) -> None:
-    clock = WallClock(lab)
-    clock.shift(30 * HOUR)
+def plan_short_days(lab: Lab) -> None:
     lab.plan()
     for name in STORAGE:
         config = lab.config(name)
         config.write_text(config.read_text().replace("[s3]\n", '[s3]\nlifecycle_day = "1s"\n'))
+
+
+def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab: Lab) -> None:
+    clock = WallClock(lab)
+    clock.shift(30 * HOUR)
+    plan_short_days(lab)
     lab.up(clock.env)
     lab.dev("down")
     clock.shift(0)
@@ -66,3 +71,33 @@ def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab
     for key in ("dated", "imported"):
         status = bucket.send("HEAD", key).status
         expect(status == 200, f"{key} is gone before its date", sign=status == 404)
+
+
+@open_bug("slow-clocks-delay-date-rules")
+def test_a_date_rule_acts_on_time_after_a_spell_of_slow_clocks(lab: Lab) -> None:
+    clock = WallClock(lab)
+    plan_short_days(lab)
+    lab.up()
+    bucket = lab.bucket("acme")
+    lab.dev("down")
+    clock.shift(-5 * DAY)
+    lab.up(clock.env)
+    # Control compares the clocks after one renewal, and before it grants the next.
+    lab.restart_with("storage-3", clock.env)
+    lab.settle()
+    lab.dev("down")
+    lab.up()
+
+    for key in ("dated", "witness"):
+        within(60, partial(bucket.must, "PUT", key, b"1"))
+    rules = document_of(
+        rule("dated", on_midnight_before(time.time() - DAY)),
+        rule("witness", on_midnight_before(time.time() - 6 * DAY)),
+    )
+    within(60, partial(bucket.must, "PUT", "?lifecycle", rules))
+
+    def is_gone(key: str) -> bool:
+        return bucket.send("HEAD", key).status == 404
+
+    require(within(90, lambda: is_gone("witness")), "no pass has run")
+    expect(within(5, lambda: is_gone("dated")), "it is still there a day after its date")
