@@ -13,3 +13,5 @@ Found by a model-run test of the fix for [rules that acted early](rule-acts-earl
 [Slow clocks on most nodes](slow-clocks-delay-date-rules.md) still delay the rules.
 
 **Test.** `the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes`.
+
+**Still open.** A model-run test of this fix found that the early refusal lasts. With two of four storage nodes up after a correction of 30 h, a token and an access key that were made for 8 h were expired at once, and stayed so once all nodes were back, in both runs. A credential takes its lead when it is made, and that can only fall. Only the rules' lead should wait for a majority.
