@@ -15,3 +15,5 @@ Found by a model-run test of the fix for [rules that acted early](rule-acts-earl
 **Test.** `the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes`.
 
 **Still open.** A model-run test of this fix found that the early refusal lasts. With two of four storage nodes up after a correction of 30 h, a token and an access key that were made for 8 h were expired at once, and stayed so once all nodes were back, in both runs. A credential takes its lead when it is made, and that can only fall. Only the rules' lead should wait for a majority.
+
+**Expected failure.** `test_a_new_key_is_not_expired_though_half_the_nodes_missed_a_correction` failed in seven runs of seven with this fix, and passed once without it.
