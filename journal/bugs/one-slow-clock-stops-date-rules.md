@@ -6,14 +6,10 @@ Found by a model-run test of the fix for [rules that acted early](rule-acts-earl
 
 **Cause.** Control took the lead from the median clock of the nodes that were up, which was that one. Other leads fall again when more nodes come, but the rules' lead never falls.
 
-**Fix.** A lead that would raise the rules' lead is noted only as far as most of all storage nodes show it, those that are down included. The leader decides that, so the logged command is unchanged.
+**Fix.** The rules' lead has a command of its own, and rises only as far as most of all storage nodes show it, those that are down included.
 
-**Cost.** One command carries the lead for rules and for credentials. So if the clocks of a fast founding are corrected while most storage nodes are down, control notes that only once most are back. Until then, new presigned URLs, and new keys and tokens that expire, are judged by the founding's clock, and may be refused early. If the clocks are fast again before most are back, the rules never learn of the correction.
+**What failed on the way.** The first fix held back the one command that carried the lead for rules and for credentials. A model-run test then corrected a founding's 30 h with two of four storage nodes up. A token and an access key that were made for 8 h were expired at once, and stayed so.
 
-[Slow clocks on most nodes](slow-clocks-delay-date-rules.md) still delay the rules.
+**Cost.** If the clocks of a fast founding are corrected while half the storage nodes are down, and are fast again before most are back, the rules never learn of the correction. That was only read. [Slow clocks on most nodes](slow-clocks-delay-date-rules.md) still delay the rules.
 
-**Test.** `the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes`.
-
-**Still open.** A model-run test of this fix found that the early refusal lasts. With two of four storage nodes up after a correction of 30 h, a token and an access key that were made for 8 h were expired at once, and stayed so once all nodes were back, in both runs. A credential takes its lead when it is made, and that can only fall. Only the rules' lead should wait for a majority.
-
-**Expected failure.** `test_a_new_key_is_not_expired_though_half_the_nodes_missed_a_correction` failed in seven runs of seven with this fix, and passed once without it.
+**Tests.** `the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes` fails without the majority. `test_a_new_key_is_not_expired_though_half_the_nodes_missed_a_correction` failed in seven runs of seven with the first fix, and passes now.

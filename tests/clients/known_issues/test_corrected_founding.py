@@ -11,10 +11,9 @@ from cluster import Tenant
 from .faults import WallClock
 from .lab import VOTERS, Bucket, Lab
 from .scenes import insist, with_new_key
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
-@open_bug("one-slow-clock-stops-date-rules", strict=False)
 @pytest.mark.time_limit(240)
 def test_a_new_key_is_not_expired_though_half_the_nodes_missed_a_correction(lab: Lab) -> None:
     """Control must have compared the clocks before their correction."""

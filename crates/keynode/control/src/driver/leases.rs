@@ -264,6 +264,10 @@ impl Service {
 
     /// Only the storage nodes' clocks count, since S3's clients must agree with those.
     async fn note_clock_lead(&self, clocks: &Clocks, serving: &[NodeId]) {
+        let of_rules = self.replica.with(|state| state.new_lead_of_rules(&clocks.all_of(serving)?));
+        if let Some(lead) = of_rules {
+            _ = self.propose(Command::LeadOfRules(lead)).await;
+        }
         let lead = self.replica.with(|state| state.new_clock_lead(&clocks.all_of(serving)?));
         if let Some(lead) = lead {
             // After a failure, the next renewals bring it up again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_proto::grant::Grant;
-use keyfall_proto::view::{ClusterView, Credential, changes, one_of_each_node};
+use keyfall_proto::view::{ClockHistory, ClusterView, Credential, changes, one_of_each_node};
 use keyfall_types::{FormatVersion, Timestamp};
 
 use super::State;
@@ -18,15 +18,18 @@ fn lead_of_rules(view: &ClusterView) -> Duration {
 impl State {
     /// The lead to note, if any. `wall_clocks` has the reading of each storage node that is up, in order.
     pub fn new_clock_lead(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
-        let least_time = self.comparable_least_time()?;
-        let lead = self.view.clocks.new_lead(least_time, wall_clocks)?;
-        let of_rules = lead_of_rules(&self.view);
-        if Credential::rules().lead_after(of_rules, lead, least_time) == of_rules {
-            return Some(lead);
-        }
-        // The rules' lead never falls, so most of all storage nodes must be that far behind.
+        self.view.clocks.new_lead(self.comparable_least_time()?, wall_clocks)
+    }
+
+    /// The same for lifecycle rules. Their lead never falls, so most of all storage nodes must be that
+    /// far behind, those that are down included.
+    pub fn new_lead_of_rules(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
+        let (least_time, old) = (self.comparable_least_time()?, lead_of_rules(&self.view));
         let members = one_of_each_node(self.storage_members().map(|(id, _)| id)).count();
-        self.view.clocks.new_lead(least_time, &[*wall_clocks.get(members / 2)?])
+        let lead =
+            ClockHistory::default().new_lead(least_time, &[*wall_clocks.get(members / 2)?])?;
+        let new = Credential::rules().lead_after(old, lead, least_time);
+        (new > old + LAG_PRECISION).then_some(new)
     }
 
     /// The same for the lag.
@@ -59,7 +62,7 @@ impl State {
         self.view.clocks.upgraded_at.get_or_insert(steady);
         self.view.clocks.note_lead(lead, least_time);
         let mut leads = self.view.credential_leads.clone();
-        leads.entry(Credential::rules()).or_default();
+        leads.remove(&Credential::rules());
         for (credential, own) in leads {
             let own = credential.lead_after(own, lead, least_time);
             self.set_lead(credential, own);
@@ -69,8 +72,12 @@ impl State {
     /// The clocks may have been corrected since the backup, and be fast again now.
     pub(super) fn take_lead_of_rules(&mut self, later: &ClusterView) {
         if self.format() >= FormatVersion::V6 {
-            self.set_lead(Credential::rules(), lead_of_rules(&self.view).max(lead_of_rules(later)));
+            self.raise_lead_of_rules(lead_of_rules(later));
         }
+    }
+
+    pub(super) fn raise_lead_of_rules(&mut self, lead: Duration) {
+        self.set_lead(Credential::rules(), lead_of_rules(&self.view).max(lead));
     }
 
     pub(super) fn time_credentials_since(&mut self, before: &ClusterView) {

@@ -144,6 +144,9 @@ pub enum Command {
     /// The order of this id named something that did not exist, and was refused with these words.
     #[serde(with = "keyfall_types::only_v6")]
     Refuse((u64, String)),
+    /// How far the least time is ahead of the wall clocks of most of all storage nodes.
+    #[serde(with = "keyfall_types::only_v6")]
+    LeadOfRules(std::time::Duration),
 }
 
 /// For a shared or a mutable reference alike.

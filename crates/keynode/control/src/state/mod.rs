@@ -291,6 +291,7 @@ impl State {
             Command::ClockLag(lag) => self.clock_lag = Some(lag),
             Command::ClockStep(step) => self.view.clocks.note_step(step),
             Command::ClockLead(lead) => self.note_clock_lead(lead),
+            Command::LeadOfRules(lead) => self.raise_lead_of_rules(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

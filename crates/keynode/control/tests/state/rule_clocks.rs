@@ -24,7 +24,11 @@ fn compare(world: &mut World, behind: &[u32]) -> u64 {
     if let Some(lead) = world.state.new_clock_lead(&clocks) {
         world.apply(Command::ClockLead(lead)).unwrap();
     }
-    assert_eq!(world.state.new_clock_lead(&clocks), None, "it would be logged again and again");
+    if let Some(lead) = world.state.new_lead_of_rules(&clocks) {
+        world.apply(Command::LeadOfRules(lead)).unwrap();
+    }
+    let again = world.state.new_clock_lead(&clocks).or(world.state.new_lead_of_rules(&clocks));
+    assert_eq!(again, None, "it would be logged again and again");
     hours_of_lead(world)
 }
 
@@ -44,6 +48,8 @@ fn the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes() {
     // Other leads still follow the nodes that are up.
     assert_eq!(compare(&mut world, &[2]), 9);
     assert_eq!(world.state.view.clocks.lead(), Some(HOUR * 2));
+    assert_eq!(compare(&mut world, &[30, 30]), 9);
+    assert_eq!(world.state.view.clocks.lead(), Some(HOUR * 30));
 }
 
 #[test]
