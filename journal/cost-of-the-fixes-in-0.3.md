@@ -49,3 +49,21 @@ The same method, for 20004714, which has all of the fixes above. No run had an e
 
 By the medians, CPU at a fixed rate is 7% worse, and the job 23% longer. Neither pair of ranges overlaps, and waits for the host's CPUs do not explain the job. Its cause was not traced.
 The tails were far worse than in the earlier runs for both commits, even before the job, so they show nothing. Repair, which now opens each copy, was not timed.
+
+## With the last fixes
+
+The same method, for 10bc56a2. No run had an error or a wrong answer.
+
+| Figure | b3f03b15 | 10bc56a2 |
+|---|---|---|
+| CPU for a request at a fixed rate, µs | 1,322, 1,258, 1,203 | 1,374, 1,327, 1,417 |
+| p99 at that rate, ms | 11.3, 12.8, 9.7 | 17.4, 7.9, 12.8 |
+| Peak GETs of 4 KiB, thousands a second | 27.2, 32.7, 38.3 | 30.5, 30.0, 30.3 |
+| Peak PUTs of 4 KiB, thousands a second | 8.4, 8.6, 10.2 | 7.6, 8.4, 8.5 |
+| Peak of the mix, thousands a second | 6.2, 7.7, 7.7 | 7.1, 7.6, 7.1 |
+| A job on 9 GB of copies, s | 22.8, 22.1, 21.7 | 22.0, 20.0, 23.0 |
+| Worst read p99 during it, ms | 50, 47, 15 | 58, 56, 50 |
+| Worst write p99 during it, ms | 72, 76, 66 | 90, 68, 111 |
+
+By the medians, CPU at a fixed rate is 9% worse, and the ranges do not overlap. The job is as fast. No change since 20004714 was aimed at it, so either the earlier 23% or this result may be the machine's.
+The check of a key for each paced piece, the wait for unopened copies, and the import's further lookups are not in this load.
