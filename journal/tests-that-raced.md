@@ -27,4 +27,8 @@ Another 57,000 runs, of 1,854 tests that start no process and take under 12 s, h
 
 ## A test of load on an overloaded machine
 
-`test_reads_that_wait_for_a_slow_audit_are_not_refused` failed once, with 1,887 refusals against its limit of 1,500. Two builds and two sets of external scripts ran beside CI, at a load of about 130 on 32 cores. The test is unchanged.
+`test_reads_that_wait_for_a_slow_audit_are_not_refused` failed once, with 1,887 refusals against its limit of 1,500. Two builds and two sets of external scripts ran beside CI, at a load of about 130 on 32 cores. Another time, at a load of about 180, its preload outlasted the test's 120 s. The test is unchanged.
+
+## An unexplained end of an expected failure
+
+In one of 34 runs, either `test_one_tenants_unreadable_key_files_stop_no_other_tenant` or `test_a_date_rule_acts_on_time_after_a_spell_of_slow_clocks` ended otherwise than expected. The output was not kept, and 48 further runs did not repeat it. The guess is that the first passed by the luck of an election, so it is not strict.
