@@ -1,6 +1,6 @@
 # Archived export is refused
 
-A model-run test of recent fixes found it, with `break3-archived_export_is_refused`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** `evidence verify` can call true evidence NOT valid once its receipt's signer has left. This happens if the audit was archived before that, even after a `pki attest`. See `--also` in audit.
 

@@ -1,6 +1,6 @@
 # Attestations differ by release
 
-A model-run test of recent fixes found it, with `break3-true_evidence_of_release_is_refused`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** Attestations do not carry between 0.2 and this release. With an old one, `evidence verify` refuses true evidence whose signer has left, until you run `pki attest`. The commands of 0.2 cannot read a new one that lists exports, even before the format has risen.
 

@@ -1,6 +1,6 @@
 # Leaders clock hides reads
 
-A model-run test of recent fixes found it, with `break2-slow_key_leader_hides_gap`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** A wrong clock on control's leader can make `read` wrongly false. If it is behind, a dead gateway's gap ends too early. By a reading of the code, if it is ahead, the revocation is dated late, and without `--leaked-at` the first reads after it are missed.
 

@@ -1,6 +1,6 @@
 # Partly done order is denied
 
-A model-run test of recent fixes found it, with `break1-partly_done_reprotect_says_nothing_was_done`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** The repeat of a partly done `reprotect` of several tenants said that nothing was done. One tenant had had an open job, and another order about it had come in between.
 

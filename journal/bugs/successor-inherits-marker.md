@@ -1,6 +1,6 @@
 # Successor inherits marker
 
-A model-run test of recent fixes found it, with `break3-successor_inherits_marker`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** A key node that takes over a dead one's root key file can neither rotate nor erase it. Remove the marker that `root-key rotate` names.
 

@@ -1,6 +1,6 @@
 # Webhook repeat is refused in upgrade
 
-A model-run test of recent fixes found it, with `break1-webhook_repeat_refused_in_upgrade`.
+A model-run test of recent fixes found it. It has no script.
 
 **How it showed.** Until the format was 6, a repeated `POST /webhook` was refused as if a later order had come.
 
