@@ -103,7 +103,7 @@ def test_a_backup_keeps_the_chains_that_were_archived_before_format_6(lab: Lab) 
     assert archived <= back_up(lab, folder)
 
     lab.up()
-    assert within(60, lambda: lab.admin("status")["format"] == 6)
+    assert within(60, lambda: lab.admin("status")["format"] == 7)
     for _ in range(2):
         assert archived <= back_up(lab, folder)
 

@@ -1,7 +1,7 @@
 //! How stored values and messages gain fields, though postcard has no field names.
 //!
-//! A new field takes `#[serde(default, with = "keyfall_types::since_v6")]`, and has no bytes in
-//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v6")]`.
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v7")]`, and has no bytes in
+//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v7")]`.
 //! A type that only travels in calls drops those marks once [`FormatVersion::OLDEST`] has the field.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
@@ -58,10 +58,11 @@ impl FormatVersion {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The earliest that this release runs. Data from before needs `keyfall migrate`.
     pub const OLDEST: Self = Self::V4;
     /// The latest that this release reads.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
     pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
@@ -115,6 +116,11 @@ pub fn is_default_before_v5<T: Default + PartialEq>(value: &T) -> bool {
 /// The same, for a field that version 6 adds.
 pub fn is_default_before_v6<T: Default + PartialEq>(value: &T) -> bool {
     CODING.get().version < FormatVersion::V6 && *value == T::default()
+}
+
+/// The same, for a field that version 7 adds.
+pub fn is_default_before_v7<T: Default + PartialEq>(value: &T) -> bool {
+    CODING.get().version < FormatVersion::V7 && *value == T::default()
 }
 
 fn is_before(version: u16, human_readable: bool) -> bool {
@@ -183,11 +189,13 @@ pub mod with {
     pub type since_v4 = super::Since<4>;
     pub type since_v5 = super::Since<5>;
     pub type since_v6 = super::Since<6>;
+    pub type since_v7 = super::Since<7>;
     pub type only_v2 = super::Only<2>;
     pub type only_v3 = super::Only<3>;
     pub type only_v4 = super::Only<4>;
     pub type only_v5 = super::Only<5>;
     pub type only_v6 = super::Only<6>;
+    pub type only_v7 = super::Only<7>;
 }
 
 #[cfg(test)]

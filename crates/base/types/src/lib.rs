@@ -11,7 +11,8 @@ mod time;
 pub use backoff::{Backoff, jittered};
 pub use format::with::*;
 pub use format::{
-    FormatVersion, from_marked, is_default_before_v5, is_default_before_v6, take_marked, to_marked,
+    FormatVersion, from_marked, is_default_before_v5, is_default_before_v6, is_default_before_v7,
+    take_marked, to_marked,
 };
 pub use group_id::GroupId;
 pub use ids::*;

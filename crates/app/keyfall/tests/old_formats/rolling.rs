@@ -33,7 +33,7 @@ async fn format_5_serves_and_revokes_until_the_last_node_has_come_and_then_rises
     assert_eq!(files_of_format_6(&cluster), [""; 0].map(std::path::PathBuf::from));
 
     cluster.dev("up");
-    eventually("the format to rise", || (cluster.json("status")["format"] == 6).then_some(()));
+    eventually("the format to rise", || (cluster.json("status")["format"] == 7).then_some(()));
     cluster.run("key destroy finished --wait --yes");
     assert_eq!(read_objects(&cluster).await, objects);
     cluster.run("audit verify");
