@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -265,7 +266,18 @@ impl Net {
     }
 
     /// Calls `to`, once. If the future is dropped, the handler may or may not run.
-    pub async fn call<R: Request>(
+    ///
+    /// The box keeps the compiler from checking the transport's future again in every caller.
+    pub fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: R,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<R::Reply, RpcError>> {
+        Box::pin(self.send_and_score(to, request, timeout))
+    }
+
+    async fn send_and_score<R: Request>(
         &self,
         to: NodeId,
         request: R,

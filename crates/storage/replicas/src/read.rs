@@ -4,6 +4,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use keyfall_net::{Ask, Lane, Miss, RpcError, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::FindHolders;
@@ -55,7 +56,12 @@ impl Replicas {
 }
 
 impl Inner {
-    pub async fn fetch(&self, read: &ReadChunk) -> Result<Bytes, ReplicaError> {
+    /// The box keeps the compiler from checking and building this deep future again in every caller.
+    pub fn fetch<'a>(&'a self, read: &'a ReadChunk) -> BoxFuture<'a, Result<Bytes, ReplicaError>> {
+        Box::pin(self.ask_holders(read))
+    }
+
+    async fn ask_holders(&self, read: &ReadChunk) -> Result<Bytes, ReplicaError> {
         let chunk = &read.chunk;
         let search = Mutex::new(Search::new(Instant::now()));
         let holders = || {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
@@ -45,7 +46,17 @@ struct Tried {
 
 impl Replicas {
     /// Each try uses a new chunk id and data key. What the others left behind is never referred to.
-    pub async fn write(
+    ///
+    /// The box keeps the compiler from checking and building this deep future again in every caller.
+    pub fn write<'a>(
+        &'a self,
+        owner: &'a Owner,
+        content: Bytes,
+    ) -> BoxFuture<'a, Result<(ChunkRef, KeyVersion), ReplicaError>> {
+        Box::pin(self.try_groups(owner, content))
+    }
+
+    async fn try_groups(
         &self,
         owner: &Owner,
         content: Bytes,

@@ -26,7 +26,7 @@ mod unset;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use http::HeaderMap;
 use keyfall_catalog::Warrant;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
@@ -196,15 +196,28 @@ pub(crate) struct Operations;
 
 macro_rules! operations {
     ($($name:ident $method:ident($input:ty) -> $output:ty, $parameters:literal;)*) => {
-        #[async_trait]
+        // The trait's `where` clauses turn off the compiler's cache of which types are `Send`. So the
+        // futures are boxed in functions that have none, which saves over a minute of each build.
         impl S3 for Operations {$(
-            async fn $method(&self, mut request: S3Request<$input>) -> Reply<$output> {
+            fn $method<'life0, 'async_trait>(
+                &'life0 self,
+                request: S3Request<$input>,
+            ) -> BoxFuture<'async_trait, Reply<$output>>
+            where
+                'life0: 'async_trait,
+            {
+                $method(request)
+            }
+        )*}
+
+        $(fn $method(mut request: S3Request<$input>) -> BoxFuture<'static, Reply<$output>> {
+            Box::pin(async move {
                 let mut caller: Caller = request.extensions.remove().expect("admission adds it");
                 request.headers.extend(std::mem::take(&mut caller.withheld));
                 caller.confirm_access().await?;
                 caller.$method(request).await
-            }
-        )*}
+            })
+        })*
 
         /// The query parameters that an operation takes. `None` if Keyfall lacks the operation.
         pub(crate) fn parameters_of(operation: &str) -> Option<&'static str> {
