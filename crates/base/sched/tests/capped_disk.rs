@@ -7,7 +7,7 @@ use futures::future::join_all;
 use keyfall_sched::{Class, Scheduler};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CAP_BYTES_PER_S: f64 = 150.0 * 1024.0 * 1024.0;

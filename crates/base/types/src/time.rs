@@ -57,7 +57,8 @@ impl std::str::FromStr for Timestamp {
     type Err = jiff::Error;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.parse::<jiff::Timestamp>().map(|time| SystemTime::from(time).into())
+        text.parse::<jiff::Timestamp>()
+            .map(|time| Self(time.as_millisecond().try_into().unwrap_or(0)))
     }
 }
 

@@ -5,8 +5,8 @@ use keyfall_proto::keys::{
     DataKey, KeyBytes, KeyError, KeyMaterial, KeyShare, MintedKey, WrappedKey,
 };
 use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, TenantId};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
+use rand::TryRng;
+use rand::rngs::SysRng;
 use zeroize::Zeroizing;
 
 use crate::shares::{SharedRead, SharingKey};
@@ -35,7 +35,7 @@ fn random_data_keys(count: usize) -> Vec<DataKey> {
 /// The bytes of a new tenant key or root key, straight from the kernel.
 pub fn random_material() -> KeyMaterial {
     let mut material = KeyMaterial::default();
-    OsRng.try_fill_bytes(&mut *material.0).expect("the system has a source of randomness");
+    SysRng.try_fill_bytes(&mut *material.0).expect("the system has a source of randomness");
     material
 }
 

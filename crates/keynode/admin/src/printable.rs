@@ -74,7 +74,7 @@ pub fn unsigned_notes(c: &Certificate) -> Vec<String> {
 fn timeline(c: &Certificate) -> Section {
     let began = c.versions.iter().map(|v| v.revoked_at).min().unwrap_or(c.destroyed_at);
     let after = |time: Timestamp| {
-        format!("{time} (after {})", humantime::format_duration(time.since(began)))
+        format!("{time} (after {})", keyfall_types::duration::format(time.since(began)))
     };
     let mut steps = Vec::from_iter(c.reason.clone().map(|reason| ("Reason given", reason)));
     steps.extend(c.leaked_at.map(|time| ("Leak, as reported", time.to_string())));

@@ -48,7 +48,7 @@ fn view_of(nodes: u32, ranges: u32) -> ClusterView {
     let describe = |nth: u32| {
         let leader = nth % nodes;
         let others = (0..nodes).filter(|node| *node != leader);
-        let voters = [leader].into_iter().chain(others.choose_multiple(&mut rand::rng(), 4));
+        let voters = [leader].into_iter().chain(others.sample(&mut rand::rng(), 4));
         let start = if nth == 0 { Position::default() } else { cut(nth) };
         RangeDescriptor {
             id: RangeId(nth.into()),

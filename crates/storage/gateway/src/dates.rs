@@ -9,10 +9,7 @@ use s3s::dto;
 /// RFC 9110's three forms, or the mail format that it asks a recipient to take as well.
 pub(crate) fn parse_http(text: &str) -> Option<Timestamp> {
     let as_in_mail = || DateTimeParser::new().relaxed_weekday(true).parse_timestamp(text).ok();
-    httpdate::parse_http_date(text)
-        .ok()
-        .or_else(|| as_in_mail().map(SystemTime::from))
-        .map(Into::into)
+    httpdate::parse_http_date(text).ok().or_else(|| as_in_mail()?.try_into().ok()).map(Into::into)
 }
 
 /// RFC 3339. With no zone it is UTC.

@@ -81,7 +81,7 @@ mod tests {
     use keyfall_types::{ChunkId, GroupEpoch};
     use rand::rngs::StdRng;
     use rand::seq::SliceRandom;
-    use rand::{Rng, SeedableRng};
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
     use crate::placement::choose_group;

@@ -262,7 +262,7 @@ mod tests {
 
     use keyfall_types::{KeyVersion, TenantId};
     use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum, value_parser};
-use humantime::parse_duration;
+use keyfall_types::duration::parse as parse_duration;
 
 use crate::load::Sizes;
 

@@ -150,7 +150,7 @@ impl Results {
 mod tests {
     use std::time::Duration;
 
-    use rand::{Rng, SeedableRng};
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
 

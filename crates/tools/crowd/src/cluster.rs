@@ -23,7 +23,7 @@ use keyfall_types::{
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use crate::Scenario;
 use crate::disk::TimedDisk;

@@ -15,7 +15,7 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::{ChunkId, Digest, GroupId};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};

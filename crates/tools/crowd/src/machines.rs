@@ -13,7 +13,7 @@ use keyfall_net::Lane;
 use keyfall_net::memory::Message;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
 
 use crate::Scenario;
@@ -44,7 +44,7 @@ struct Time {
 }
 
 impl Time {
-    fn draw_ms(&self, random: &mut impl Rng) -> u64 {
+    fn draw_ms(&self, random: &mut impl RngExt) -> u64 {
         let angle = std::f64::consts::TAU * random.random::<f64>();
         let normal = (2.0 * exponential(random)).sqrt() * angle.cos();
         ((self.median_ms * (self.spread * normal).exp()).round() as u64).max(1)
@@ -52,7 +52,7 @@ impl Time {
 }
 
 /// With a mean of 1.
-pub fn exponential(random: &mut impl Rng) -> f64 {
+pub fn exponential(random: &mut impl RngExt) -> f64 {
     -(1.0 - random.random::<f64>()).ln()
 }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use humantime::parse_duration;
 use keyfall_bench::Tenant;
 use keyfall_faults::campaign::Campaign;
 use keyfall_faults::check::Check;
@@ -12,6 +11,7 @@ use keyfall_faults::fault_log::Fault;
 use keyfall_faults::record::{Load, Recorder};
 use keyfall_faults::report::Report;
 use keyfall_s3_client::Credentials;
+use keyfall_types::duration::parse as parse_duration;
 use tokio_util::sync::CancellationToken;
 
 /// Injects faults into real Keyfall processes, and checks what clients saw against the promises

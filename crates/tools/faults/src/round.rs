@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{ValueEnum, value_parser};
-use humantime::parse_duration;
 use keyfall_bench::Tenant;
 use keyfall_s3_client::{Credentials, Transcript};
+use keyfall_types::duration::parse as parse_duration;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::ffi::{c_uint, c_void};
 
 use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, SeedableRng};
 
 thread_local! {
     static SOURCE: RefCell<SmallRng> = RefCell::new(SmallRng::seed_from_u64(0));

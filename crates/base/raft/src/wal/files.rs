@@ -415,7 +415,7 @@ mod tests {
 
     use keyfall_disk::MemoryDisk;
     use rand::rngs::SmallRng;
-    use rand::{Rng, SeedableRng};
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
     use crate::GroupKey;

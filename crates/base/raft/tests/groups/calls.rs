@@ -9,7 +9,7 @@ use keyfall_raft::{Founding, Group, GroupKey};
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, GROUP, founder, seconds};

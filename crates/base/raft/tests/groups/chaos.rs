@@ -9,7 +9,7 @@ use keyfall_raft::{Group, Machine};
 use keyfall_types::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, Disk, GROUP};
 use crate::journal::Journal;

@@ -40,7 +40,7 @@ use keyfall_types::*;
 use outages::LongAgo;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 const T: TenantId = TenantId(7);
 const STEPS: usize = 3000;

@@ -12,7 +12,7 @@ use keyfall_proto::standing::{Standing, Work};
 use keyfall_types::{Fingerprint, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use crate::several_disks::world_of;
 use crate::world::{KEY_NODES, TENANT, World, order};

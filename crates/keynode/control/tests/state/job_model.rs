@@ -13,7 +13,7 @@ use keyfall_proto::control::{NodeLoad, SweepMeter, SweepProgress};
 use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use crate::world::{TENANT, World};
 

@@ -35,7 +35,7 @@ impl Builder {
     pub fn finish_compressed(&mut self) -> Vec<u8> {
         let count = self.starts.len() as u32;
         self.starts.drain(..).chain([count]).for_each(|number| self.rows.put_u32_le(number));
-        let compressed = lz4_flex::compress_prepend_size(&self.rows);
+        let compressed = lz4_flex::block::compress_prepend_size(&self.rows);
         self.rows.clear();
         compressed
     }
@@ -43,7 +43,7 @@ impl Builder {
 
 impl Block {
     pub fn decompress(bytes: &[u8]) -> Option<Self> {
-        lz4_flex::decompress_size_prepended(bytes).ok().map(|bytes| Self(bytes.into()))
+        lz4_flex::block::decompress_size_prepended(bytes).ok().map(|bytes| Self(bytes.into()))
     }
 
     fn number_at(&self, offset: usize) -> u32 {

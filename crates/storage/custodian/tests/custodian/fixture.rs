@@ -22,7 +22,7 @@ use keyfall_types::{
 };
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 

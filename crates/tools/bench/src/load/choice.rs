@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use bytesize::ByteSize;
 use keyfall_s3_client::Content;
-use rand::Rng;
+use rand::RngExt;
 
 use crate::args::Keys;
 
@@ -69,7 +69,7 @@ impl fmt::Display for Sizes {
 
 impl Keys {
     /// One of `0..objects`, of which the first is the most popular.
-    pub fn draw(self, rng: &mut impl Rng, objects: u64) -> u64 {
+    pub fn draw(self, rng: &mut impl RngExt, objects: u64) -> u64 {
         match self {
             Self::Skewed => {
                 let power = 1.0 - ZIPF_EXPONENT;

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use rand::Rng;
+use rand::RngExt;
 
 use super::{Sizes, aging};
 use crate::args::{DataArgs, Keys, WriteTo};
@@ -100,7 +100,7 @@ impl Dataset {
         objects
     }
 
-    pub fn draw_read(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {
+    pub fn draw_read(&self, rng: &mut impl RngExt, keys: Keys, small: bool) -> u64 {
         if small {
             rng.random_range(self.args.objects..self.objects())
         } else {
@@ -109,7 +109,7 @@ impl Dataset {
     }
 
     /// One of this machine's own objects: a small tenant's if `small` and it has any.
-    pub fn draw_write(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {
+    pub fn draw_write(&self, rng: &mut impl RngExt, keys: Keys, small: bool) -> u64 {
         let DataArgs { machine, machines, objects, small_objects, .. } = self.args;
         let own_small_tenants = self.own_small_tenants();
         if small && own_small_tenants > 0 {

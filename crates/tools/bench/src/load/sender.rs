@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_s3_client::Error;
+use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -97,7 +97,7 @@ impl Sender {
         let seconds = vec![Second::default(); plan.args.duration.as_secs_f64().ceil() as usize];
         let sender = Rc::new(Self {
             target: Target::new(&plan.args.data.target)?,
-            rng: RefCell::new(SmallRng::from_os_rng()),
+            rng: RefCell::new(rand::make_rng()),
             results: RefCell::new(Results {
                 start_s: plan.clock.start_s,
                 seconds,

@@ -1,7 +1,7 @@
 //! The checker must fail known-bad histories, pass their nearest good ones, and agree with brute force.
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use super::model::State;
 use super::*;

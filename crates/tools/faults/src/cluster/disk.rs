@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use md5::{Digest, Md5};
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rustix::fs::{SeekFrom, seek};
 use tokio::process::Command;
@@ -70,7 +70,7 @@ pub async fn copy(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Draws a folder first, so that the few small files that matter most are hit as often as the many segments.
-pub fn choose_file(dir: &Path, rng: &mut impl Rng) -> Option<(PathBuf, u64)> {
+pub fn choose_file(dir: &Path, rng: &mut impl RngExt) -> Option<(PathBuf, u64)> {
     let files = files(dir);
     let mut folders: Vec<_> = files.iter().map(|(path, _)| path.parent()).collect();
     folders.sort();
@@ -81,7 +81,7 @@ pub fn choose_file(dir: &Path, rng: &mut impl Rng) -> Option<(PathBuf, u64)> {
 }
 
 /// Flips one bit of a random file, and says where.
-pub fn flip_bit(dir: &Path, rng: &mut impl Rng) -> Result<Option<(PathBuf, u64)>> {
+pub fn flip_bit(dir: &Path, rng: &mut impl RngExt) -> Result<Option<(PathBuf, u64)>> {
     let Some((path, size)) = choose_file(dir, rng) else { return Ok(None) };
     let file = match File::options().read(true).write(true).open(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

@@ -12,7 +12,7 @@ mod search;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use crate::context::{Context, SWEPT_TENANTS};

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::cluster::{Cli, Holding, disk};
@@ -35,7 +35,7 @@ pub async fn take_samples(
     wanted: impl Fn(&Holding) -> bool,
 ) -> Result<Vec<Sample>> {
     let files = disk::files(&data_dir.join("segments"));
-    let chosen: Vec<_> = files.choose_multiple(&mut rand::rng(), FILES_PER_NODE).collect();
+    let chosen: Vec<_> = files.sample(&mut rand::rng(), FILES_PER_NODE).collect();
     let mut samples = Vec::new();
     for (path, _) in chosen {
         // A running node may have removed it.
@@ -97,7 +97,7 @@ pub fn search(dir: &Path, samples: &[Sample]) -> Result<Vec<(Problem, String)>> 
 
 #[cfg(test)]
 mod tests {
-    use rand::RngCore;
+    use rand::Rng;
 
     use super::*;
 

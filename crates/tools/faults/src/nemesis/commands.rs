@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use rand::Rng;
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use tokio::time::timeout;
@@ -47,7 +47,7 @@ pub async fn fumble(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
     let (cli, canaries) = (&context.cluster.cli, Canaries::write(context, TENANT).await?);
     // An order that got no answer may still make a version, at any time.
     let mut may_have_applied = false;
-    for &(line, claim) in COMMANDS.choose_multiple(rng, COMMANDS_IN_A_ROW).collect::<Vec<_>>() {
+    for &(line, claim) in COMMANDS.sample(rng, COMMANDS_IN_A_ROW).collect::<Vec<_>>() {
         let (line, before) = (line.replace('T', TENANT), context.keys(TENANT).await?);
         let wait = match rng.random_bool(0.2) {
             true => Duration::from_millis(rng.random_range(0..200)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
-use rand::Rng;
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
@@ -139,7 +139,7 @@ fn draw_cuts(context: &Context<'_>, kind: Kind, node: &Node, rng: &mut SmallRng)
         context.cluster.nodes().into_iter().filter(|other| other.name != node.name).collect();
     if rng.random_bool(0.4) {
         let count = rng.random_range(1..others.len());
-        others = others.into_iter().choose_multiple(rng, count);
+        others = others.into_iter().sample(rng, count);
     }
     let (what, lost) = draw_losses(kind == Kind::OneWay, rng);
     let names: Vec<&str> = others.iter().map(|other| other.name.as_str()).collect();

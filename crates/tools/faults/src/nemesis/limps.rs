@@ -42,7 +42,7 @@ pub async fn during(
         Kind::PacketLoss => (all.collect(), [true; 4], Packets::OneInFive),
         Kind::LargePacketsLost => (all.collect(), [true; 4], Packets::Large),
         Kind::TakesNoCalls => (storage.collect(), [false, false, true, true], Packets::All),
-        Kind::CutFromSome => (storage.choose_multiple(rng, 2), [true; 4], Packets::All),
+        Kind::CutFromSome => (storage.sample(rng, 2), [true; 4], Packets::All),
         Kind::Stalls | Kind::SlowSyncs => (Vec::new(), [false; 4], Packets::All),
         _ => bail!("{kind} makes no node limp"),
     };

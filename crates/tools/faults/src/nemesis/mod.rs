@@ -23,7 +23,7 @@ use clap::ValueEnum;
 use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::sync::RwLock;
 use tokio::time::sleep;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use futures::FutureExt;
 use rand::rngs::SmallRng;
-use rand::{Rng, RngCore};
+use rand::{Rng, RngExt};
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use md5::{Digest, Md5};
-use rand::{Rng, RngCore};
+use rand::{Rng, RngExt};
 
 /// Starts every body. It must never be found on a disk.
 pub const PLAINTEXT_MARKER: &[u8] = b"keyfall-faults plaintext";
 pub const PART_BYTES: usize = 5 << 20;
 
 /// Mostly tiny, so that millions of writes fit, but now and then of several chunks.
-pub fn draw_size(rng: &mut impl Rng) -> usize {
+pub fn draw_size(rng: &mut impl RngExt) -> usize {
     let most = match rng.random_range(0..5000) {
         0 => 2_500_000,
         1..100 => 32 << 10,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use keyfall_s3_client::Upload;
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::history::Key;
@@ -79,11 +79,11 @@ impl Memory {
         self.known.get(&key)?.etag.clone()
     }
 
-    pub fn any_version(&self, key: Key, rng: &mut impl Rng) -> Option<KnownVersion> {
+    pub fn any_version(&self, key: Key, rng: &mut impl RngExt) -> Option<KnownVersion> {
         self.known.get(&key)?.versions.choose(rng).cloned()
     }
 
-    pub fn any_key(&self, rng: &mut impl Rng) -> Option<Key> {
+    pub fn any_key(&self, rng: &mut impl RngExt) -> Option<Key> {
         self.keys.choose(rng).copied()
     }
 
@@ -93,7 +93,7 @@ impl Memory {
     }
 
     /// Keeps an upload open, and may give back an older one to complete. So some stay open across jobs.
-    pub fn swap_upload(&mut self, upload: OpenUpload, rng: &mut impl Rng) -> Option<OpenUpload> {
+    pub fn swap_upload(&mut self, upload: OpenUpload, rng: &mut impl RngExt) -> Option<OpenUpload> {
         self.uploads.push(upload);
         let index = rng.random_range(0..MAX_OPEN_UPLOADS);
         (index < self.uploads.len()).then(|| self.uploads.swap_remove(index))

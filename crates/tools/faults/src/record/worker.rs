@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -163,7 +163,7 @@ pub async fn glance(session: Session, one_bucket: bool, stop: CancellationToken)
     turns.for_each_concurrent(None, read).await;
 }
 
-fn hot_key(session: &Session, one_bucket: bool, rng: &mut impl Rng) -> Key {
+fn hot_key(session: &Session, one_bucket: bool, rng: &mut impl RngExt) -> Key {
     let tenants = if one_bucket { 1 } else { session.recorder.tenants.len() };
     Key {
         tenant: rng.random_range(0..tenants) as u16,

@@ -47,7 +47,10 @@ struct Gap {
 }
 
 fn time<'de, D: Deserializer<'de>>(from: D) -> Result<SystemTime, D::Error> {
-    humantime::parse_rfc3339(&String::deserialize(from)?).map_err(de::Error::custom)
+    String::deserialize(from)?
+        .parse::<jiff::Timestamp>()
+        .and_then(SystemTime::try_from)
+        .map_err(de::Error::custom)
 }
 
 impl Record {

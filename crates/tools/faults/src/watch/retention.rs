@@ -63,7 +63,7 @@ async fn write_with_short_period(context: &Context<'_>) -> Option<Retained> {
     let until = SystemTime::now() + SHORT_PERIOD;
     let request = put()
         .header("x-amz-object-lock-mode", "COMPLIANCE")
-        .header(UNTIL_HEADER, humantime::format_rfc3339_seconds(until).to_string());
+        .header(UNTIL_HEADER, format!("{:.0}", jiff::Timestamp::try_from(until).ok()?));
     let version = context.client(TENANT).send(request).await.ok()?.meta().version_id?;
     // The header drops the fraction.
     Some(Retained { version, until: until - Duration::from_secs(1) })
@@ -102,7 +102,8 @@ async fn check_default_period(context: &Context<'_>) {
         Request::new(Method::HEAD, BUCKET, KEY).version(written.meta().version_id.as_deref());
     let Ok(found) = context.client(TENANT).send(head).await else { return };
     let text = found.headers.get(UNTIL_HEADER).and_then(|value| value.to_str().ok());
-    let until = text.and_then(|text| humantime::parse_rfc3339(text).ok());
+    let until =
+        text.and_then(|text| text.parse::<jiff::Timestamp>().and_then(SystemTime::try_from).ok());
     // No node can know the date while several clocks are wrong. The retention must last all the same.
     let nodes = context.cluster.nodes();
     let is_wrong = |node: &&_| context.was_hit(node, since_us, Kind::falsifies_clock);

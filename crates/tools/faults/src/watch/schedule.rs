@@ -98,7 +98,7 @@ impl<'a> Revoked<'a> {
     }
 
     fn schedule(&self) -> String {
-        self.destroy(&format!("--at {} --yes", humantime::format_rfc3339_millis(self.due)))
+        self.destroy(&format!("--at {} --yes", keyfall_types::Timestamp::from(self.due)))
     }
 
     fn destroy(&self, options: &str) -> String {

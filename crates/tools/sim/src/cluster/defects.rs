@@ -124,7 +124,7 @@ impl Defect {
         let others =
             |nodes: Vec<Arc<Node>>| nodes.into_iter().map(|it| it.id).filter(|id| *id != node);
         match self {
-            Self::CutFromSome => others(cluster.gateways()).choose_multiple(&mut rand::rng(), 2),
+            Self::CutFromSome => others(cluster.gateways()).sample(&mut rand::rng(), 2),
             Self::TakesNoCalls | Self::MakesNoCalls => others(cluster.gateways()).collect(),
             _ => others(cluster.nodes()).collect(),
         }

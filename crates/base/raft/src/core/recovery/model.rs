@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{NodeId, Start};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use self::machines::{Ending, Process, Twin, key};
 use super::tests::id;
@@ -259,11 +259,11 @@ impl World {
         let voters = if random.random() { 3 } else { 5 };
         // Two more nodes can replace voters.
         let (nodes, are_key_voters) = (voters + 2, random.random_ratio(1, 3));
-        let forgetful = (0..nodes - 1).choose_multiple(&mut random, voters as usize / 2);
+        let forgetful = (0..nodes - 1).sample(&mut random, voters as usize / 2);
         let policy =
             [Policy::Await, Policy::Excuse, Policy::Await, Policy::Abandon][seed as usize % 4];
         let count = random.random_range(1..=voters as usize / 2);
-        let abandoned = (0..voters).choose_multiple(&mut random, count).into_iter().collect();
+        let abandoned = (0..voters).sample(&mut random, count).into_iter().collect();
         let traces =
             [random.random(), false].map(|leaves: bool| leaves || policy == Policy::Excuse);
         let mut disks = vec![Disk::default(); nodes as usize];

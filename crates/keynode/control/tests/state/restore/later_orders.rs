@@ -10,7 +10,7 @@ use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind};
 use keyfall_types::*;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use crate::world::*;
 

@@ -23,7 +23,7 @@ impl World {
     /// Until the event ends, `node` hears a bare majority.
     fn cut_off_a_minority(&mut self, node: Node) {
         let others = (0..self.voters).filter(|other| *other != node);
-        let cut_off = others.choose_multiple(&mut self.random, self.voters as usize / 2);
+        let cut_off = others.sample(&mut self.random, self.voters as usize / 2);
         (self.dead, self.slow) = (cut_off.into_iter().collect(), BTreeSet::new());
     }
 

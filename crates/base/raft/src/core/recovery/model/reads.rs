@@ -325,7 +325,7 @@ impl Reader {
         let Some(last) = committed.last() else { return Ok(()) };
         let mut left = vouches.to_vec();
         for voters in &last.members.configs {
-            let gone = voters.iter().choose_multiple(&mut self.random, voters.len().div_ceil(2));
+            let gone = voters.iter().sample(&mut self.random, voters.len().div_ceil(2));
             let is_known = !self.has(ReadFlaw::RelayMissesARebuild);
             left.retain(|(vouch, _)| !(is_known && gone.contains(&&vouch.replica)));
         }
