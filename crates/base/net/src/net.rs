@@ -18,8 +18,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ask::Asking;
 use crate::disks::{Attachment, Disks, Ends};
-use crate::frame::{self, Frame, Payload};
+use crate::frame::{Frame, Payload};
 use crate::handlers::Handlers;
+use crate::message::{Exchange, Kind, Message};
 use crate::peers::{Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
@@ -266,44 +267,55 @@ impl Net {
     }
 
     /// Calls `to`, once. If the future is dropped, the handler may or may not run.
-    ///
-    /// The box keeps the compiler from checking the transport's future again in every caller.
-    pub fn call<R: Request>(
-        &self,
-        to: NodeId,
-        request: R,
-        timeout: Duration,
-    ) -> BoxFuture<'_, Result<R::Reply, RpcError>> {
-        Box::pin(self.send_and_score(to, request, timeout))
-    }
-
-    async fn send_and_score<R: Request>(
+    pub async fn call<R: Request>(
         &self,
         to: NodeId,
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, RpcError> {
+        let mut exchange = Exchange::new(request);
+        self.send(to, &mut exchange, timeout).await?;
+        Ok(exchange.into_reply())
+    }
+
+    /// The box keeps the transport's future from being compiled again in every caller.
+    fn send<'a>(
+        &'a self,
+        to: NodeId,
+        message: &'a mut dyn Message,
+        timeout: Duration,
+    ) -> BoxFuture<'a, Result<(), RpcError>> {
+        Box::pin(self.send_and_score(to, message, timeout))
+    }
+
+    async fn send_and_score(
+        &self,
+        to: NodeId,
+        message: &mut dyn Message,
+        timeout: Duration,
+    ) -> Result<(), RpcError> {
+        let Kind { method, lane, .. } = message.kind();
         if self.host.stopped.is_cancelled() {
             // A caller that retries at once must not starve the runtime.
             tokio::time::sleep(Duration::from_millis(1)).await;
             return Err(RpcError::Unreachable("this node has stopped".into()));
         }
         if to == self.me() {
-            return self.call_here(&self.host, request, timeout).await;
+            return self.call_here(&self.host, message, timeout).await;
         }
-        self.host.counts.methods.lock().entry(R::METHOD).or_default().sent += 1;
+        self.host.counts.methods.lock().entry(method).or_default().sent += 1;
         // Other lanes carry long polls and bulk work, which say nothing about latency.
-        let timed = R::LANE == Lane::Foreground && R::METHOD != Ping::METHOD;
-        let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, R::METHOD));
+        let timed = lane == Lane::Foreground && method != Ping::METHOD;
+        let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, method));
         let reply = match self.host.attachment.as_ref().filter(|it| it.node.id == to.node()) {
             Some(Attachment { node, .. }) => {
                 let call =
-                    async { self.call_here(&*node.disk(to.disk())?, request, timeout).await };
+                    async { self.call_here(&*node.disk(to.disk())?, message, timeout).await };
                 call.await.inspect(|_| self.host.peers.answered(to))
             }
             None => {
-                let (version, payload) = self.exchange(to, request, timeout).await?;
-                let reply = version.coding(|| frame::decode_reply::<R>(&payload.0));
+                let (version, payload) = self.exchange(to, message, timeout).await?;
+                let reply = version.coding(|| message.decode_reply(&payload.0));
                 self.host.counts.traffic.fetch_add(payload.0.len() as u64, Ordering::Relaxed);
                 reply
             }
@@ -314,33 +326,36 @@ impl Net {
                 self.host.peers.failed(to);
             }
             (Err(_), Some(_)) => self.note_refusal(to),
-            (Ok(_), Some(stopwatch)) => stopwatch.answered = true,
+            (Ok(()), Some(stopwatch)) => stopwatch.answered = true,
             (_, None) => {}
         }
         reply
     }
 
-    async fn call_here<R: Request>(
+    async fn call_here(
         &self,
         server: &Host,
-        request: R,
+        message: &mut dyn Message,
         timeout: Duration,
-    ) -> Result<R::Reply, RpcError> {
+    ) -> Result<(), RpcError> {
         let caller = Peer { node: self.me(), role: self.role };
-        let running = server.spawn(server.handlers.serve_typed(caller, request)?);
+        let running = server.spawn(message.serve(&server.handlers, caller)?);
         let ended = tokio::time::timeout(timeout, running).await.map_err(|_| RpcError::Timeout)?;
-        ended.ok().flatten().ok_or(RpcError::Broken)
+        message.take_reply(ended.ok().flatten().ok_or(RpcError::Broken)?);
+        Ok(())
     }
 
-    async fn exchange<R: Request>(
+    async fn exchange(
         &self,
         to: NodeId,
-        request: R,
+        message: &mut dyn Message,
         timeout: Duration,
     ) -> Result<(FormatVersion, Payload), RpcError> {
+        let kind = message.kind();
         let began = Instant::now();
         let disks = Ends { from: self.me().disk(), to: to.disk() };
-        let encode = |version: FormatVersion| {
+        #[cfg_attr(not(feature = "memory"), expect(unused_mut))]
+        let mut encode = |version: FormatVersion| {
             // That release would take the disk for its node.
             if version < FormatVersion::V5 && disks != Ends::default() {
                 let why =
@@ -350,17 +365,17 @@ impl Net {
             let left = timeout.saturating_sub(began.elapsed()).as_millis();
             let sent_ms = self.host.started.elapsed().as_millis() as u64;
             let deadline = Deadline { sent_ms, left_ms: left.try_into().unwrap_or(u64::MAX) };
-            let frame = version.coding(|| Frame::request(request, Some(deadline), disks));
-            frame.inspect(|frame| self.host.count_sent(R::LANE, frame))
+            let frame = version.coding(|| message.encode(deadline, disks));
+            frame.inspect(|frame| self.host.count_sent(kind.lane, frame))
         };
         self.host.peers.asked(to);
         let mut reply = std::pin::pin!(async {
             match &self.transport {
-                Transport::Tls(client) => client.exchange::<R>(&self.host, to, encode).await,
+                Transport::Tls(client) => client.exchange(&self.host, to, kind, encode).await,
                 #[cfg(feature = "memory")]
                 Transport::Memory(network) => {
                     let version = FormatVersion::NEWEST;
-                    let reply = network.exchange(self, to, R::LANE, encode(version)?).await?;
+                    let reply = network.exchange(self, to, kind.lane, encode(version)?).await?;
                     Ok((version, Payload(reply)))
                 }
             }

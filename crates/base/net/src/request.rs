@@ -29,7 +29,7 @@ pub enum Lane {
 }
 
 /// A message that expects a reply. Declare it with [`requests!`](crate::requests).
-pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique in the cluster, and part of the wire format.
     const METHOD: &'static str;
     const LANE: Lane;

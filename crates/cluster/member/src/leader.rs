@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use keyfall_net::{Ask, Miss, Net, Request, RpcError};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_types::NodeId;
@@ -10,6 +11,9 @@ use tokio::time::Instant;
 
 /// A leader that is silent for this long may be frozen, so the other voters are asked as well.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(400);
+
+/// One try at a voter, which keeps its answer by itself.
+type Attempt<'a> = dyn Fn(NodeId) -> BoxFuture<'a, Result<(), Miss<String>>> + Sync + 'a;
 
 pub(crate) struct LeaderFinder {
     net: Net,
@@ -43,6 +47,7 @@ impl LeaderFinder {
     pub async fn call<R, T>(&self, request: R, patience: Duration) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         self.call_for(request, patience, patience).await
     }
@@ -56,6 +61,7 @@ impl LeaderFinder {
     ) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         let ask = Ask {
             name: R::METHOD,
@@ -66,18 +72,36 @@ impl LeaderFinder {
             retries: true,
             limit: patience + work,
         };
+        let answer = &Mutex::new(None::<R::Reply>);
+        let attempt = |node| -> BoxFuture<_> {
+            let call = self.net.call(node, request.clone(), work);
+            Box::pin(async move {
+                let reply = self.judge(node, call.await)?;
+                *answer.lock() = Some(reply);
+                Ok(())
+            })
+        };
+        self.ask_voters(ask, patience, &attempt).await?;
+        answer.lock().take().expect("the try that succeeded has left its answer")
+    }
+
+    /// It knows no request's type, so it is compiled once for all of them.
+    fn ask_voters<'a>(
+        &'a self,
+        ask: Ask,
+        patience: Duration,
+        attempt: &'a Attempt<'a>,
+    ) -> BoxFuture<'a, ControlResult<()>> {
         let began = Instant::now();
-        let voters = || {
+        let voters = move || {
             let leader = *self.leader.lock();
             let others = self.voters().into_iter().filter(|voter| Some(*voter) != leader);
             leader.into_iter().chain(others).filter(|_| began.elapsed() < patience).collect()
         };
-        let attempt = |node, _| {
-            let call = self.net.call(node, request.clone(), work);
-            async move { self.judge(node, call.await) }
-        };
-        self.net.ask(&ask, voters, attempt).await.unwrap_or_else(|cause| {
-            Err(ControlError::Unavailable(cause.unwrap_or_else(|| "no key node answers".into())))
+        Box::pin(async move {
+            self.net.ask(&ask, voters, |node, _| attempt(node)).await.map_err(|cause| {
+                ControlError::Unavailable(cause.unwrap_or_else(|| "no key node answers".into()))
+            })
         })
     }
 

@@ -289,6 +289,7 @@ impl Member {
     pub async fn call_control<R, T>(&self, request: R) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         self.call_control_for(request, CALL_PATIENCE).await
     }
@@ -297,6 +298,7 @@ impl Member {
     pub async fn call_control_for<R, T>(&self, request: R, work: Duration) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         match &self.shared.finder {
             Some(finder) => finder.call_for(request, CALL_PATIENCE, work).await,

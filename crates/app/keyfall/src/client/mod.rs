@@ -236,14 +236,10 @@ impl Api {
             .header(header::DATE, httpdate::fmt_http_date(std::time::SystemTime::now()))
             .header(IDEMPOTENCY_HEADER, rand::random::<u64>())
             .body(body)?;
-        self.send(&request, Instant::now() + RETRY_FOR).await
+        decode(&self.send(&request, Instant::now() + RETRY_FOR).await?)
     }
 
-    async fn send<T: DeserializeOwned>(
-        &self,
-        request: &Request<Bytes>,
-        give_up_at: Instant,
-    ) -> Result<T> {
+    async fn send(&self, request: &Request<Bytes>, give_up_at: Instant) -> Result<Response<Bytes>> {
         let mut too_old = BTreeSet::new();
         loop {
             let mut connection = self.connect().await?;
@@ -262,7 +258,7 @@ impl Api {
             };
             let trouble = match response {
                 Err(cause) => format!("{cause:#}"),
-                Ok(response) => match decode(&response)? {
+                Ok(response) => match check_status(&response)? {
                     Err(error) if error.code == ErrorCode::Unavailable => error.message,
                     Err(error) if self.is_too_old(&address, &error).await => {
                         too_old.insert(address.clone());
@@ -285,7 +281,8 @@ impl Api {
                             self.was_warned.store(true, Ordering::Relaxed);
                         }
                         *self.idle.lock() = Some(connection);
-                        return Ok(answer.map_err(Refused)?);
+                        answer.map_err(Refused)?;
+                        return Ok(response);
                     }
                 },
             };
@@ -338,13 +335,12 @@ impl Api {
     }
 }
 
-fn decode<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<Result<T, ApiError>> {
-    let decoded = if response.status().is_success() {
-        serde_json::from_slice(response.body()).map(Ok)
-    } else {
-        serde_json::from_slice(response.body()).map(Err)
-    };
-    decoded.with_context(|| {
+fn check_status(response: &Response<Bytes>) -> Result<Result<(), ApiError>> {
+    if response.status().is_success() { Ok(Ok(())) } else { decode(response).map(Err) }
+}
+
+fn decode<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T> {
+    serde_json::from_slice(response.body()).with_context(|| {
         let advice = "check that `endpoints` names key nodes, and that they run this release";
         format!("cannot understand the answer ({}); {advice}", response.status())
     })

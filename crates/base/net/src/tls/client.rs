@@ -10,9 +10,10 @@ use tokio::sync::watch;
 use super::link::{Call, Link, Route};
 use super::resolve::Resolver;
 use crate::frame::{Frame, Payload};
+use crate::message::Kind;
 use crate::net::Host;
 use crate::pki::Identity;
-use crate::{Lane, Request, RpcError};
+use crate::{Lane, RpcError};
 
 pub(crate) struct Client {
     host: Arc<Host>,
@@ -45,16 +46,17 @@ impl Client {
         self.begin(caller, node, lane)?.greeted().await.map(drop)
     }
 
-    pub async fn exchange<R: Request>(
+    pub async fn exchange(
         &self,
         caller: &Host,
         to: NodeId,
+        kind: Kind,
         encode: impl FnOnce(FormatVersion) -> Result<Frame, RpcError>,
     ) -> Result<(FormatVersion, Payload), RpcError> {
-        match self.begin(caller, to, R::LANE) {
+        match self.begin(caller, to, kind.lane) {
             Ok(mut call) => {
                 let (version, shown) = call.greeted().await?;
-                if !R::OPEN_TO_ANY_HOST && !caller.handlers.pins.admit(to, shown) {
+                if !kind.open_to_any_host && !caller.handlers.pins.admit(to, shown) {
                     return Err(call.disown_server());
                 }
                 Ok((version, call.finish(encode(version)?).await?))

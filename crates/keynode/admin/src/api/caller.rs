@@ -274,6 +274,7 @@ impl Caller {
     pub async fn control<R, T>(&self, request: R) -> Answer<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         Ok(Json(self.member()?.call_control_for(request, LONGEST_ORDER).await?))
     }

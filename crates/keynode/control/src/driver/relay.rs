@@ -46,6 +46,7 @@ impl Service {
     pub fn handle_relayed<R, T, Fut>(self: &Arc<Self>, handler: fn(Arc<Self>, Peer, R) -> Fut)
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
         Relayed<R>: Request<Reply = ControlResult<T>>,
         T: Send + 'static,
         Fut: Future<Output = ControlResult<T>> + Send + 'static,

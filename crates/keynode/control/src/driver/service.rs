@@ -1,5 +1,6 @@
 //! One running replica of control: what its handlers and its chores share.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
 use std::panic::resume_unwind;
@@ -8,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use keyfall_disk::Format;
 use keyfall_net::{Lane, Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
@@ -130,6 +132,17 @@ async fn checkpoint_milestones(
     }
 }
 
+type AnyReply = Box<dyn Any + Send>;
+
+/// The reply's type is hidden, or Tokio's task would be compiled again for each handler.
+async fn run_on(runtime: Handle, answer: BoxFuture<'static, AnyReply>) -> AnyReply {
+    match AbortOnDropHandle::new(runtime.spawn(answer)).await {
+        Ok(reply) => reply,
+        Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+        Err(_stopping) => std::future::pending().await,
+    }
+}
+
 impl Service {
     pub async fn open(shared: &Shared, incarnation: Incarnation) -> Result<Arc<Self>, OpenError> {
         let Shared { net, config, directories, views, stopped, .. } = shared;
@@ -238,11 +251,8 @@ impl Service {
                     return answer.await;
                 }
                 // The call may have come in among key calls. Raft tasks that it starts must not stay there.
-                match AbortOnDropHandle::new(home.spawn(answer)).await {
-                    Ok(reply) => reply,
-                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-                    Err(_stopping) => std::future::pending().await,
-                }
+                let answer = Box::pin(async { Box::new(answer.await) as AnyReply });
+                *run_on(home, answer).await.downcast().expect("the reply keeps its type")
             }
         });
     }

@@ -152,6 +152,7 @@ impl Cluster {
     pub async fn call<R, T>(&self, request: R) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
+        T: Send,
     {
         self.member(*self.nodes.keys().next().unwrap()).await.call_control(request).await
     }
