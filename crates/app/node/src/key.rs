@@ -139,8 +139,9 @@ async fn join(
             .await?;
     on_control(&control);
     ring.follow(control.view());
+    let note_start = |start| keyfall_audit::note_start(proof.clone(), start);
     let member = tokio::select! {
-        member = control.join_and_tell(|start| keyfall_audit::note_start(proof.clone(), start)) => member?,
+        member = control.join_and_tell(&note_start) => member?,
         // The join may wait for this very replica's vote.
         cause = control.failed() => anyhow::bail!(cause),
     };

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use keyfall_control::Control;
 use keyfall_disk::{Disk, Queue};
 use keyfall_keys::RootKeyFile;
@@ -52,7 +53,11 @@ pub enum Node {
 
 impl Node {
     /// Waits for a majority of the key nodes, however long that takes.
-    pub async fn start(config: &NodeConfig, host: Host, net: Net) -> Result<Self> {
+    pub fn start(config: &NodeConfig, host: Host, net: Net) -> BoxFuture<'_, Result<Self>> {
+        Box::pin(Self::start_parts(config, host, net))
+    }
+
+    async fn start_parts(config: &NodeConfig, host: Host, net: Net) -> Result<Self> {
         let (data_dir, name, kind) = (host.data.clone(), config.name.clone(), config.kind);
         let volumes = host.data.run(Queue::Writes, move || Volumes::open(data_dir, &name, kind));
         let member = MemberConfig {
@@ -110,11 +115,11 @@ impl Node {
     }
 
     /// Syncs everything, and has control record the clean stop.
-    pub async fn stop(&self) {
+    pub fn stop(&self) -> BoxFuture<'_, ()> {
         match self {
-            Self::Storage(parts) => parts.stop().await,
-            Self::FurtherDisk(parts) => parts.stop().await,
-            Self::Key(parts) => parts.stop().await,
+            Self::Storage(parts) => Box::pin(parts.stop()),
+            Self::FurtherDisk(parts) => Box::pin(parts.stop()),
+            Self::Key(parts) => Box::pin(parts.stop()),
         }
     }
 }

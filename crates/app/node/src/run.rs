@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::LocalBoxFuture;
 use keyfall_admin::Admin;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
@@ -43,7 +44,14 @@ pub(crate) struct Start<'a> {
 }
 
 /// Runs the node until `shutdown`, which makes it stop cleanly.
-pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
+pub fn run(
+    config: NodeConfig,
+    shutdown: CancellationToken,
+) -> LocalBoxFuture<'static, Result<Exit>> {
+    Box::pin(listen_and_serve(config, shutdown))
+}
+
+async fn listen_and_serve(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
     let stop_limit = &StopLimit::new(config.s3.as_ref().map(|s3| &s3.limits));
     if !config.disks.is_empty() {

@@ -113,7 +113,7 @@ impl DiskParts {
         let repair = Repair::new(net, member.clone(), store.clone(), opener.clone(), catalog);
         let repairing = AbortOnDropHandle::new(tokio::spawn({
             let erasure = report_erasure(member.clone());
-            async { _ = tokio::join!(repair.run(Vec::new), erasure) }
+            async { _ = tokio::join!(repair.run(Box::new(Vec::new)), erasure) }
         }));
         Ok(Self { member, store, custodian: Custodian::start(opener), repairing })
     }
@@ -179,7 +179,7 @@ impl StorageParts {
         );
         let custodian = Custodian::start(opener);
         let writer = replicas.clone();
-        let repairing = tokio::spawn(repair.run(move || writer.take_unused()));
+        let repairing = tokio::spawn(repair.run(Box::new(move || writer.take_unused())));
         let repairing = AbortOnDropHandle::new(repairing);
 
         let gateway = Gateway::new(

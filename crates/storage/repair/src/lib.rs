@@ -25,6 +25,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use keyfall_catalog::{Catalog, CatalogError};
 use keyfall_custodian::Opener;
 use keyfall_member::Member;
@@ -86,6 +87,8 @@ pub struct Repair {
     recovered: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
+type TakeUnused = dyn Fn() -> Vec<(ChunkRef, Owner)> + Send + Sync;
+
 impl Repair {
     /// Starts answering peers. The node's own repairs need [`Repair::run`] as well.
     pub fn new(net: Net, member: Member, store: Store, opener: Opener, catalog: Catalog) -> Self {
@@ -111,7 +114,11 @@ impl Repair {
     }
 
     /// Never returns; drop it to stop. `take_unused` gives the gateway's tries that were not used.
-    pub async fn run(self, take_unused: impl Fn() -> Vec<(ChunkRef, Owner)>) {
+    pub fn run(self, take_unused: Box<TakeUnused>) -> BoxFuture<'static, ()> {
+        Box::pin(self.run_tasks(take_unused))
+    }
+
+    async fn run_tasks(self, take_unused: Box<TakeUnused>) {
         let scheduler = self.member.scheduler();
         let mend = scheduler.run(mend::Mend::new(self.clone()));
         tokio::join!(

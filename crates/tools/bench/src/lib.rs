@@ -17,9 +17,14 @@ pub use jobs::{JobProgress, Jobs};
 pub use target::Tenant;
 
 use args::Command;
+use futures::future::LocalBoxFuture;
 
 /// Runs a `bench` subcommand. `jobs` is used only by `--job` and `--aged`.
-pub async fn run(args: Args, jobs: &dyn Jobs) -> anyhow::Result<()> {
+pub fn run(args: Args, jobs: &dyn Jobs) -> LocalBoxFuture<'_, anyhow::Result<()>> {
+    Box::pin(run_command(args, jobs))
+}
+
+async fn run_command(args: Args, jobs: &dyn Jobs) -> anyhow::Result<()> {
     match args.command {
         Command::Preload(args) => load::preload(&args, jobs).await,
         Command::Run(args) => {

@@ -48,6 +48,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use keyfall_disk::Disk;
 use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
 use keyfall_net::Net;
@@ -115,7 +116,11 @@ struct Shared {
 
 impl Control {
     /// Opens this node's replica and serves control's calls. Call [`Applicant::check_cluster`] first.
-    pub async fn start(net: Net, mut config: ControlConfig) -> Result<Self, StartError> {
+    pub fn start(net: Net, config: ControlConfig) -> BoxFuture<'static, Result<Self, StartError>> {
+        Box::pin(Self::open(net, config))
+    }
+
+    async fn open(net: Net, mut config: ControlConfig) -> Result<Self, StartError> {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
@@ -168,13 +173,20 @@ impl Control {
 
     /// Founds the cluster if it is new, and registers this node. Waits for the other voters.
     pub async fn join(&self) -> Result<Member, StartError> {
-        self.join_and_tell(drop).await
+        self.join_and_tell(&drop).await
     }
 
     /// See [`Applicant::join_and_tell`].
-    pub async fn join_and_tell(
+    pub fn join_and_tell<'a>(
+        &'a self,
+        on_start: &'a (dyn Fn(keyfall_types::Start) + Sync),
+    ) -> BoxFuture<'a, Result<Member, StartError>> {
+        Box::pin(self.found_and_register(on_start))
+    }
+
+    async fn found_and_register(
         &self,
-        on_start: impl Fn(keyfall_types::Start),
+        on_start: &(dyn Fn(keyfall_types::Start) + Sync),
     ) -> Result<Member, StartError> {
         let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
         let join = async {

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::{Member, VolumeKind};
 use keyfall_net::{Net, Role};
@@ -86,7 +87,16 @@ impl Ranges {
     /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
     /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
     /// For `memory`, see [`HostConfig::memory`].
-    pub async fn start(
+    pub fn start(
+        net: Net,
+        member: Member,
+        data_dir: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
+    ) -> BoxFuture<'static, io::Result<Self>> {
+        Box::pin(Self::open_or_distrust(net, member, data_dir, memory))
+    }
+
+    async fn open_or_distrust(
         net: Net,
         member: Member,
         data_dir: Arc<dyn Disk>,
