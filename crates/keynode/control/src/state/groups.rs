@@ -7,7 +7,7 @@ mod stand_ins;
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind, count_nodes};
-use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId};
 
 use super::{State, Step, invalid};
 
@@ -176,6 +176,21 @@ impl State {
             for member in self.change_group(id).members.iter_mut().filter(|m| m.node == node) {
                 member.filled = false;
             }
+        }
+    }
+
+    /// The node's disk may have forgotten a copy that it acknowledged. A new epoch makes the other members
+    /// refuse the rest of that write, which could otherwise arrive after the node has compared (rule 11).
+    pub(super) fn end_writes_of_earlier_start(&mut self, node: NodeId) {
+        if self.format() < FormatVersion::V7 {
+            return;
+        }
+        // A move has raised its group's epoch already, and its fill need not begin again.
+        let open = self.groups_kept_on(node).filter(|(_, group)| {
+            group.moving.is_none() && group.witnesses().any(|witness| witness == node)
+        });
+        for id in open.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.change_group(id);
         }
     }
 

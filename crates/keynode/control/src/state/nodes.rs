@@ -174,6 +174,7 @@ impl State {
             self.note_former_folder(id, "its `segments` or `catalog`");
         }
         self.note_folder_wait(id, suspects_folder);
+        self.end_writes_of_earlier_start(id);
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);
         self.change_condition(id, |condition| condition.has_emptied_disk = false);

@@ -1,12 +1,19 @@
 //! A disk that goes back by less than a renewal keeps its incarnation, and may have forgotten a write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use keyfall_net::Request;
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::control::GroupFilled;
 use keyfall_proto::operator::ListNodes;
+use keyfall_proto::store::PutCopy;
+use keyfall_proto::view::Group;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
-use tokio::time::sleep;
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name};
 
@@ -63,5 +70,67 @@ fn rule_11_a_restarted_member_is_settled_only_once_it_has_compared_with_both_oth
 
         scene.cluster.network.heal();
         scene.come_to_rest().await;
+    });
+}
+
+/// Of the next write's copies, the first arrives at once, the second after `late`, and the third never.
+/// The gateway's other tries are lost until the second is answered. No move ends.
+/// Returns who gets those copies.
+fn spread_a_write(scene: &Scene, late: Duration) -> Arc<Mutex<Vec<NodeId>>> {
+    let receivers = Arc::new(Mutex::new(Vec::new()));
+    let (noted, is_answered) = (receivers.clone(), Mutex::new(false));
+    scene.cluster.network.watch(move |message| {
+        if message.method == GroupFilled::METHOD {
+            return LONG * 100;
+        }
+        let (mut noted, mut is_answered) = (noted.lock(), is_answered.lock());
+        if message.method != PutCopy::METHOD || message.is_reply || *is_answered {
+            *is_answered |=
+                message.method == PutCopy::METHOD && noted.get(1) == Some(&message.from);
+            return Duration::ZERO;
+        }
+        noted.push(message.to);
+        [Duration::ZERO, late].get(noted.len() - 1).copied().unwrap_or(LONG * 100)
+    });
+    receivers
+}
+
+#[test]
+fn rule_11_a_write_does_not_count_a_copy_that_its_member_forgot_before_the_next_arrived() {
+    const LATE: Duration = Duration::from_secs(8);
+    simulate(async {
+        let scene = Scene::of(5).await;
+        let (cluster, name) = (&scene.cluster, name(PLAIN_BUCKET, "0"));
+        scene.put_off_evictions().await;
+        let receivers = spread_a_write(&scene, LATE);
+        // A gateway's own copy takes no message, so moves that never end close its groups.
+        let gateway = scene.nodes[0].id;
+        let keep_groups_off = |id, group: &Group| {
+            let to = scene.nodes.iter().find(|node| !group.has_member(node.id))?.id;
+            group.has_member(gateway).then(|| scene.step_to_move(id, gateway, to))
+        };
+        let view = cluster.control.view();
+        let steps = view.groups.iter().filter_map(|(id, group)| keep_groups_off(*id, group));
+        scene.take_steps(steps.collect()).await;
+        sleep(Duration::from_millis(100)).await;
+
+        let began = Instant::now();
+        let (chunk, put) = scene.begin_put(&name).await;
+        let first = receivers.lock()[0];
+        let first = scene.nodes.iter().find(|node| node.id == first).unwrap();
+        lose(first, &chunk).await;
+        *cluster.rolled_back.lock() = Some(first.id);
+        first.crash(cluster, Crash::Kill);
+        first.start(cluster);
+        eventually("its start", || first.serving().is_some()).await;
+        while blockers(&scene, first).await.contains(&"comparing".into()) {
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert!(began.elapsed() < LATE, "not set up: it had not settled before the second copy");
+
+        put.finish().await.unwrap();
+        let chunk = scene.chunks_of(&name).await[0];
+        let copies = scene.nodes.iter().filter(|node| has(node, &chunk)).count();
+        assert!(copies >= 2, "an acknowledged write has {copies} copy on settled nodes");
     });
 }
