@@ -25,6 +25,8 @@ pub struct Followers {
     /// They were offered a snapshot, and have taken neither one nor any entry since.
     pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
     is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    knows_who_is_barred: Arc<dyn Fn() -> bool + Send + Sync>,
+    left_by_last_leader: Mutex<Vec<ReplicaId>>,
 }
 
 struct State {
@@ -38,13 +40,34 @@ struct State {
 impl Followers {
     pub fn new(me: ReplicaId, net: Net, config: &HostConfig, members: Arc<Members>) -> Arc<Self> {
         let state = Mutex::new(State { members, late: BTreeSet::new(), watcher: None });
-        let is_barred = config.is_barred.clone();
-        Arc::new(Self { me, net, state, awaiting_snapshot: Mutex::default(), is_barred })
+        Arc::new(Self {
+            me,
+            net,
+            state,
+            awaiting_snapshot: Mutex::default(),
+            is_barred: config.is_barred.clone(),
+            knows_who_is_barred: config.knows_who_is_barred.clone(),
+            left_by_last_leader: Mutex::default(),
+        })
     }
 
     /// Whether it gets heartbeats, but no entries and no snapshot.
     pub fn is_left_behind(&self, follower: ReplicaId) -> bool {
-        follower != self.me && (self.is_barred)(follower.node)
+        let was_left =
+            || self.left_by_last_leader.lock().contains(&follower) && !(self.knows_who_is_barred)();
+        follower != self.me && ((self.is_barred)(follower.node) || was_left())
+    }
+
+    /// A leader sends these with each append. So a follower that has entries from after a node was
+    /// barred knows of that, even if its own host is cut off from the news.
+    pub fn all_left_behind(&self) -> Vec<ReplicaId> {
+        let members = self.state.lock().members.clone();
+        let all = members.configs.iter().flatten().chain(&members.learners);
+        all.copied().filter(|id| self.is_left_behind(*id)).collect()
+    }
+
+    pub fn note_left_by_leader(&self, left_behind: Vec<ReplicaId>) {
+        *self.left_by_last_leader.lock() = left_behind;
     }
 
     pub fn set_members(&self, members: Arc<Members>) {

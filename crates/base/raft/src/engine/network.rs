@@ -73,7 +73,8 @@ impl Client {
             return Err(unreachable(Refusal::No));
         }
         let is_lazy = followers.is_off_watch(self.to) && !self.network.announce_commits;
-        let call = self.send(Message::Append { request, pipelined, is_lazy }, ticks);
+        let left_behind = followers.all_left_behind();
+        let call = self.send(Message::Append { request, pipelined, is_lazy, left_behind }, ticks);
         // A follower that is behind, or has no space, answers heartbeats promptly too.
         let is_appended = |answer: &Rpc<Reply>| matches!(answer, Ok(Reply::Appended(_)));
         let answer = if has_entries {

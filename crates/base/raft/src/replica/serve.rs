@@ -83,7 +83,10 @@ impl Replica {
         message: Message,
     ) -> Answer {
         match message {
-            Message::Append { request, pipelined, is_lazy } => {
+            Message::Append { request, pipelined, is_lazy, left_behind } => {
+                if request.vote.leader_id.term >= self.vote().leader_id.term {
+                    self.network.followers.note_left_by_leader(left_behind);
+                }
                 self.append(from, request, pipelined, is_lazy).await
             }
             Message::PreVote(request) => self.answer_pre_vote(from, request).await,

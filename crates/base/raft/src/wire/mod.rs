@@ -61,6 +61,9 @@ pub enum Message {
         pipelined: bool,
         /// Another follower watches the leader, so this one probes only after a longer silence.
         is_lazy: bool,
+        /// The members that this leader sends no entries.
+        #[serde(default, with = "keyfall_types::since_v7")]
+        left_behind: Vec<ReplicaId>,
     },
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),

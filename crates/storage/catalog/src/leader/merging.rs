@@ -11,16 +11,15 @@ use keyfall_net::{Ask, Lane, Miss, Request};
 use keyfall_objects::{Rows, Table};
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
-use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::Backoff;
 use tokio::time::sleep;
 
 use super::voters::is_only_on;
 use crate::jittered;
 use crate::machine::RangeOrder;
 use crate::machine::merge::MAX_MERGED_BYTES;
-use crate::server::{Hosted, Server, leader_for_names};
+use crate::server::{Hosted, Server, leader_for_names, may_send_names};
 use crate::wire::{Absorb, AskToMerge, Declined, Hint, Outcome, RangeReply, Target};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -186,13 +185,9 @@ async fn ask_left<T, R: Request<Reply = RangeReply<T>> + Clone>(
         let answer = |reply: RangeReply<T>| Some((reply.result.ok()?, reply.hint));
         async move { call.await.ok().and_then(answer).ok_or(Miss::Elsewhere(())) }
     };
-    let voters = || askable(&server.member.view(), &left.voters);
+    // An offer has names.
+    let voters = || left.voters.iter().copied().filter(|it| may_send_names(server, *it)).collect();
     server.net.ask(&QUESTION, voters, attempt).await.ok()
-}
-
-/// An offer has names.
-fn askable(view: &ClusterView, voters: &[NodeId]) -> Vec<NodeId> {
-    voters.iter().copied().filter(|it| !view.is_denied_names(*it)).collect()
 }
 
 pub async fn may_merge(

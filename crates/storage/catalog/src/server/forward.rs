@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyfall_net::Request;
 use keyfall_raft::{RaftError, ReplicaId};
+use keyfall_types::NodeId;
 
 use super::{Hosted, Server};
 use crate::wire::{Declined, RangeReply, Target};
@@ -11,10 +12,15 @@ use crate::wire::{Declined, RangeReply, Target};
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const JUDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// An eviction waits only for nodes that have a lease, so any other may not have heard of it.
+pub fn may_send_names(server: &Server, node: NodeId) -> bool {
+    server.member.has_lease() && !server.member.view().is_denied_names(node)
+}
+
 /// The leader, if a call with names may be passed on to it. One that is denied them is soon replaced.
 pub fn leader_for_names(server: &Server, hosted: &Hosted) -> Result<ReplicaId, RaftError> {
     let leader = hosted.group.status().leader;
-    let allowed = leader.filter(|leader| !server.member.view().is_denied_names(leader.node));
+    let allowed = leader.filter(|leader| may_send_names(server, leader.node));
     allowed.ok_or(RaftError::NotLeader { leader: None })
 }
 

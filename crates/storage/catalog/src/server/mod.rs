@@ -38,7 +38,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-pub use self::forward::leader_for_names;
+pub use self::forward::{leader_for_names, may_send_names};
 use self::load::Meter;
 pub use self::space::can_take_entries;
 use crate::disk::{self, Database, FOLDER, LOG_FOLDER, LocalReplicas, Reader, Replica};
@@ -145,6 +145,8 @@ impl Ranges {
         let viewer = member.clone();
         config.memory = memory;
         config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
+        let viewer = member.clone();
+        config.knows_who_is_barred = Arc::new(move || viewer.has_lease());
         let viewer = member.clone();
         config.is_fit_to_lead = Arc::new(move |id| leader::is_fit_to_lead(&viewer, id));
         config.clean_stop = member.stopped_cleanly();

@@ -259,3 +259,28 @@ async fn a_barred_node_reads_no_name() {
     assert!(cluster.catalog.read(query).await.is_err());
     cluster.stop().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_missed_an_eviction_gives_the_evicted_no_entry_once_it_leads() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let leader = cluster.a_leader().await;
+    let [barred, cut_off] = [1, 2].map(|nth| NodeId((leader.0 + nth - 1) % 3 + 1));
+    let stale = cluster.view().clone();
+    bar(&mut cluster, barred);
+    cluster.handle(cut_off).publish(stale);
+    cluster.handle(cut_off).set_lease(false);
+    let before = log_end(&cluster, barred);
+    put_many(&cluster.catalog, 10).await;
+
+    cluster.kill(leader).await;
+    let leads = || cluster.ranges(cut_off).replica(RangeId(1)).group.is_leader();
+    eventually("the election", leads).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(log_end(&cluster, barred).1 <= before.1 + 1, "the evicted voter got names");
+
+    // A lease comes with the present view, which outranks what the former leader said.
+    share_names(&mut cluster, barred, true);
+    cluster.handle(cut_off).set_lease(true);
+    put(&cluster.catalog, "needs it").await;
+    cluster.stop().await;
+}

@@ -44,6 +44,17 @@ async fn a_range_takes_writes_though_its_leader_never_hears_of_its_eviction() {
 #[tokio::test(start_paused = true)]
 async fn a_follower_passes_no_names_on_to_a_barred_leader() {
     let (cluster, leader) = unknown_to_leader(bar).await;
+    expect_no_names_passed_on(cluster, leader).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_may_have_missed_an_eviction_passes_no_names_on() {
+    let (cluster, leader) = unknown_to_leader(|_, _| {}).await;
+    cluster.handle(NodeId(leader.0 % 5 + 1)).set_lease(false);
+    expect_no_names_passed_on(cluster, leader).await;
+}
+
+async fn expect_no_names_passed_on(cluster: Cluster, leader: NodeId) {
     let calls = Arc::new(AtomicUsize::new(0));
     let counted = calls.clone();
     cluster.network.watch(move |message| {
