@@ -141,7 +141,7 @@ impl Member {
     async fn other_nodes_at_risk(&self) -> BTreeSet<NodeId> {
         let view = self.view();
         let is_other = |id: &NodeId| *id != self.me() && !view.is_evicted(*id);
-        let members = view.groups.values().flat_map(|group| &group.members);
+        let members = view.groups.values().flat_map(|group| group.members);
         let unfilled = members.filter(|it| !it.filled).map(|it| it.node).filter(is_other);
         let down = view.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage && !node.up);
         let probe = async |id| {

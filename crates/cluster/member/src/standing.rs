@@ -394,7 +394,7 @@ mod tests {
 
     use keyfall_proto::limping::{Limp, Symptom};
     use keyfall_proto::view::{Condition, Group, GroupMember, Steering, Tenant};
-    use keyfall_types::{GroupEpoch, KeyVersion};
+    use keyfall_types::KeyVersion;
     use tokio::time::sleep;
 
     use super::*;
@@ -421,7 +421,7 @@ mod tests {
     async fn a_comparison_lapses_when_no_later_one_ends() {
         let members = [1, 2, 3].map(|id| GroupMember { node: NodeId(id), filled: true });
         let mut view = ClusterView::default();
-        view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+        view.groups.insert(GroupId(1), Group::new(members));
         let period = view.settings.compare_every;
         let (member, _control) = Member::fake(NodeId(1), view);
         member.shared.note_attendance();

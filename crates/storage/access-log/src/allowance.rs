@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_proto::view::COPIES;
+use crate::COPIES;
 
 /// Each kind may take one part in this many of the log.
 const SHARE: u64 = 12;

@@ -31,6 +31,9 @@ pub use recorder::{Download, Recorder};
 
 /// Below the data directory.
 const FOLDER: &str = "access-log";
+/// The holders of each file, whatever code the chunks have.
+const COPIES: usize = 3;
+const MAJORITY: usize = COPIES / 2 + 1;
 
 /// Its work ends when it is dropped.
 pub struct AccessLog {

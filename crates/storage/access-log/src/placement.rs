@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::{COPIES, ClusterView, Membership};
+use keyfall_proto::view::{ClusterView, Membership};
+
+use crate::COPIES;
 use keyfall_types::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -13,13 +13,13 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::{
     AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
 };
-use keyfall_proto::view::MAJORITY;
 use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::MAJORITY;
 use crate::allowance::{Allowances, Refusal};
 use crate::placement::holders;
 use crate::wire::{Sections, StoreBatches, Stored};

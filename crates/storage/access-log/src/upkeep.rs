@@ -9,11 +9,12 @@ use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, HEARTBEAT, LogSegmentId};
-use keyfall_proto::view::{ClusterView, MAJORITY, Membership};
+use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::{NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::MAJORITY;
 use crate::fetching::Askers;
 use crate::file::Entry;
 use crate::holder::Holder;

@@ -24,9 +24,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::PlaceRange;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
-use keyfall_types::{
-    ChunkId, FormatVersion, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Start,
-};
+use keyfall_types::{ChunkId, FormatVersion, GroupId, Incarnation, NodeId, RangeId, Start};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -74,7 +72,7 @@ fn view_of(nodes: u32, ranges: u32) -> ClusterView {
     for id in 0..GROUPS {
         let members =
             [0, 1, 7].map(|step| GroupMember { node: NodeId((id + step) % nodes), filled: true });
-        view.groups.insert(GroupId(id), Group { epoch: GroupEpoch(1), members, moving: None });
+        view.groups.insert(GroupId(id), Group::new(members));
     }
     view
 }

@@ -187,6 +187,6 @@ fn first_view() -> ClusterView {
     };
     view.nodes.insert(NODE, node);
     let members = [GroupMember { node: NODE, filled: true }; 3];
-    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    view.groups.insert(GroupId(1), Group::new(members));
     view
 }

@@ -58,7 +58,7 @@ fn view(active: impl Fn(TenantId) -> KeyVersion) -> ClusterView {
     let mut view = view_of(TenantId(1));
     view.tenants.extend(tenants().flat_map(|tenant| view_of(tenant).tenants));
     let members = [1, 2, 3].map(|node| GroupMember { node: NodeId(node), filled: true });
-    let group = Group { epoch: GroupEpoch(1), members, moving: None };
+    let group = Group::new(members);
     view.groups.extend((0..GROUPS).map(|id| (GroupId(id), group.clone())));
     view
 }

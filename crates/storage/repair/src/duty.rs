@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::{ClusterView, Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group};
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub fn duty(me: NodeId, group: &Group) -> Duty {
 /// Each such write is on a majority of the members, so any two witnesses cover them all. Where
 /// fewer are left, nothing better is to be had than all of those.
 pub fn covers_every_write(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
-    let needed = group.witnesses().count().min(MAJORITY);
+    let needed = group.witnesses().count().min(group.code().majority());
     group.witnesses().filter(|node| nodes.contains(node)).count() >= needed
 }
 
@@ -88,7 +88,7 @@ pub enum Fill {
 /// A source is no witness of a write that it cannot read, or may have forgotten.
 pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     // With fewer witnesses, a write may have been only on the disks that went.
-    if group.witnesses().count() >= MAJORITY
+    if group.witnesses().count() >= group.code().majority()
         && covers_a_rollback(group, &sources.exhausted, &sources.restarted)
     {
         Fill::Complete
@@ -145,24 +145,19 @@ pub fn may_give_up(mine: Condition, others: &[Condition]) -> bool {
 
 /// Whether a former member may drop copies that `takers` have confirmed they hold too.
 pub fn may_drop(group: &Group, takers: &BTreeSet<NodeId>) -> bool {
-    group.witnesses().filter(|node| takers.contains(node)).count() >= MAJORITY
+    group.witnesses().filter(|node| takers.contains(node)).count() >= group.code().safe()
 }
 
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::{GroupMember, Move};
-    use keyfall_types::GroupEpoch;
 
     use super::*;
 
     fn group(filled: [bool; 3]) -> Group {
         let members =
             [0, 1, 2].map(|i| GroupMember { node: NodeId(i), filled: filled[i as usize] });
-        Group {
-            epoch: GroupEpoch(1),
-            members,
-            moving: Some(Move { from: NodeId(0), to: NodeId(3) }),
-        }
+        Group { moving: Some(Move { from: NodeId(0), to: NodeId(3) }), ..Group::new(members) }
     }
 
     fn nodes<const N: usize>(ids: [u32; N]) -> BTreeSet<NodeId> {

@@ -1,7 +1,7 @@
 //! Which copies of a former member may be the last. Decisions only: no sockets and no clock.
 
 use keyfall_proto::catalog::Span;
-use keyfall_proto::view::{ClusterView, KeyState, MAJORITY};
+use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_store::SegmentKey;
 use keyfall_types::{ChunkId, FormatVersion, NodeId};
 
@@ -30,7 +30,7 @@ pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopie
             .any(|it| it.copies_needed > 0 && it.span.intersect(&span).is_some())
         || view.groups.iter().any(|(id, group)| {
             let lacks_nothing = |node: &NodeId| !view.condition(*node).groups_short.contains(id);
-            view.witnesses_up(group).filter(lacks_nothing).count() < MAJORITY
+            view.witnesses_up(group).filter(lacks_nothing).count() < group.code().majority()
         });
     if tenant.is_emptied() {
         LastCopies::None

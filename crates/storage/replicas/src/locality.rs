@@ -8,7 +8,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use keyfall_proto::view::{COPIES, ClusterView, Group};
+use keyfall_proto::view::{ClusterView, Group};
 use keyfall_types::{GroupId, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -51,7 +51,7 @@ impl Locality {
     pub fn count_received(&self, from: NodeId, tenant: TenantId, group: &Group) {
         // A copy stands for all of its chunk's copies, shared among those that crossed the network.
         let sent = group.nodes().filter(|node| node.node() != from).count();
-        let to_mean = if from == self.me { 0.0 } else { COPIES as f64 / sent as f64 };
+        let to_mean = if from == self.me { 0.0 } else { group.members.len() as f64 / sent as f64 };
         let new = || Ok::<_, Infallible>(Arc::default());
         let Ok(tally) = self.tallies.get_or_insert_with(&tenant, new);
         tally.lock().add(to_mean);
@@ -78,7 +78,7 @@ impl Locality {
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::GroupMember;
-    use keyfall_types::{ChunkId, GroupEpoch};
+    use keyfall_types::ChunkId;
     use rand::rngs::StdRng;
     use rand::seq::SliceRandom;
     use rand::{RngExt, SeedableRng};
@@ -99,7 +99,7 @@ mod tests {
             round.into_iter().map(|node| GroupMember { node, filled: true })
         });
         let dealt: Vec<_> = rounds.collect();
-        let group = |&members| Group { epoch: GroupEpoch(1), members, moving: None };
+        let group = |&members| Group::new(members);
         let groups = (1..).map(GroupId).zip(dealt.as_chunks().0.iter().map(group)).collect();
         let view = ClusterView { groups, ..ClusterView::default() };
         let nodes: Vec<_> = (0..NODES).map(|node| Locality::new(NodeId(node))).collect();

@@ -2,7 +2,7 @@
 
 use keyfall_net::{Rank, Score};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{COPIES, ClusterView, Group, GroupMember, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group, GroupMember};
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
 use crate::relay::COSTLY_BYTES;
@@ -32,19 +32,21 @@ pub fn choose_group<'a>(
     let mut best = None;
     for (looked_at, (id, group)) in candidates.enumerate() {
         let counts = |one: &GroupMember| one.filled && !view.is_denied_keys(one.node);
-        if group.moving.is_some() || group.members.into_iter().filter(counts).count() < MAJORITY {
+        if group.moving.is_some()
+            || group.members.into_iter().filter(counts).count() < group.code().safe()
+        {
             continue;
         }
-        let mut scores =
-            group.members.map(|one| if counts(&one) { score(one.node) } else { Score::Silent });
+        let score_of = |one| if counts(one) { score(one.node) } else { Score::Silent };
+        let mut scores = Vec::from_iter(group.members.iter().map(score_of));
         // Bare mount points alone make no majority.
-        let mounted = group.members.iter().zip(scores);
+        let mounted = group.members.iter().zip(scores.iter().copied());
         let mounted =
             mounted.filter(|(one, _)| counts(one) && !view.condition(one.node).is_unmounted());
         let Some(best_mounted) = mounted.map(|(_, score)| score).min() else { continue };
         scores.sort();
         // First the member that completes the majority, then the last.
-        let rank = (scores[MAJORITY - 1].max(best_mounted), scores[COPIES - 1]);
+        let rank = (scores[group.code().safe() - 1].max(best_mounted), scores[scores.len() - 1]);
         if best.is_none_or(|(best, _, _)| rank < best) {
             best = Some((rank, id, group));
         }
@@ -66,27 +68,27 @@ pub fn read_order(
     chunk: &ChunkRef,
     me: NodeId,
     rank: impl Fn(NodeId) -> Rank,
-) -> [NodeId; COPIES] {
+) -> Vec<NodeId> {
     let mut members = group.members;
     let reader = if chunk.len >= COSTLY_BYTES { me.0 as usize } else { 0 };
-    members.rotate_left((usize::from(chunk.id.0[1]) + reader) % COPIES);
+    members.rotate_left((usize::from(chunk.id.0[1]) + reader) % group.members.len());
     members.sort_by_cached_key(|&GroupMember { node, filled }| {
         let rank = rank(node);
         (rank.score == Score::Silent, !filled, rank)
     });
-    members.map(|member| member.node)
+    members.iter().map(|member| member.node).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::Move;
-    use keyfall_types::{Digest, GroupEpoch};
+    use keyfall_types::Digest;
 
     use super::*;
 
-    fn group(nodes: [u32; COPIES]) -> Group {
+    fn group(nodes: [u32; 3]) -> Group {
         let members = nodes.map(|node| GroupMember { node: NodeId(node), filled: true });
-        Group { epoch: GroupEpoch(1), members, moving: None }
+        Group::new(members)
     }
 
     fn view(groups: impl IntoIterator<Item = Group>) -> ClusterView {
@@ -145,15 +147,14 @@ mod tests {
             len: 1,
         };
         let mut group = group([1, 2, 3]);
-        let order = |group: &Group| {
-            read_order(group, &chunk, NodeId(3), ranks(3, 1, Score::Silent)).map(|node| node.0)
-        };
-        assert_eq!(order(&group), [3, 2, 1]);
+        let order =
+            |group: &Group| read_order(group, &chunk, NodeId(3), ranks(3, 1, Score::Silent));
+        assert_eq!(order(&group), [3, 2, 1].map(NodeId));
         group.members[2].filled = false;
-        assert_eq!(order(&group), [2, 3, 1]);
+        assert_eq!(order(&group), [2, 3, 1].map(NodeId));
         for score in [Score::Slow, Score::Avoided] {
             let order = read_order(&group, &chunk, NodeId(9), ranks(9, 1, score));
-            assert_eq!(order.map(|node| node.0), [2, 1, 3]);
+            assert_eq!(order, [2, 1, 3].map(NodeId));
         }
     }
 }

@@ -76,7 +76,7 @@ impl Inner {
                 return Vec::new();
             }
             let me = self.net.me();
-            let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node)).to_vec();
+            let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node));
             holders.extend(search.former_members().filter(|node| view.is_up(*node)));
             // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
             if !holders.contains(&me) && group.nodes().any(|node| view.is_denied_keys(node)) {

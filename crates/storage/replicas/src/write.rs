@@ -11,7 +11,7 @@ use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::store::{PutCopy, StoreError};
-use keyfall_proto::view::{ClusterView, Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group};
 use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -135,12 +135,13 @@ impl Inner {
                 async move { (member, net.call(member.node, put, CALL_TIMEOUT).await) }
             })
             .collect();
-        let (mut synced, mut failures_allowed) = (0, witnesses.clone().count() - MAJORITY);
+        let safe = group.code().safe();
+        let (mut synced, mut failures_allowed) = (0, witnesses.clone().count() - safe);
         // A mended mount hides what was written beneath it, so one copy must be elsewhere.
         let is_mounted = |node| !view.condition(node).is_unmounted();
         let mut mounted_left = witnesses.filter(|one| is_mounted(one.node)).count();
         let mut has_mounted_copy = false;
-        while synced < MAJORITY || !has_mounted_copy {
+        while synced < safe || !has_mounted_copy {
             let (member, outcome) = calls.next().await.expect("enough witnesses are left");
             let error = match outcome {
                 // Rule 11: a disk that is being refilled counts toward no majority.

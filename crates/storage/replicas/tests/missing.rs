@@ -27,7 +27,7 @@ fn view(epoch: GroupEpoch, members: [u32; 3]) -> ClusterView {
     let storage = Node { kind: NodeKind::Storage, ..view.nodes[&CONTROL].clone() };
     view.nodes.extend((1..=GATEWAY.0).map(|id| (NodeId(id), storage.clone())));
     let members = members.map(|id| GroupMember { node: NodeId(id), filled: true });
-    view.groups.insert(GroupId(1), Group { epoch, members, moving: None });
+    view.groups.insert(GroupId(1), Group { epoch, ..Group::new(members) });
     view
 }
 

@@ -14,7 +14,7 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Node, NodeKind};
 use keyfall_replicas::{Demand, Replicas};
-use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -38,7 +38,7 @@ fn view_of(gateways: u32) -> ClusterView {
     let holder = view.nodes[&NodeId(2000)].clone();
     view.nodes.extend(HOLDERS.map(|id| (NodeId(id), holder.clone())));
     let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
-    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    view.groups.insert(GroupId(1), Group::new(members));
     view
 }
 

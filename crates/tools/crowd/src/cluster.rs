@@ -17,9 +17,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::control::{FindRanges, PlaceRange, ReportRanges};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
-use keyfall_types::{
-    FormatVersion, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Start, TenantId,
-};
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, RangeId, Start, TenantId};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -195,7 +193,7 @@ fn first_view(scenario: &Scenario) -> ClusterView {
         }
         let member =
             |step| GroupMember { node: NodeId((id + step) % scenario.nodes), filled: true };
-        let group = Group { epoch: GroupEpoch(1), members: [0, 1, 3].map(member), moving: None };
+        let group = Group::new([0, 1, 3].map(member));
         view.groups.insert(GroupId(id), group);
     }
     view

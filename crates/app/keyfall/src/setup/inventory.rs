@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use keyfall_admin::Admins;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
-use keyfall_proto::view::{COPIES, MOST_DISKS, NodeKind, disk_name};
+use keyfall_proto::view::{Code, MOST_DISKS, NodeKind, disk_name};
 use keyfall_types::NodeId;
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
@@ -235,9 +235,10 @@ impl Inventory {
         }
         let zones: std::collections::BTreeSet<_> =
             self.of_kind(NodeKind::Storage).map(|node| &node.zone).collect();
-        if zones.len() < COPIES {
+        let seats = Code::Copies.seats();
+        if zones.len() < seats {
             return Err(usage(format!(
-                "a cluster needs storage nodes in at least {COPIES} failure domains, not {}; \
+                "a cluster needs storage nodes in at least {seats} failure domains, not {}; \
                  add nodes, or give them different zones",
                 zones.len()
             )));

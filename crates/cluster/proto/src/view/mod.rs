@@ -1,6 +1,7 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
 mod clocks;
+mod code;
 mod delta;
 mod disks;
 mod pairing;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use clocks::{ClockHistory, ClockStep, Credential};
+pub use code::{Code, Seats};
 pub use delta::{ViewDelta, ViewUpdate, changes};
 pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};
@@ -28,10 +30,6 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{RangeDescriptor, Span};
 use crate::settings::Settings;
 
-/// Copies of each chunk.
-pub const COPIES: usize = 3;
-/// Copies that make a write durable.
-pub const MAJORITY: usize = COPIES / 2 + 1;
 /// Far more than go by, as nodes stop and start, without one that a disk stores. A control that may
 /// have forgotten anything skips at least so many.
 pub const UNSTORED_REVISIONS: u64 = 1 << 20;
@@ -217,7 +215,7 @@ impl ClusterView {
             self.is_fit(node) && !self.condition(node).groups_short.contains(id)
         };
         let degraded = self.groups.iter().filter(move |(id, group)| {
-            group.witnesses().filter(|node| is_whole(id, *node)).count() < COPIES
+            group.witnesses().filter(|node| is_whole(id, *node)).count() < group.members.len()
         });
         degraded.map(|(_, group)| group)
     }
@@ -357,7 +355,7 @@ pub enum FolderWait {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     pub epoch: GroupEpoch,
-    pub members: [GroupMember; COPIES],
+    pub members: Seats,
     /// While set, the group takes no writes (rule 10).
     pub moving: Option<Move>,
 }
@@ -375,7 +373,20 @@ pub struct Move {
     pub to: NodeId,
 }
 
+impl GroupMember {
+    const NOBODY: Self = Self { node: NodeId(0), filled: false };
+}
+
 impl Group {
+    /// A new group, which takes writes.
+    pub fn new(members: impl Into<Seats>) -> Self {
+        Self { epoch: GroupEpoch(1), members: members.into(), moving: None }
+    }
+
+    pub fn code(&self) -> Code {
+        self.members.code()
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.members.iter().map(|member| member.node)
     }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move, count_nodes};
+use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, count_nodes};
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
@@ -61,7 +61,7 @@ impl<'a> Mover<'a> {
             staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
             state,
-            zones: Zones::new(state, COPIES),
+            zones: Zones::new(state, Code::Copies.seats()),
             balance: Balance::of(state),
             ready: givers.iter().copied().filter(|id| can_fill(state, *id)).collect(),
             givers,
@@ -120,7 +120,8 @@ impl<'a> Mover<'a> {
             true => Default::default(),
             false => (outages.overdue(), self.rebuilt_early(outages, all_fitting)),
         };
-        let is_on_all_nodes = count_nodes(state.staying_disks().map(|(id, _)| id)) <= COPIES;
+        let is_on_all_nodes =
+            count_nodes(state.staying_disks().map(|(id, _)| id)) <= Code::Copies.seats();
         let has_many_takers = |from: NodeId| {
             // A group that has a copy on every node can move only within one.
             let takers =
@@ -202,7 +203,9 @@ impl<'a> Mover<'a> {
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
                 });
                 let step = Move { from: from.expect("a group has members"), to };
-                if self.may_move(to, MAX_REBUILDS_PER_NODE) && self.is_idle(id, group, MAJORITY) {
+                if self.may_move(to, MAX_REBUILDS_PER_NODE)
+                    && self.is_idle(id, group, group.code().majority())
+                {
                     self.start(id, step);
                 } else {
                     // Otherwise evening out would copy groups to fill a gap that is about to close.

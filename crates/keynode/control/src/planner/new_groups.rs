@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::Code;
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use super::balance::{cost, shares};
@@ -23,10 +23,10 @@ pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<S
     let nodes: Vec<_> =
         state.staying_disks().map(|(id, _)| id).filter(|id| is_ready(*id)).collect();
     let existing = state.view.groups.len();
-    if existing * COPIES >= FEWEST_GROUPS_PER_NODE * nodes.len() {
+    if existing * Code::Copies.seats() >= FEWEST_GROUPS_PER_NODE * nodes.len() {
         return None;
     }
-    cohort(state, &nodes, GROUPS_PER_NODE * nodes.len() / COPIES - existing)
+    cohort(state, &nodes, GROUPS_PER_NODE * nodes.len() / Code::Copies.seats() - existing)
 }
 
 /// A cohort up to `stored`, which a disk has copies of. A restored control may have forgotten it, if
@@ -38,7 +38,8 @@ pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
 }
 
 fn cohort(state: &State, nodes: &[NodeId], count: usize) -> Option<Step> {
-    let (zones, (emptiest, counts, pairs)) = (Zones::new(state, COPIES), Default::default());
+    let (zones, (emptiest, counts, pairs)) =
+        (Zones::new(state, Code::Copies.seats()), Default::default());
     let mut deal = Deal { zones, shares: shares(state), emptiest, counts, pairs };
     nodes.iter().for_each(|node| deal.give(*node, 0));
     let mut members = Vec::new();
@@ -83,9 +84,13 @@ impl Deal<'_> {
         self.emptiest.insert(self.turn(node, after));
     }
 
-    fn next_triple(&mut self, groups: i32, candidates: usize) -> Option<[NodeId; COPIES]> {
+    fn next_triple(
+        &mut self,
+        groups: i32,
+        candidates: usize,
+    ) -> Option<[NodeId; Code::Copies.seats()]> {
         let mut chosen = Vec::new();
-        for _ in 0..COPIES {
+        for _ in 0..Code::Copies.seats() {
             let fits = |(_, _, node): &&Turn| self.zones.fits(&chosen, *node);
             let first = self.emptiest.iter().find(fits)?;
             let equals = self.emptiest.range(first..).take_while(|turn| turn.0 == first.0);
@@ -101,7 +106,7 @@ impl Deal<'_> {
     }
 
     /// Replaces a member by an emptier node, if there is one. Zones seldom divide whole triples evenly.
-    fn even_out(&mut self, group: &mut [NodeId; COPIES]) -> Option<()> {
+    fn even_out(&mut self, group: &mut [NodeId; Code::Copies.seats()]) -> Option<()> {
         let (slot, to) = group.iter().enumerate().find_map(|(slot, from)| {
             let (last, staying) =
                 (cost(self.counts[from], self.shares[from]), without(*group, *from));

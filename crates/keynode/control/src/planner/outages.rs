@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, MAJORITY};
+use keyfall_proto::view::{Code, Group};
 use keyfall_types::NodeId;
 
 use super::Ages;
@@ -49,7 +49,7 @@ impl<'a> Outages<'a> {
         let unfit: usize = zones.values().map(|zone| zone.0).sum();
         let all: usize = zones.values().map(|zone| zone.1).sum();
         let explains_it = |(unfit_there, there): &(usize, usize)| {
-            all - there >= COPIES && (unfit - unfit_there) * 3 <= all - there
+            all - there >= Code::Copies.seats() && (unfit - unfit_there) * 3 <= all - there
         };
         unfit * 3 > all && !zones.values().any(explains_it)
     }
@@ -83,7 +83,8 @@ impl<'a> Outages<'a> {
         let is_gone = |node: NodeId| {
             view.is_abandoned(node) || self.lasted.get(&node) >= Some(&self.restart_time())
         };
-        group.witnesses().filter(|node| view.is_source(group, *node)).count() >= MAJORITY
+        group.witnesses().filter(|node| view.is_source(group, *node)).count()
+            >= group.code().majority()
             || view.may_replace_in_doubt(group, from)
                 && group.witnesses().all(|node| view.is_up(node) || is_gone(node))
     }

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, Move};
+use keyfall_proto::view::{Code, Group, Move};
 use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
 use keyfall_types::{GroupId, NodeId};
 
@@ -128,7 +128,8 @@ fn stragglers<'a>(
     }
     // A straggler's own bytes would include the groups that it has already shed.
     let stored = state.storage_members().filter_map(|(id, _)| Some(loads.get(&id)?.stored_bytes));
-    let group_bytes = stored.sum::<u64>() as f64 / (state.view.groups.len() * COPIES).max(1) as f64;
+    let group_bytes =
+        stored.sum::<u64>() as f64 / (state.view.groups.len() * Code::Copies.seats()).max(1) as f64;
     let copy_s = group_bytes / MOST_REBUILD_BYTES_PER_S;
     let patience_s = (copy_s * PATIENCE).max(LEAST_PATIENCE_S);
     let stragglers = behind.iter().map(|(id, outlook)| {
@@ -155,7 +156,8 @@ struct Helpers<'a> {
 
 impl<'a> Helpers<'a> {
     fn new(state: &'a State, loads: &Loads, behind: &'a BTreeMap<NodeId, Outlook>) -> Self {
-        let (zones, (fitting, burden, planned)) = (Zones::new(state, COPIES), Default::default());
+        let (zones, (fitting, burden, planned)) =
+            (Zones::new(state, Code::Copies.seats()), Default::default());
         let mut helpers = Self { state, behind, zones, fitting, burden, moves: 0, planned };
         let staying = state.staying_storage().map(|(id, _)| id);
         let able = staying.filter(|id| can_fill(state, *id) && helpers.is_quick(*id));
@@ -200,7 +202,7 @@ impl<'a> Helpers<'a> {
         let idle = straggler.groups.iter().filter(|(id, group)| {
             group.moving.is_none()
                 && !self.planned.contains_key(id)
-                && view.witnesses_up(group).count() == COPIES
+                && view.witnesses_up(group).count() == group.members.len()
                 && group.nodes().any(|node| self.is_quick(node))
         });
         let mut idle: Vec<_> = idle.collect();

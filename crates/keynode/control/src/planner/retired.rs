@@ -1,12 +1,12 @@
 //! Giving new members to the groups that a restored backup has on nodes which have retired since.
 
-use keyfall_proto::view::{COPIES, Move};
+use keyfall_proto::view::{Code, Move};
 
 use super::zones::{Zones, shuffle, without};
 use crate::state::{State, Step};
 
 pub(super) fn replacements(state: &State) -> Vec<Step> {
-    let zones = Zones::new(state, COPIES);
+    let zones = Zones::new(state, Code::Copies.seats());
     let steps = state.view.groups.iter().filter_map(|(id, group)| {
         let from = state.retired_members(group).next().filter(|_| group.moving.is_none())?;
         let staying = without(group.nodes(), from);

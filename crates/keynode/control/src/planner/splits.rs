@@ -1,6 +1,6 @@
 //! Splitting groups as the cluster grows, so that old data can spread over all nodes.
 
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::Code;
 
 use super::balance::groups_of;
 use super::new_groups::FEWEST_GROUPS_PER_NODE;
@@ -20,7 +20,7 @@ pub(super) fn splits(state: &State) -> Option<Step> {
     let mut chosen = Vec::new();
     for cohort in 1..=state.cohorts.len() {
         let ids = || groups_of(state, cohort).map(|(id, _)| id);
-        if ids().count() * COPIES < fewest_copies {
+        if ids().count() * Code::Copies.seats() < fewest_copies {
             // A restore can join cohorts that have not split equally often.
             let least = ids().map(|id| id.splits()).min();
             chosen.extend(ids().filter(|id| Some(id.splits()) == least && id.halves().is_some()));

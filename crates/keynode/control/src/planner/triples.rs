@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{COPIES, Move};
+use keyfall_proto::view::{Code, Move};
 use keyfall_types::NodeId;
 
 /// Groups are founded, and moved to even out, so many to a triple.
@@ -13,7 +13,7 @@ pub(super) const GROUPS_PER_TRIPLE: u32 = 3;
 
 /// In order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Triple([NodeId; COPIES]);
+pub(super) struct Triple([NodeId; Code::Copies.seats()]);
 
 impl Triple {
     pub fn of(mut nodes: impl Iterator<Item = NodeId>) -> Self {
@@ -26,7 +26,7 @@ impl Triple {
         Self::of(self.0.into_iter().map(|node| if node == from { to } else { node }))
     }
 
-    pub fn without(self, member: NodeId) -> [NodeId; COPIES - 1] {
+    pub fn without(self, member: NodeId) -> [NodeId; Code::Copies.seats() - 1] {
         let mut others = self.0.into_iter().filter(|node| *node != member);
         std::array::from_fn(|_| others.next().expect("its nodes differ"))
     }
@@ -34,7 +34,7 @@ impl Triple {
 
 /// How many groups each triple has. It is listed under each of its pairs.
 #[derive(Default)]
-pub(super) struct Triples(BTreeMap<([NodeId; COPIES - 1], NodeId), u32>);
+pub(super) struct Triples(BTreeMap<([NodeId; Code::Copies.seats() - 1], NodeId), u32>);
 
 impl Triples {
     pub fn add(&mut self, triple: Triple, change: i32) {
@@ -50,7 +50,10 @@ impl Triples {
     }
 
     /// The nodes with which `pair` has a group already.
-    pub fn completing(&self, pair: [NodeId; COPIES - 1]) -> impl Iterator<Item = NodeId> {
+    pub fn completing(
+        &self,
+        pair: [NodeId; Code::Copies.seats() - 1],
+    ) -> impl Iterator<Item = NodeId> {
         self.0.range((pair, NodeId(0))..=(pair, NodeId(u32::MAX))).map(|((_, node), _)| *node)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{COPIES, Node};
+use keyfall_proto::view::{Code, Node};
 use keyfall_types::{FormatVersion, NodeId};
 
 use crate::state::State;
@@ -37,7 +37,8 @@ pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) 
         let voters = most_voters(staying.count());
         most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
     };
-    let most_copies = |leaving| most_in_one_zone(state.staying_disks(), COPIES, leaving);
+    let most_copies =
+        |leaving| most_in_one_zone(state.staying_disks(), Code::Copies.seats(), leaving);
     most_copies(leaving) > most_copies(gone) || (outlasts_a_zone(gone) && !outlasts_a_zone(leaving))
 }
 

@@ -2,7 +2,7 @@
 
 use keyfall_proto::control::{SurveyCounts, SweepTotals};
 use keyfall_proto::operator::{DryRunReport, Holdings, NodeEstimate};
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::Code;
 use keyfall_types::{NodeId, TenantId};
 
 use super::tenants::rate;
@@ -60,13 +60,13 @@ impl Reporter {
         let members = u64::from(count(self.state.storage_members())).max(1);
         let silent = members.saturating_sub(holdings.len() as u64);
         let [share_bytes, share_copies] =
-            [data.bytes, data.chunks].map(|all| all * COPIES as u64 / members);
+            [data.bytes, data.chunks].map(|all| all * Code::Copies.seats() as u64 / members);
         let amounts = holdings.iter().map(|(_, held)| (held.bytes, held.copies));
         let amounts = amounts.chain((0..silent).map(|_| (share_bytes, share_copies)));
         let (bytes, copies) =
             amounts.clone().fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let longest = amounts.map(|(bytes, copies)| milliseconds(bytes, copies)).max();
-        let has_garbage = counted_all && copies > data.chunks * COPIES as u64;
+        let has_garbage = counted_all && copies > data.chunks * Code::Copies.seats() as u64;
         let estimate = |(node, holdings): (NodeId, Holdings)| NodeEstimate {
             node: self.name(node).into(),
             holdings,
@@ -83,7 +83,7 @@ impl Reporter {
             rate_measured: measured.is_some(),
             blockers: self.foreseen_blockers(id),
             bytes_deleted: if has_garbage {
-                bytes.saturating_sub(data.bytes * COPIES as u64)
+                bytes.saturating_sub(data.bytes * Code::Copies.seats() as u64)
             } else {
                 0
             },

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, abandon_command, quoted};
-use keyfall_proto::view::{COPIES, Membership};
+use keyfall_proto::view::{Code, Membership};
 use keyfall_types::{FormatVersion, NodeId};
 
 use super::Reporter;
@@ -53,7 +53,7 @@ impl Reporter {
     /// Nodes that were given up and run again, while too few others are left to take writes.
     fn needed_returners(&self) -> Vec<Blocker> {
         let state = &self.state;
-        let is_short = state.count_staying_nodes(&[]) < COPIES;
+        let is_short = state.count_staying_nodes(&[]) < Code::Copies.seats();
         let is_back =
             |id: &NodeId| is_short && state.is_up(*id) && state.nodes[id].departure.is_some();
         // If the whole node was given up, it is named once, and one order covers all its disks.

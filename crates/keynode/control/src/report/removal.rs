@@ -1,7 +1,7 @@
 //! How to go on without a node, by a step that control would not refuse.
 
 use keyfall_proto::operator::{abandon_command, quoted};
-use keyfall_proto::view::{COPIES, MAJORITY, Membership};
+use keyfall_proto::view::{Code, Membership};
 use keyfall_types::NodeId;
 
 use super::Reporter;
@@ -23,7 +23,7 @@ impl Reporter {
         let short = view.groups.values().find_map(|group| {
             let member = group.nodes().find(|member| member.node() == disk.node())?;
             let stays = view.nodes[&member].membership == Membership::Member;
-            (stays && view.witnesses_up(group).count() < MAJORITY).then_some(member)
+            (stays && view.witnesses_up(group).count() < group.code().majority()).then_some(member)
         });
         self.way_without_all(short.unwrap_or(disk), name, &Vec::from_iter(view.disks_beside(disk)))
     }
@@ -34,7 +34,7 @@ impl Reporter {
         let stays = |id: &NodeId| view.nodes[id].membership == Membership::Member;
         let gap = match disks {
             _ if !disks.iter().any(stays) => None,
-            [_, _, ..] if state.count_staying_nodes(disks) < COPIES => {
+            [_, _, ..] if state.count_staying_nodes(disks) < Code::Copies.seats() => {
                 Some(Gap::TooFewNodes(hardest))
             }
             _ => state.departure_gaps(hardest).into_iter().next(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::{COPIES, Group, Membership, NodeKind};
+use keyfall_proto::view::{Code, Group, Membership, NodeKind};
 use keyfall_types::{GroupId, NodeId, TenantId};
 
 use super::Reporter;
@@ -210,7 +210,9 @@ impl Reporter {
         let takers = state.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));
         let zones: BTreeSet<_> = takers.map(|(_, node)| &node.zone).collect();
         let next = match zones.len() {
-            ..COPIES => "Start the nodes of the missing zone, or add nodes in a third zone",
+            zones if zones < Code::Copies.seats() => {
+                "Start the nodes of the missing zone, or add nodes in a third zone"
+            }
             _ => {
                 "The cluster moves them apart by itself. If this lasts, the smallest zones have too \
                  few nodes with free space, so add some there"

@@ -6,7 +6,7 @@ use keyfall_proto::control::{GroupFilled, SurveyFinding};
 use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly, TokenUse};
 use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer};
 use keyfall_proto::settings::Genesis;
-use keyfall_proto::view::{COPIES, Move, Rights};
+use keyfall_proto::view::{Code, Move, Rights};
 use keyfall_types::{
     Fingerprint, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId,
     TenantId, Timestamp,
@@ -235,7 +235,7 @@ pub enum KeyOrder {
 pub enum Step {
     AddGroups {
         first: GroupId,
-        members: Vec<[NodeId; COPIES]>,
+        members: Vec<[NodeId; Code::Copies.seats()]>,
     },
     StartMove(GroupId, GroupEpoch, Move),
     AbortMove(GroupId, GroupEpoch),

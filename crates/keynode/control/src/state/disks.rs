@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_proto::catalog::Position;
 use keyfall_proto::control::{ControlResult, KeyReport, RootAtUpgrade};
 use keyfall_proto::lease::DiskMark;
-use keyfall_proto::view::{FolderWait, MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{FolderWait, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
@@ -179,7 +179,8 @@ impl State {
         }
         let mut groups = self.groups_kept_on(id).map(|(_, group)| group);
         let short = groups.find(|group| {
-            group.witnesses().any(|node| node == id) && group.witnesses().count() <= MAJORITY
+            group.witnesses().any(|node| node == id)
+                && group.witnesses().count() <= group.code().majority()
         });
         let unfilled = short.and_then(|group| group.members.iter().find(|member| !member.filled));
         let (why, awaited) = match unfilled {

@@ -8,7 +8,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::settings::Genesis;
-use keyfall_proto::view::{COPIES, NodeKind, count_nodes};
+use keyfall_proto::view::{Code, NodeKind, count_nodes};
 use keyfall_types::RangeId;
 
 use super::{State, check_name, invalid};
@@ -21,9 +21,10 @@ const MOST_FIRST_RANGES: usize = 32;
 pub fn check_genesis(genesis: &Genesis) -> ControlResult<()> {
     let count =
         |kind| count_nodes(genesis.nodes.iter().filter(|it| it.kind == kind).map(|it| it.id));
-    if count(NodeKind::KeyVoter) == 0 || count(NodeKind::Storage) < COPIES {
+    let seats = Code::Copies.seats();
+    if count(NodeKind::KeyVoter) == 0 || count(NodeKind::Storage) < seats {
         return invalid(format!(
-            "a cluster needs a voting key node and {COPIES} storage nodes; add them to `genesis`"
+            "a cluster needs a voting key node and {seats} storage nodes; add them to `genesis`"
         ));
     }
     if genesis.settings.lease < SHORTEST_LEASE {

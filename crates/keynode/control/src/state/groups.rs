@@ -6,7 +6,7 @@ mod stand_ins;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
-use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind, count_nodes};
+use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, NodeKind, count_nodes};
 use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId};
 
 use super::{State, Step, invalid};
@@ -86,15 +86,16 @@ impl State {
         group
     }
 
-    fn add_groups(&mut self, first: GroupId, groups: &[[NodeId; COPIES]]) {
-        let fits = |nodes: &[NodeId; COPIES]| {
-            count_nodes(*nodes) == COPIES && nodes.iter().all(|n| self.takes_groups(*n))
+    fn add_groups(&mut self, first: GroupId, groups: &[[NodeId; Code::Copies.seats()]]) {
+        let fits = |nodes: &[NodeId; Code::Copies.seats()]| {
+            count_nodes(*nodes) == Code::Copies.seats()
+                && nodes.iter().all(|n| self.takes_groups(*n))
         };
         if first == self.next_group() && groups.iter().all(fits) {
             self.cohorts.push(first);
             for nodes in groups {
                 let members = nodes.map(|node| GroupMember { node, filled: true });
-                let group = Group { epoch: GroupEpoch(1), members, moving: None };
+                let group = Group::new(members);
                 self.view.groups.insert(self.next_group(), group);
             }
         }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{COPIES, Membership, NodeKind, count_nodes};
+use keyfall_proto::view::{Membership, NodeKind, count_nodes};
 use keyfall_types::GroupId;
 
 use super::{DepartureStage, Stage, State, SurveyPurpose};
@@ -28,7 +28,7 @@ impl State {
         }
         assert!(widths.values().all(|sum| *sum == 1 << GroupId::MAX_SPLITS), "a half is missing");
         for (id, group) in &view.groups {
-            assert_eq!(count_nodes(group.nodes()), COPIES, "group {id}");
+            assert_eq!(count_nodes(group.nodes()), group.members.len(), "group {id}");
             for node in group.nodes() {
                 assert!(view.nodes[&node].kind == NodeKind::Storage && !view.is_evicted(node));
             }

@@ -9,7 +9,7 @@ use keyfall_proto::control::{IsAllRewritten, SurveyCounts, SweepTotals};
 use keyfall_proto::exposure::{Exposure, ExposureList};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::operator::EventKind;
-use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
+use keyfall_proto::view::{Code, Job, Steering, Survey};
 use keyfall_types::{
     FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp,
 };
@@ -396,6 +396,6 @@ impl State {
 }
 
 fn rewritten_copies(tenant: TenantId) -> Survey {
-    let (span, copies_needed) = (Span::of_tenant(tenant), MAJORITY as u8);
+    let (span, copies_needed) = (Span::of_tenant(tenant), Code::Copies.safe() as u8);
     Survey { span, groups: None, copies_needed, accepts_revoked: false }
 }

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{Code, Membership, NodeKind};
 use keyfall_types::{
     FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
 };
@@ -290,7 +290,7 @@ impl State {
             return Vec::new();
         }
         let left = self.count_staying_nodes(&[&unfit[..], &leaving].concat());
-        let gap = if left < self.count_staying_nodes(&unfit).min(COPIES) {
+        let gap = if left < self.count_staying_nodes(&unfit).min(Code::Copies.seats()) {
             Gap::TooFewNodes(leaving[0])
         } else if planner::crowds_zones_without(self, &unfit, &leaving) {
             Gap::TooFewZones(leaving[0])
@@ -305,7 +305,7 @@ impl State {
         if self.awaits_confirmation() || self.may_have_retired(id) {
             return Vec::new();
         }
-        if self.count_staying_nodes(&[id]) < COPIES {
+        if self.count_staying_nodes(&[id]) < Code::Copies.seats() {
             return vec![Gap::TooFewNodes(id)];
         }
         // The copies of a node that is unfit are lost to its zone already.
@@ -318,7 +318,7 @@ impl State {
         let mut gaps = Vec::new();
         for (_, group) in self.groups_kept_on(id).filter(|(_, group)| group.has_member(id)) {
             let ready: Vec<_> = self.view.witnesses_up(group).collect();
-            if ready.len() < MAJORITY {
+            if ready.len() < group.code().majority() {
                 let missing = group.nodes().filter(|node| *node != id && !ready.contains(node));
                 gaps.extend(missing.map(Gap::NeededAsSource));
             }

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::ListPart;
-use keyfall_proto::view::{MAJORITY, Survey};
+use keyfall_proto::view::{Code, Survey};
 use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -160,7 +160,7 @@ impl State {
         purpose: SurveyPurpose,
         groups: Option<BTreeSet<GroupId>>,
     ) -> SurveyId {
-        let (span, copies_needed) = (Span::everything(), MAJORITY as u8);
+        let (span, copies_needed) = (Span::everything(), Code::Copies.safe() as u8);
         self.start_survey(purpose, Survey { span, groups, copies_needed, accepts_revoked: true })
     }
 

@@ -76,8 +76,7 @@ impl World<'_> {
     fn outlast_an_outage(&mut self) -> bool {
         self.laggard = None;
         (16..=19).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
-        let victim =
-            *self.state.view.groups.get_min().unwrap().1.members.map(|m| m.node).first().unwrap();
+        let victim = self.state.view.groups.get_min().unwrap().1.members[0].node;
         let mut dead = self.outage_around(victim);
         dead.retain(|id| id.0 < 16);
         self.order_keys();

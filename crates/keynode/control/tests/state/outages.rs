@@ -30,7 +30,7 @@ fn in_zone(world: &World, zone: u32) -> Vec<u32> {
 
 fn members_of_first_group(world: &World) -> (GroupId, [u32; 3]) {
     let (id, group) = world.state.view.groups.get_min().unwrap();
-    (*id, group.members.map(|member| member.node.0))
+    (*id, std::array::from_fn(|seat| group.members[seat].node.0))
 }
 
 fn rejoin(world: &mut World, id: u32) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{MAJORITY, Survey};
+use keyfall_proto::view::{Code, Survey};
 use keyfall_types::{Backoff, Revision};
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,7 @@ impl Client {
     ) -> Result<Revision, CatalogError> {
         // A job's survey begins only once no member has a copy under its keys. Before that, a copy
         // under a revoked key is as good as any other, and a later survey will see it.
-        let (span, copies_needed) = (Span::everything(), MAJORITY as u8);
+        let (span, copies_needed) = (Span::everything(), Code::Copies.safe() as u8);
         let survey = Survey { span, groups: None, copies_needed, accepts_revoked: true };
         let mut backoff = Backoff::between(Duration::from_millis(10), Duration::from_secs(1));
         let give_up_at = Instant::now() + DEADLINE;

@@ -9,7 +9,7 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Request};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
-use keyfall_proto::view::{COPIES, ClusterView, Survey};
+use keyfall_proto::view::{ClusterView, Survey};
 use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
@@ -76,7 +76,8 @@ impl Poll<'_> {
 
     fn is_denied_by_all(&self, index: usize) -> bool {
         let Tally { confirmed, denied, .. } = self.tallies[index];
-        confirmed == 0 && denied.count_ones() as usize == COPIES
+        let seats = self.view.group_of(&self.chunks[index]).map(|group| group.members.len());
+        confirmed == 0 && Some(denied.count_ones() as usize) == seats
     }
 
     /// Asks only as many witnesses as are needed, and the rest only about what those lack.
@@ -126,7 +127,7 @@ impl Poll<'_> {
             return Vec::new();
         };
         let is_up = |node: &NodeId| self.view.is_up(*node);
-        let members = (0..COPIES).map(|nth| (&group.members[nth], 1 << nth));
+        let members = group.members.iter().enumerate().map(|(seat, member)| (member, 1 << seat));
         let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
         let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
         let net = self.net;

@@ -12,7 +12,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
-use keyfall_types::{ChunkId, Digest, GroupEpoch, GroupId, Incarnation, NodeId, Start};
+use keyfall_types::{ChunkId, Digest, GroupId, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -145,8 +145,7 @@ impl Crowd {
             for id in Self::IDS.step_by(3) {
                 let members =
                     [0, 1, 2].map(|nth| GroupMember { node: NodeId(id + nth), filled: true });
-                view.groups
-                    .insert(GroupId(id), Group { epoch: GroupEpoch(1), members, moving: None });
+                view.groups.insert(GroupId(id), Group::new(members));
             }
         });
         Self(arrivals)

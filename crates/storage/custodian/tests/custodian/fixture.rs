@@ -39,7 +39,7 @@ pub fn view(active: u32) -> ClusterView {
     let job = Job { id: JobId(1), deadline: Timestamp(u64::MAX) };
     Arc::make_mut(&mut view.tenants[&TENANT]).job = (active > 1).then_some(job);
     let members = [1, 2, 3].map(|node| GroupMember { node: NodeId(node), filled: true });
-    view.groups.insert(GROUP, Group { epoch: GroupEpoch(1), members, moving: None });
+    view.groups.insert(GROUP, Group::new(members));
     view
 }
 

@@ -30,7 +30,7 @@ const GROUP: GroupId = GroupId(1);
 
 fn group(epoch: u64, nodes: [u32; 3]) -> Group {
     let members = nodes.map(|node| GroupMember { node: NodeId(node), filled: true });
-    Group { epoch: GroupEpoch(epoch), members, moving: None }
+    Group { epoch: GroupEpoch(epoch), ..Group::new(members) }
 }
 
 async fn start() -> (Repair, FakeHandle, Network) {

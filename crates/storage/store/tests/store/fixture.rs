@@ -24,7 +24,7 @@ pub const DISK_BYTES: u64 = 16 << 20;
 pub fn view(active: u32) -> ClusterView {
     let mut view = FakeKeyService::view(&[], TENANT, active);
     let members = [1, 2, 3].map(|node| GroupMember { node: NodeId(node), filled: true });
-    view.groups.insert(GROUP, Group { epoch: GroupEpoch(1), members, moving: None });
+    view.groups.insert(GROUP, Group::new(members));
     view
 }
 

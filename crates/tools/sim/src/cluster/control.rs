@@ -83,7 +83,8 @@ impl Cluster {
             self.trace.note("node-change", (id, node));
         }
         for (id, group) in changes(&old.groups, &new.groups).filter(|_| !old.groups.is_empty()) {
-            let members = group.map(|group| group.members.map(|m| (m.node.0, m.filled)));
+            let members = group
+                .map(|group| Vec::from_iter(group.members.iter().map(|m| (m.node.0, m.filled))));
             let moving = group.and_then(|group| group.moving).map(|m| (m.from.0, m.to.0));
             let event = match (group, moving) {
                 (None, _) => "group-split",

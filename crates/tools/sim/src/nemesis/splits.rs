@@ -1,7 +1,7 @@
 //! Splits of placement groups, in the midst of whatever else happens to them.
 
 use keyfall_control::state::{Command, Step};
-use keyfall_proto::view::COPIES;
+use keyfall_proto::view::Code;
 use tokio::time::sleep;
 
 use super::choose_moment;
@@ -17,13 +17,15 @@ pub async fn keep_splitting(cluster: &Cluster) {
         sleep(random_ms(0..=longest_gap_ms)).await;
         choose_moment(cluster, 0.0).await;
         let view = cluster.control.view();
-        if view.groups.len() * COPIES > MOST_GROUPS_PER_NODE * cluster.storage_nodes().len() {
+        if view.groups.len() * Code::Copies.seats()
+            > MOST_GROUPS_PER_NODE * cluster.storage_nodes().len()
+        {
             return;
         }
         let chosen = view.groups.iter().filter(|(id, group)| {
             let mut surveyed = view.surveys.values().flat_map(|survey| &survey.groups);
             let is_busy = group.moving.is_some()
-                || view.witnesses_up(group).count() < COPIES
+                || view.witnesses_up(group).count() < group.members.len()
                 || surveyed.any(|ids| ids.contains(id));
             rand::random_bool(if is_busy { 0.3 } else { 0.03 })
         });

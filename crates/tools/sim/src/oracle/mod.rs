@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use keyfall_control::state::{State, SurveyPurpose};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
+use keyfall_proto::view::{ClusterView, KeyState, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
@@ -97,8 +97,9 @@ fn check_majority(
     let is_safe = |chunk: &ChunkRef| {
         let has_rotted = cluster.rotted.lock().contains(&chunk.id);
         let was_taken = || cluster.nodes().iter().any(|it| it.taken.lock().contains(&chunk.id));
+        let code = view.group_of(chunk).unwrap().code();
         !asked(chunk)
-            || lacking(chunk).len() <= COPIES - MAJORITY + usize::from(has_rotted)
+            || lacking(chunk).len() <= code.seats() - code.safe() + usize::from(has_rotted)
             // A scenario that does both to one chunk has left the promises on purpose.
             || has_rotted && was_taken()
             || is_left_behind(chunk)
@@ -158,7 +159,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         }
         let has_forgetful_member =
             cluster.rolled_back.lock().is_some_and(|it| group.has_member(it));
-        let are_few = moves::sources(new, group) < MAJORITY || has_forgetful_member;
+        let are_few = moves::sources(new, group) < group.code().majority() || has_forgetful_member;
         if are_few && cluster.moved_from_few.lock().insert(*id) {
             cluster.trace.note("move-from-few", id);
         }
@@ -211,7 +212,7 @@ fn check_destruction(
         // A fault may take one copy after the survey has counted it.
         let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)
             || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
-        good + usize::from(may_have_lost_one) >= MAJORITY
+        good + usize::from(may_have_lost_one) >= group.code().safe()
     };
     let written_off = view.written_off_chunks().into_iter();
     let written_off: Vec<_> =

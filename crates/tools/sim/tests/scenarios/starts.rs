@@ -238,7 +238,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_before_any_eviction() {
         let voters = &state.directory.onward_from(&first_key).next().unwrap().voters;
         // Two that share a group, of which only the second is a voter.
         let idle = scene.nodes.iter().find(|node| !voters.contains(&node.id)).unwrap().id;
-        let mut groups = view.groups.values().map(|group| group.members.map(|it| it.node));
+        let mut groups = view.groups.values().map(|group| Vec::from_iter(group.nodes()));
         let shared = groups.find(|group| group.contains(&idle)).unwrap();
         let dead = [idle, shared.into_iter().find(|id| *id != idle).unwrap()];
 

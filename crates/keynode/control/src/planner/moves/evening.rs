@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{COPIES, Group, Move};
+use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::{MAX_BALANCING_PER_NODE, Mover};
@@ -81,7 +81,9 @@ impl Mover<'_> {
             return None;
         }
         let mut idle = BTreeMap::<_, Vec<_>>::new();
-        for (id, group) in groups.iter().filter(|(id, group)| self.is_idle(*id, group, COPIES)) {
+        for (id, group) in
+            groups.iter().filter(|(id, group)| self.is_idle(*id, group, group.members.len()))
+        {
             idle.entry(Triple::of(group.nodes())).or_default().push(*id);
         }
         let weight = self.balance.last_weight(cohort, from);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::{ClusterView, Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group};
 use keyfall_types::{FormatVersion, Incarnation, NodeId};
 
 use crate::state::State;
@@ -21,7 +21,7 @@ impl State {
                 && !group.witnesses().any(|witness| self.is_new_to_ranges(witness))
         };
         self.format() >= FormatVersion::V4
-            && group.witnesses().count() < MAJORITY
+            && group.witnesses().count() < group.code().majority()
             && self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
             && (self.waits_by_time(id) || ranges_wait())
     }

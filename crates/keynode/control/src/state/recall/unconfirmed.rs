@@ -7,7 +7,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange};
 use keyfall_proto::settings::Founder;
-use keyfall_proto::view::{Group, GroupMember, MAJORITY, NodeKind};
+use keyfall_proto::view::{Group, GroupMember, NodeKind};
 use keyfall_types::{FormatVersion, NodeId};
 
 use crate::state::{About, CLUSTER_ACTOR, Command, Reason, State, check_name, invalid};
@@ -131,8 +131,8 @@ impl State {
 
     /// The evicted members that are replaced with no copying, as too few others are left to copy from.
     pub fn retired_members(&self, group: &Group) -> impl Iterator<Item = NodeId> {
-        let is_short =
-            group.witnesses().filter(|id| !self.may_have_retired(*id)).count() < MAJORITY;
+        let is_short = group.witnesses().filter(|id| !self.may_have_retired(*id)).count()
+            < group.code().majority();
         group.members.into_iter().map(|GroupMember { node, .. }| node).filter(move |id| {
             is_short && self.may_have_retired(*id) && self.view.condition(*id).barred
         })

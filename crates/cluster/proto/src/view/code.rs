@@ -1,0 +1,181 @@
+//! How a group stores its chunks, and which member has which part.
+
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::GroupMember;
+
+/// A chunk is cut into data shards, and gets parity shards. Each seat of its group keeps one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Code {
+    /// 1+2, in which every shard is the whole chunk.
+    Copies,
+    ThreePlusThree,
+    FourPlusTwo,
+}
+
+impl Code {
+    pub const fn seats(self) -> usize {
+        match self {
+            Self::Copies => 3,
+            Self::ThreePlusThree | Self::FourPlusTwo => MOST_SEATS,
+        }
+    }
+
+    /// The different shards that a read needs.
+    pub const fn needed(self) -> usize {
+        match self {
+            Self::Copies => 1,
+            Self::ThreePlusThree => 3,
+            Self::FourPlusTwo => 4,
+        }
+    }
+
+    /// Any so many witnesses have the `needed` shards of every acknowledged chunk, so a fill copies from them.
+    pub const fn majority(self) -> usize {
+        self.seats() / 2 + 1
+    }
+
+    /// A chunk on so many seats outlasts any minority of its group. An acknowledgement, a drop and a
+    /// proof each need that.
+    pub const fn safe(self) -> usize {
+        self.needed() + self.seats() - self.majority()
+    }
+}
+
+const FIRST_SEATS: usize = Code::Copies.seats();
+const MOST_SEATS: usize = 6;
+
+/// A group's members in the order of their seats, as many as its code has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Seats {
+    code: Code,
+    /// Those past the code's seats are never changed, so they do not affect equality.
+    members: [GroupMember; MOST_SEATS],
+}
+
+impl Seats {
+    /// `None` unless there is one member for each seat.
+    pub fn new(code: Code, members: &[GroupMember]) -> Option<Self> {
+        let mut seats = Self { code, members: [GroupMember::NOBODY; MOST_SEATS] };
+        (members.len() == seats.len()).then(|| {
+            seats.copy_from_slice(members);
+            seats
+        })
+    }
+
+    pub fn code(&self) -> Code {
+        self.code
+    }
+}
+
+impl From<[GroupMember; FIRST_SEATS]> for Seats {
+    fn from(members: [GroupMember; FIRST_SEATS]) -> Self {
+        Self::new(Code::Copies, &members).expect("the array has one member for each seat")
+    }
+}
+
+impl Deref for Seats {
+    type Target = [GroupMember];
+
+    fn deref(&self) -> &[GroupMember] {
+        &self.members[..self.code.seats()]
+    }
+}
+
+impl DerefMut for Seats {
+    fn deref_mut(&mut self) -> &mut [GroupMember] {
+        &mut self.members[..self.code.seats()]
+    }
+}
+
+impl IntoIterator for Seats {
+    type Item = GroupMember;
+    type IntoIter = std::iter::Take<std::array::IntoIter<GroupMember, MOST_SEATS>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.members.into_iter().take(self.code.seats())
+    }
+}
+
+impl std::fmt::Debug for Seats {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?} on {:?}", self.code, &**self)
+    }
+}
+
+/// A group of copies keeps the bytes that it had before format 7.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    first: [GroupMember; FIRST_SEATS],
+    #[serde(default, with = "keyfall_types::since_v7")]
+    coded: Option<Coded>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Coded {
+    code: Code,
+    further: Vec<GroupMember>,
+}
+
+impl Serialize for Seats {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let (first, further) = self.split_first_chunk().expect("every code has the first seats");
+        let coded = || Coded { code: self.code, further: further.to_vec() };
+        let stored = Stored { first: *first, coded: (self.code != Code::Copies).then(coded) };
+        match stored.coded {
+            None => stored.serialize(to),
+            // An earlier format would leave the code out, and its reader would take shards for copies.
+            Some(_) => keyfall_types::only_v7::serialize(&stored, to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Seats {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Stored { first, coded } = Stored::deserialize(from)?;
+        let Some(Coded { code, further }) = coded else { return Ok(first.into()) };
+        Self::new(code, &[&first[..], &further].concat())
+            .ok_or_else(|| de::Error::custom("a group needs one member for each seat of its code"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_types::{FormatVersion, NodeId, from_marked, to_marked};
+
+    use super::*;
+
+    const CODES: [Code; 3] = [Code::Copies, Code::ThreePlusThree, Code::FourPlusTwo];
+
+    fn seats(code: Code) -> Seats {
+        let member = |n| GroupMember { node: NodeId(n as u32 + 1), filled: n != 1 };
+        Seats::new(code, &Vec::from_iter((0..code.seats()).map(member))).unwrap()
+    }
+
+    #[test]
+    fn any_majority_can_read_what_is_safe() {
+        let counts = CODES.map(|code| (code.needed(), code.majority(), code.safe()));
+        assert_eq!(counts, [(1, 2, 2), (3, 4, 5), (4, 4, 6)]);
+    }
+
+    #[test]
+    fn copies_keep_their_old_bytes_and_shards_need_format_7() {
+        let old: [GroupMember; 3] = seats(Code::Copies)[..].try_into().unwrap();
+        assert_eq!(to_marked(&seats(Code::Copies)), to_marked(&old));
+        for code in CODES {
+            assert_eq!(from_marked::<Seats>(&to_marked(&seats(code))).unwrap(), seats(code));
+            let for_format_6 = FormatVersion::V6.coding(|| postcard::to_stdvec(&seats(code)));
+            assert_eq!(for_format_6.is_ok(), code == Code::Copies);
+        }
+    }
+
+    #[test]
+    fn a_group_with_a_seat_too_few_is_refused() {
+        let first = seats(Code::Copies)[..].try_into().unwrap();
+        let coded =
+            Some(Coded { code: Code::FourPlusTwo, further: seats(Code::Copies)[1..].into() });
+        assert!(from_marked::<Seats>(&to_marked(&Stored { first, coded })).is_err());
+    }
+}
