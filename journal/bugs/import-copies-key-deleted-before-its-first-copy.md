@@ -17,6 +17,6 @@ Two others were only weighed. Refusing a first run into a bucket that a client m
 
 **Cost.** A row for each key that is deleted during a move, until its bucket is deleted. It counts for no quota. Each run changes the bucket's state once or twice.
 
-**Tests.** `test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it`, `test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted` and `a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move`.
+**Test.** `a_key_that_was_never_imported_keeps_the_date_of_a_delete_only_during_a_move`.
 
-**Expected failure.** `test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted` shows what a first run does.
+**Since format 7** [a bucket is closed while it is imported](../closed-imports.md), and a run copies nothing into a bucket that a client made. `test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted` passes.

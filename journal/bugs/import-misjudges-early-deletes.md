@@ -31,8 +31,7 @@ Now an object's removal takes nothing back, and a marker's only if no client's o
 
 Both tests fail with the first fix and pass now. The model's tests had expected both wrong outcomes, and were changed. The test of a delete with an ETag now uses a bucket without versioning.
 
-## Open
+## Format 7
 
-With versioning, a delete with `If-Match` and no id of a key that no run has copied gets 204, and the import then copies the key with no report.
-The catalog sees a key's versions one at a time, oldest first, so it cannot tell which was the source's latest. Clearing the whole key was not chosen, since a stale condition would keep out all its versions, the locked ones too. A fix needs the import to test the condition against the source's history, and to add the marker.
-Expected failure: `test_a_versioned_key_that_was_deleted_with_its_etag_before_its_first_copy_stays_deleted`.
+With versioning, a delete with `If-Match` and no id of a key that no run had copied got 204, and the import then copied the key with no report. The catalog sees a key's versions one at a time, oldest first, so it could not tell which was the source's latest.
+[A bucket that is being imported](../closed-imports.md) now refuses every early delete, and `test_a_versioned_key_that_was_deleted_with_its_etag_before_its_first_copy_stays_deleted` passes. Of the tests above, those of the state machine remain.

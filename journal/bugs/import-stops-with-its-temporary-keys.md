@@ -6,8 +6,6 @@ It was a stated limit, and has no script.
 
 **Fix.** The command reads the profile every second, and uses what it has read twice alike.
 
-**Left.** Nothing can renew keys in the environment, and the command still runs no program and asks no service for keys. It has not been run against AWS.
+**Keys in the environment.** Nothing can renew those, so after an `ExpiredToken` the command takes the profile's, and repeats the request for a minute. The answer to a HEAD has no code, so a bare 400 is followed by a GET. A key that the source does not know is no reason to change keys, since that may be a typing error and the profile another account's. It has not been run against AWS.
 
-**Test.** `test_an_import_goes_on_with_the_keys_that_its_profile_is_given_meanwhile`.
-
-**Expected failure.** `test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_have_ended` shows what is left. A proxy answers `ExpiredToken` to the keys in the environment, and the command does not turn to the valid ones in its profile.
+**Tests.** `test_an_import_goes_on_with_the_keys_that_its_profile_is_given_meanwhile` and `test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_have_ended`.

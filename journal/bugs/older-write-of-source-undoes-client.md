@@ -14,4 +14,4 @@ Found by a model-run test of the import.
 
 **Test.** `test_an_uncopied_older_write_undoes_no_clients_change` failed before the fix. `a_clients_marker_keeps_older_versions_out_even_once_it_is_cleaned_up` covers versioning.
 
-**Expected failure.** `test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_ahead` shows the case of the clock, with MinIO five minutes ahead of the cluster.
+**Since format 7** [a bucket is closed while it is imported](../closed-imports.md), and no clock decides. `test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_ahead` passes, with MinIO five minutes ahead of the cluster.

@@ -12,6 +12,6 @@ Found by a model-run test of recent fixes. It came with c30007ae, and was in no 
 
 **Cost.** One small row for each imported version that a client covers. With versioning, a rule's marker keeps older versions out for as long as it exists. On a key that a client has also written or deleted, its date can outlast it.
 
-**Test.** `test_a_rule_keeps_out_no_newer_object_of_the_source` failed before the fix. `a_rules_cleanup_keeps_the_date_of_a_clients_marker_but_not_of_its_own` covers versioning.
+**Test.** `a_rules_cleanup_keeps_the_date_of_a_clients_marker_but_not_of_its_own`.
 
-**Expected failure.** `test_a_rules_marker_keeps_no_version_of_the_source_out` shows what a rule's marker keeps out.
+**Since format 7** [a bucket is closed while it is imported](../closed-imports.md), and no rule acts in it. `test_a_rules_marker_keeps_no_version_of_the_source_out` passes.

@@ -32,7 +32,7 @@ class Minio:
 
     @staticmethod
     @contextmanager
-    def running(directory: Path) -> Iterator[Minio]:
+    def running(directory: Path, *options: str) -> Iterator[Minio]:
         address = f"127.0.0.1:{free_ports()}"
         settings = {
             "MINIO_ROOT_USER": USER,
@@ -42,7 +42,7 @@ class Minio:
             "MINIO_UPDATE": "off",
             "MINIO_CALLHOME_ENABLE": "off",
         }
-        command = ["minio", "server", "--quiet", "--address", address, "--certs-dir"]
+        command = ["minio", *options, "server", "--quiet", "--address", address, "--certs-dir"]
         command += [str(directory / "certs"), str(directory / "data")]
         client = boto3.Session(USER, PASSWORD).client(
             "s3", endpoint_url=f"http://{address}", config=Config(max_pool_connections=32)
@@ -74,6 +74,11 @@ class Minio:
         self, tenant: Tenant, *options: str, env: dict[str, str] = KEYS
     ) -> tuple[Any, list[Any]]:
         return outcome_of(self.begin_import(tenant, *options, env=env))
+
+
+def open_buckets(tenant: Tenant, *options: str) -> list[str]:
+    opened: list[str] = tenant.cluster.admin("import", tenant.name, "--open", *options)["open"]
+    return opened
 
 
 def outcome_of(importing: subprocess.Popen[str]) -> tuple[Any, list[Any]]:

@@ -156,7 +156,8 @@ def test_null_versions_follow_the_source_but_replace_no_clients_write(
     for key in ("before", "after"):
         s3.put_object(Bucket=source.name, Key=key, Body=b"own")
     source.put("after")
-    assert {it["key"] for it in minio.run_import(tenant, source.option)[1]} == {"before", "after"}
+    _, problems = minio.run_import(tenant, source.option, "--undelete")
+    assert {it["key"] for it in problems} == {"before", "after"}
     assert {it["Size"] for it in s3.list_objects_v2(Bucket=source.name)["Contents"]} == {3}
 
 
@@ -285,7 +286,7 @@ def test_credentials_come_from_the_environment_or_a_profile(
         with minio.begin_import(tenant, env=env) as importing:
             assert importing.wait() == code
     file = tmp_path / "credentials"
-    file.write_text(f"[old]\naws_access_key_id = {USER}\naws_secret_access_key = {PASSWORD}\n")
+    file.write_text(f"[old]\nAWS_ACCESS_KEY_ID = {USER}\naws_secret_access_key = {PASSWORD}\n")
     profile = {"AWS_PROFILE": "old", "AWS_SHARED_CREDENTIALS_FILE": str(file)}
     assert minio.run_import(tenant, source.option, env=profile)[0]["versions_copied"] == 1
 
@@ -315,7 +316,12 @@ def test_a_bucket_that_the_source_has_deleted_is_named(tenant: Tenant, s3: S3Cli
     env = dict(zip(KEYS, (tenant.access_key, tenant.secret_key), strict=True))
     env["AWS_CA_BUNDLE"] = tenant.ca
     s3.create_bucket(Bucket="old")
+    s3.put_object(Bucket="old", Key="a")
     assert source.run_import(other, env=env)[1] == []
+    s3.delete_object(Bucket="old", Key="a")
     s3.delete_bucket(Bucket="old")
     assert [it["bucket"] for it in source.run_import(other, env=env)[1]] == ["old"]
     assert source.run_import(other, "--bucket=data", env=env)[1] == []
+    other.client().delete_object(Bucket="old", Key="a")
+    other.client().delete_bucket(Bucket="old")
+    assert source.run_import(other, env=env)[1] == []

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import http.client
 import json
+import os
 import shutil
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -17,8 +19,8 @@ from typing import Any
 import pytest
 
 import seaweedfs
-from cluster import Cluster, Tenant, eventually, refused, run
-from minio import KEYS, PASSWORD, USER, Minio
+from cluster import MIB, Cluster, Tenant, eventually, refused, run
+from minio import KEYS, PASSWORD, USER, Minio, open_buckets
 from source_buckets import HELD, Source, retained
 
 
@@ -248,6 +250,144 @@ def test_no_version_is_copied_whose_lock_cannot_be_read(
     assert [it["Key"] for it in arrived] == ["both"]
 
 
+@contextmanager
+def meddling(store: Minio, meddle: Callable[[BaseHTTPRequestHandler], bool]) -> Iterator[Minio]:
+    """A proxy. `meddle` returns whether it has answered a request itself."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            if not meddle(self):
+                relay(self, store)
+
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
+    with serving(Proxy, store) as proxy:
+        yield proxy
+
+
+def refuse(request: BaseHTTPRequestHandler, status: int, code: str) -> bool:
+    request.wfile.write(f"HTTP/1.0 {status} No\r\n\r\n".encode())
+    if request.command != "HEAD":
+        request.wfile.write(f"<Error><Code>{code}</Code></Error>".encode())
+    return True
+
+
+def test_a_source_without_tags_gives_objects_none(minio: Minio, tenant: Tenant) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    document = b"<Tagging><TagSet><Tag><Key>tea</Key><Value>4</Value></Tag></TagSet></Tagging>"
+    bodies = {"ignored": document, "none": b"a", "denied": b"b"}
+    for key, body in bodies.items():
+        source.put(key, Body=body)
+    etag = source.s3.head_object(Bucket=source.name, Key="ignored")["ETag"]
+
+    def meddle(request: BaseHTTPRequestHandler) -> bool:
+        if "/ignored?tagging" in request.path:
+            request.wfile.write(f"HTTP/1.0 200 OK\r\nETag: {etag}\r\n\r\n".encode() + document)
+            return True
+        if "/denied?tagging" in request.path:
+            return refuse(request, 403, "AccessDenied")
+        return "/none?tagging" in request.path and refuse(request, 404, "NoSuchTagSet")
+
+    with meddling(minio, meddle) as proxy:
+        [problem] = proxy.run_import(tenant, source.option)[1]
+        assert problem["key"] == "denied"
+        assert "`--without object-tagging`" in problem["problem"]
+        assert proxy.run_import(tenant, source.option, "--without=object-tagging")[1] == []
+
+    assert s3.get_object_tagging(Bucket=source.name, Key="ignored")["TagSet"] == []
+    source.assert_same_in(tenant)
+
+
+def test_only_the_part_that_failed_is_fetched_again(minio: Minio, tenant: Tenant) -> None:
+    source, asked = Source(minio, locked=False), Counter[str]()
+    source.put_parts("parts", [5 * MIB, 7])
+
+    def meddle(request: BaseHTTPRequestHandler) -> bool:
+        """Each request for a part is refused once."""
+        part = request.headers.get("Range") or request.path.partition("partNumber=")[2]
+        asked[part] += 1
+        return bool(part) and asked[part] == 1 and refuse(request, 503, "SlowDown")
+
+    with meddling(minio, meddle) as proxy:
+        assert proxy.run_import(tenant, source.option)[1] == []
+
+    assert [count for part, count in asked.items() if part] == [2] * 4
+    source.assert_same_in(tenant)
+
+
+def test_a_key_gets_more_tries_with_each_version_that_arrives(minio: Minio, tenant: Tenant) -> None:
+    source, asked = Source(minio, locked=True), Counter[str]()
+    for _ in range(20):
+        source.put("a")
+
+    def meddle(request: BaseHTTPRequestHandler) -> bool:
+        asked[request.path] += 1
+        is_first_read = "/a?versionId=" in request.path and asked[request.path] == 1
+        return is_first_read and refuse(request, 503, "SlowDown")
+
+    with meddling(minio, meddle) as proxy:
+        counts, problems = proxy.run_import(tenant, source.option)
+
+    assert (counts["versions_copied"], problems) == (20, [])
+
+
+def test_verify_reads_on_from_where_the_source_broke_off(minio: Minio, tenant: Tenant) -> None:
+    source, body, ranges = Source(minio, locked=False), os.urandom(1000), list[str | None]()
+    head = source.s3.head_object(**source.put("a", Body=body))["ResponseMetadata"]["HTTPHeaders"]
+    minio.run_import(tenant, source.option)
+
+    def meddle(request: BaseHTTPRequestHandler) -> bool:
+        if not request.path.endswith("/a"):
+            return False
+        ranges.append(request.headers.get("Range"))
+        if not ranges[-1]:
+            lines = "".join(f"{name}: {value}\r\n" for name, value in head.items())
+            request.wfile.write(f"HTTP/1.0 200 OK\r\n{lines}\r\n".encode() + body[:400])
+        return not ranges[-1]
+
+    with meddling(minio, meddle) as proxy:
+        counts, problems = proxy.run_import(tenant, source.option, "--verify")
+
+    assert (counts["versions_verified"], problems, ranges) == (1, [], [None, "bytes=400-"])
+
+
+def test_etags_that_are_no_md5s_are_refused_until_that_is_accepted(
+    tenant: Tenant, tmp_path: Path
+) -> None:
+    with Minio.running(tmp_path / "minio", "--no-compat") as store:
+        source = Source(store, locked=False)
+        source.put("whole")
+        source.put_parts("parts", [5 * MIB, 7])
+        _, problems = store.run_import(tenant, source.option)
+        assert ["`--without etag-check`" in it["problem"] for it in problems] == [True, True]
+
+        assert store.run_import(tenant, source.option, "--without=etag-check", "--verify")[1] == []
+        source.assert_same_in(tenant)
+
+
+def test_the_record_of_a_rules_marker_has_the_imported_id(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=True)
+    version = source.put("a")
+    minio.run_import(tenant, source.option, "--final")
+    rule: Any = {"Status": "Enabled", "Filter": {}}
+    rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
+    tenant.client().put_bucket_lifecycle_configuration(
+        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
+    )
+
+    def marked() -> list[str]:
+        config = f"--config={tenant.cluster.directory}/admin.toml"
+        lines = run(os.environ["KEYFALL"], "access-log", tenant.name, "--json", config).splitlines()
+        records = map(json.loads, lines)
+        return [
+            it["version_id"] for it in records if it.get("operation") == "S3.CREATE.DELETEMARKER"
+        ]
+
+    eventually(lambda: bool(marked()))
+    assert marked() == [version["VersionId"]]
+
+
 def test_a_name_with_an_umlaut_and_the_last_date_arrive(minio: Minio, tenant: Tenant) -> None:
     source, last = Source(minio, locked=True), datetime(9999, 12, 31, tzinfo=UTC)
     named = source.put("named", ContentDisposition='attachment; filename="Müller.pdf"')
@@ -336,23 +476,45 @@ def test_an_import_goes_on_with_the_keys_that_its_profile_is_given_meanwhile(
     assert (problems, counts["versions_copied"], bool(refusals)) == ([], 1, True)
 
 
-@pytest.mark.parametrize("is_over", [False, True])
-def test_during_a_move_a_key_stays_deleted_though_no_run_has_copied_it(
-    minio: Minio, tenant: Tenant, *, is_over: bool
+def test_a_bucket_takes_no_clients_write_until_a_final_run_has_no_problem(
+    minio: Minio, tenant: Tenant
 ) -> None:
     source, s3 = Source(minio, locked=False), tenant.client()
-    minio.run_import(tenant, source.option, *["--final"] * is_over)
-    put_all(source, ["absent", "kept", "own"])
-    s3.put_object(Bucket=source.name, Key="own", Body=b"own")
-    for key in ("absent", "own"):
-        s3.delete_object(Bucket=source.name, Key=key)
-    s3.delete_object(Bucket=source.name, Key="kept", IfMatch='"another"')
+    put_all(source, ["gone", "kept"])
+    assert minio.run_import(tenant, source.option)[0]["closed"] == [source.name]
+    source.delete("gone")
+    with refused("BucketIsBeingImported"):
+        s3.delete_object(Bucket=source.name, Key="gone")
 
-    _, problems = minio.run_import(tenant, source.option)
+    counts, [problem] = minio.run_import(tenant, source.option, "--final")
 
-    assert sorted(it["key"] for it in problems) == ([] if is_over else ["absent", "own"])
-    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
-    source.assert_same_in(tenant)
+    assert (counts["closed"], problem["key"]) == ([source.name], "gone")
+    requests: list[Any] = [s3.put_object, s3.delete_object, s3.create_multipart_upload]
+    for request in requests:
+        for key in ("kept", "absent"):
+            with refused("BucketIsBeingImported"):
+                request(Bucket=source.name, Key=key)
+    s3.delete_object(Bucket=source.name, Key="gone")
+    counts, problems = minio.run_import(tenant, source.option, "--final")
+    assert (counts["closed"], problems) == ([], [])
+    assert minio.run_import(tenant, source.option)[1] == []
+    s3.put_object(Bucket=source.name, Key="own")
+
+
+def test_open_needs_no_source_and_opens_only_the_buckets_that_it_names(
+    minio: Minio, tenant: Tenant
+) -> None:
+    first, second, s3 = Source(minio, locked=False), Source(minio, locked=True), tenant.client()
+    minio.run_import(tenant, first.option, second.option)
+
+    assert open_buckets(tenant, first.option) == [first.name]
+
+    s3.put_object(Bucket=first.name, Key="own")
+    with refused("BucketIsBeingImported"):
+        s3.delete_object(Bucket=second.name, Key="own")
+    assert open_buckets(tenant) == sorted([first.name, second.name])
+    s3.delete_object(Bucket=second.name, Key="own")
+    assert len(tenant.cluster.admin("access-key", "list", tenant.name)) == 1
 
 
 def test_a_later_run_undoes_no_clients_tag_or_lock(minio: Minio, tenant: Tenant) -> None:
@@ -380,17 +542,17 @@ def test_a_later_run_undoes_no_clients_delete(
 ) -> None:
     source, s3 = Source(minio, locked=locked), tenant.client()
     versions = [source.put("gone"), source.put("rewritten")]
-    minio.run_import(tenant, source.option)
+    minio.run_import(tenant, source.option, "--final")
     for version in versions:
         s3.delete_object(**version)
-    versions[1] = source.put("rewritten")
+    versions.append(source.put("rewritten"))
 
     def keys() -> list[str]:
-        return [it["Key"] for it in s3.list_objects_v2(Bucket=source.name)["Contents"]]
+        return [it["Key"] for it in s3.list_objects_v2(Bucket=source.name).get("Contents", [])]
 
     said = {it["key"]: it["problem"] for it in minio.run_import(tenant, source.option)[1]}
-    assert keys() == ["rewritten"]
-    assert "--undelete" in said["gone"]
+    assert keys() == []
+    assert all("--undelete" in said[key] for key in ("gone", "rewritten"))
     minio.run_import(tenant, source.option, "--undelete")
     assert keys() == ["gone", "rewritten"]
 
@@ -404,7 +566,7 @@ def test_a_later_run_undoes_no_clients_delete(
 def test_a_later_run_undoes_no_deletion_of_a_bucket(minio: Minio, tenant: Tenant) -> None:
     source, s3 = Source(minio, locked=False), tenant.client()
     version = source.put("gone")
-    minio.run_import(tenant, source.option)
+    minio.run_import(tenant, source.option, "--final")
     s3.delete_object(**version)
     s3.delete_bucket(Bucket=source.name)
 
@@ -444,7 +606,7 @@ def test_a_later_run_puts_back_no_setting_that_a_client_removed(
 def test_a_later_run_revives_nothing_that_a_rule_deleted(minio: Minio, tenant: Tenant) -> None:
     source, s3 = Source(minio, locked=False), tenant.client()
     source.put("gone")
-    minio.run_import(tenant, source.option)
+    minio.run_import(tenant, source.option, "--final")
     rule: Any = {"Status": "Enabled", "Filter": {}}
     rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
     s3.put_bucket_lifecycle_configuration(
@@ -458,29 +620,11 @@ def test_a_later_run_revives_nothing_that_a_rule_deleted(minio: Minio, tenant: T
     assert (counts["versions_copied"], [it["key"] for it in problems]) == (0, ["gone"])
 
 
-def test_a_rule_keeps_out_no_newer_object_of_the_source(minio: Minio, tenant: Tenant) -> None:
-    source, s3 = Source(minio, locked=False), tenant.client()
-    source.put("a", Body=b"draft")
-    minio.run_import(tenant, source.option)
-    source.put("a", Body=b"final")
-    rule: Any = {"Status": "Enabled", "Filter": {}}
-    rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
-    s3.put_bucket_lifecycle_configuration(
-        Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
-    )
-    eventually(lambda: s3.list_objects_v2(Bucket=source.name)["KeyCount"] == 0)
-    s3.delete_bucket_lifecycle(Bucket=source.name)
-
-    assert minio.run_import(tenant, source.option)[1] == []
-
-    assert s3.get_object(Bucket=source.name, Key="a")["Body"].read() == b"final"
-
-
 def test_an_uncopied_older_write_revives_no_purged_key(minio: Minio, tenant: Tenant) -> None:
     source, s3 = Source(minio, locked=True), tenant.client()
     keys = ["by-id", "deleted", "overwritten"]
     imported = [source.put(key) for key in keys]
-    minio.run_import(tenant, source.option)
+    minio.run_import(tenant, source.option, "--final")
     put_all(source, keys)
     marker = s3.delete_object(Bucket=source.name, Key="deleted")["VersionId"]
     s3.delete_object(Bucket=source.name, Key="deleted", VersionId=marker)
@@ -500,9 +644,12 @@ def test_an_uncopied_older_write_undoes_no_clients_change(minio: Minio, tenant: 
     source, s3 = Source(minio, locked=False), tenant.client()
     gone, tagged = source.put("gone"), source.put("tagged")
     minio.run_import(tenant, source.option)
-    put_all(source, ["gone", "tagged"])
+    source.put("tagged")
     tags: Any = [{"Key": "state", "Value": "final"}]
     s3.put_object_tagging(**tagged, Tagging={"TagSet": tags})
+    assert [it["key"] for it in minio.run_import(tenant, source.option)[1]] == ["tagged"]
+    source.put("gone")
+    open_buckets(tenant)
     s3.delete_object(**gone)
 
     counts, problems = minio.run_import(tenant, source.option)

@@ -1,44 +1,42 @@
-"""Deletes that an import misjudges, and a source's keys that end during a run."""
+"""Deletes that no clock can order against a source's writes, and keys that end during a run."""
 
 from __future__ import annotations
 
 import os
 import shutil
-import time
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler
 from typing import Any
 
-from minio import Minio
+from cluster import refused
+from minio import Minio, open_buckets
 from source_buckets import Source
-from test_import_completeness import relay, serving
+from test_import_completeness import refuse, relay, serving
 
 from .faults import WallClock
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, need, open_bug, require, within
+from .verdicts import expect, need, require, within
 
 
-@open_bug("import-copies-key-deleted-before-its-first-copy")
 def test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted(lab: Lab) -> None:
     archive, tenant = acme(lab).tenant, lab.bucket("arrived").tenant
     store, s3 = Minio(archive.url, archive.client()), tenant.client()
     source = Source(store, locked=False)
     for key in ("deleted", "kept"):
         source.put(key)
-    time.sleep(1.5)  # The delete must be later by a source's whole seconds too.
     s3.create_bucket(Bucket=source.name)
     s3.delete_object(Bucket=source.name, Key="deleted")
 
     env = {"AWS_ACCESS_KEY_ID": archive.access_key, "AWS_SECRET_ACCESS_KEY": archive.secret_key}
-    store.run_import(tenant, source.option, env=env)
+    _, problems = store.run_import(tenant, source.option, env=env)
 
-    keys = [it["Key"] for it in s3.list_objects_v2(Bucket=source.name).get("Contents", [])]
-    require("kept" in keys, "nothing is copied")
-    expect("deleted" not in keys, "the source's older write is served")
+    expect(not s3.list_objects_v2(Bucket=source.name)["KeyCount"], "an older write is served")
+    assert ["`--undelete`" in it["problem"] for it in problems] == [True, True]
+    assert store.run_import(tenant, source.option, "--undelete", env=env)[1] == []
+    source.assert_same_in(tenant)
 
 
-@open_bug("import-stops-with-its-temporary-keys")
 def test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_have_ended(
     lab: Lab,
 ) -> None:
@@ -58,8 +56,7 @@ def test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_hav
         def do_GET(self) -> None:
             if temporary.access_key in self.headers["Authorization"] and "/data/0" in self.path:
                 refusals.append(self.path)
-                self.wfile.write(b"HTTP/1.0 400 Bad Request\r\n\r\n")
-                self.wfile.write(b"<Error><Code>ExpiredToken</Code></Error>")
+                refuse(self, 400, "ExpiredToken")
             else:
                 relay(self, store)
 
@@ -72,13 +69,12 @@ def test_an_import_goes_on_with_its_profile_once_the_keys_in_its_environment_hav
         "AWS_SHARED_CREDENTIALS_FILE": os.fspath(file),
     }
     with serving(Proxy, store) as proxy:
-        importing = proxy.begin_import(tenant, "--bucket=data", env=env)
+        importing = proxy.begin_import(tenant, "--bucket=data", "--undelete", env=env)
         said = importing.communicate()[0]
 
     expect(not importing.returncode, f"the import fails: {said}", sign=refusals)
 
 
-@open_bug("older-write-of-source-undoes-client")
 def test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_ahead(
     lab: Lab,
 ) -> None:
@@ -93,6 +89,9 @@ def test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_a
         source.put("key")
         require(not minio.run_import(tenant, source.option)[1], "the first run has problems")
         source.put("key")
+        with refused("BucketIsBeingImported"):
+            s3.delete_object(Bucket=source.name, Key="key")
+        open_buckets(tenant)
         s3.delete_object(Bucket=source.name, Key="key")
 
         minio.run_import(tenant, source.option)
@@ -100,7 +99,6 @@ def test_a_key_that_a_client_deleted_stays_deleted_though_the_sources_clock_is_a
     expect(not s3.list_objects_v2(Bucket=source.name)["KeyCount"], "the deleted key is back")
 
 
-@open_bug("rule-keeps-newer-object-out-of-import")
 def test_a_rules_marker_keeps_no_version_of_the_source_out(lab: Lab) -> None:
     need(shutil.which("minio"), "MinIO")
     tenant = acme(lab).tenant
@@ -109,17 +107,20 @@ def test_a_rules_marker_keeps_no_version_of_the_source_out(lab: Lab) -> None:
         source.put("key")
         require(not minio.run_import(tenant, source.option)[1], "the first run has problems")
         newer = source.put("key")["VersionId"]
-        time.sleep(1.5)  # The marker must be later by a source's whole seconds too.
         rule: Any = {"Status": "Enabled", "Filter": {}}
         rule["Expiration"] = {"Date": datetime(2020, 1, 1, tzinfo=UTC)}
-        s3.put_bucket_lifecycle_configuration(
-            Bucket=source.name, LifecycleConfiguration={"Rules": [rule]}
-        )
-        has_expired = within(60, lambda: not s3.list_objects_v2(Bucket=source.name)["KeyCount"])
-        require(has_expired, "the rule does nothing")
+        s3.put_object(Bucket="data", Key="key")
+        for name in (source.name, "data"):
+            s3.put_bucket_lifecycle_configuration(
+                Bucket=name, LifecycleConfiguration={"Rules": [rule]}
+            )
+        has_expired = within(60, lambda: not s3.list_objects_v2(Bucket="data")["KeyCount"])
+        require(has_expired, "the rule does nothing in an open bucket")
         s3.delete_bucket_lifecycle(Bucket=source.name)
 
         _, problems = minio.run_import(tenant, source.option)
 
-    copied = [it["VersionId"] for it in s3.list_object_versions(Bucket=source.name)["Versions"]]
-    expect(newer in copied, f"a version that nobody deleted is left out: {problems}", sign=problems)
+    listing = s3.list_object_versions(Bucket=source.name)
+    copied = [it["VersionId"] for it in listing["Versions"]]
+    expect(newer in copied, f"a version that nobody deleted is left out: {problems}")
+    assert "DeleteMarkers" not in listing

@@ -18,7 +18,13 @@ pub const AFTER: &str = "x-amz-keyfall-import-after";
 /// Optional. The version, or the bucket, is made even if a client has deleted it.
 pub const UNDELETE: &str = "x-amz-keyfall-import-undelete";
 /// `true` or `false`, in a `CreateBucket` that then only says whether the bucket is still being moved.
+/// `false` opens it to clients. `true` begins a move of format 6, which leaves it open.
 pub const MOVING: &str = "x-amz-keyfall-import-moving";
+/// In a `CreateBucket`, it makes a new bucket importing. That answer and `HeadBucket`'s have it while
+/// the bucket is. A version that comes with it is refused once the bucket is open.
+pub const IMPORTING: &str = "x-amz-keyfall-import-importing";
+/// In a `PutObjectAcl`, it lets clients delete that version of an importing bucket.
+pub const DELETABLE: &str = "x-amz-keyfall-import-deletable";
 /// The error code for what would undo a client's change to an imported version or a bucket.
 pub const CHANGED_BY_CLIENT: &str = "ChangedByClient";
 /// How the id of an import's multipart upload ends, so that a later import can abort it.

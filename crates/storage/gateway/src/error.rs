@@ -21,6 +21,14 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
                 "An import undoes no change of a client.",
             );
         }
+        Refusal::Importing => {
+            return custom(
+                StatusCode::CONFLICT,
+                "BucketIsBeingImported",
+                "The bucket is being imported. Until the operator runs `keyfall import` with \
+                 `--final` or `--open`, it takes no writes, and only the deletes that a run has named.",
+            );
+        }
         Refusal::LockNotEnabled | Refusal::IdTaken => S3ErrorCode::InvalidRequest,
         Refusal::Locked => S3ErrorCode::AccessDenied,
         Refusal::NoSuchKey | Refusal::ChunksGone => S3ErrorCode::NoSuchKey,

@@ -26,10 +26,11 @@ pub fn unfinished_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
     names.map(|home| BucketName { tenant: home.tenant, name: home.key }).collect()
 }
 
-/// The buckets in `bounds` that have lifecycle rules, each with their epoch.
+/// The buckets in `bounds` whose lifecycle rules may act, each with their epoch.
 pub fn buckets_with_lifecycle(rows: &dyn Rows, bounds: &Span) -> Vec<(BucketName, u64)> {
     let with_rules = |(key, state): (Bytes, Bytes)| {
-        let state = Some(decode::<BucketState>(&state)).filter(|it| it.phase == Phase::Open)?;
+        let state = Some(decode::<BucketState>(&state))
+            .filter(|it| it.phase == Phase::Open && !it.config.is_importing)?;
         state.config.lifecycle.map(|epoch| (BucketName::of(&name_of(&key).0), epoch))
     };
     scan_span(rows, Table::Buckets, bounds).filter_map(with_rules).collect()
@@ -50,7 +51,7 @@ pub(crate) fn change_home(
             return change_home_as(rows, clock, bucket, home, author, *change);
         }
         (Some(home), change) => {
-            let home = next_home(home, &change)?;
+            let home = next_home(home, &change, clock)?;
             match change {
                 HomeChange::SetLifecycle(new) => {
                     let new = home.state.config.lifecycle.map(|epoch| Lifecycle { epoch, ..new });
@@ -62,11 +63,13 @@ pub(crate) fn change_home(
             home
         }
         (None, HomeChange::Create { object_lock }) => {
-            let epoch = load::<u64>(rows, Table::FormerHomes, &key).unwrap_or(0) + 1;
             let versioning = if object_lock { Versioning::Enabled } else { Versioning::Never };
             let config = BucketConfig { versioning, object_lock, ..BucketConfig::default() };
-            let state = BucketState { epoch, phase: Phase::Open, config };
-            Home { state, installed: false, created: clock.now, tags: Vec::new() }
+            new_home(rows, &key, config, clock)
+        }
+        (None, HomeChange::BeginImport(())) => {
+            let config = BucketConfig { is_importing: true, ..BucketConfig::default() };
+            new_home(rows, &key, config, clock)
         }
         (None, _) => return Err(Refusal::NoSuchBucket),
     };
@@ -78,6 +81,12 @@ pub(crate) fn change_home(
         store(rows, Table::Homes, key, &home);
     }
     Ok(home.into())
+}
+
+fn new_home(rows: &dyn Rows, key: &[u8], config: BucketConfig, clock: Clock) -> Home {
+    let epoch = load::<u64>(rows, Table::FormerHomes, key).unwrap_or(0) + 1;
+    let state = BucketState { epoch, phase: Phase::Open, config };
+    Home { state, installed: false, created: clock.now, tags: Vec::new() }
 }
 
 fn change_home_as(
@@ -103,7 +112,7 @@ fn change_home_as(
     Ok(answer)
 }
 
-fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
+fn next_home(mut home: Home, change: &HomeChange, clock: Clock) -> Result<Home, Refusal> {
     let BucketState { epoch: current, mut phase, mut config } = home.state;
     match *change {
         HomeChange::Installed { epoch } if epoch == current => match phase {
@@ -130,7 +139,13 @@ fn next_home(mut home: Home, change: &HomeChange) -> Result<Home, Refusal> {
             config.lifecycle = (!new.rules.is_empty()).then_some(current + 1)
         }
         HomeChange::SetCors(_) => {}
-        HomeChange::SetMoveEnd(end) => config.moves_until = end,
+        HomeChange::SetMoveEnd(end) => {
+            config.moves_until = end;
+            config.is_importing &= end.is_some();
+        }
+        HomeChange::BeginImport(()) => {
+            config.is_importing |= config.moves_until.take() > Some(clock.now);
+        }
         HomeChange::Delete => phase = Phase::Closed,
     }
     if config.object_lock && config.versioning != Versioning::Enabled {

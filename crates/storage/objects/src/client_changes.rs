@@ -24,6 +24,8 @@ pub(crate) enum Change {
     Cors,
     /// A version or a delete marker was put on top of it.
     Covering,
+    /// An import has found that the source lacks it.
+    Deletable,
 }
 
 pub(crate) type Changes = BTreeSet<Change>;
@@ -60,8 +62,11 @@ pub(crate) struct Imported {
 
 impl Imported {
     pub fn of(at: &Position, version: &Version) -> Option<Self> {
-        version.imported_id.as_ref()?;
-        Some(Self::new(at, version.id, version.modified, version.object.as_ref().map(|it| it.etag)))
+        version.imported_id.is_some().then(|| Self::of_any(at, version))
+    }
+
+    fn of_any(at: &Position, version: &Version) -> Self {
+        Self::new(at, version.id, version.modified, version.object.as_ref().map(|it| it.etag))
     }
 
     pub fn arriving(at: &Position, id: VersionId, origin: &Origin) -> Self {
@@ -86,14 +91,27 @@ impl Imported {
 
     pub fn note(self, rows: &mut dyn RowsMut, author: Author, change: Change) {
         if matches!(author, Author::Client | Author::Rule) {
-            let mut changes = self.changes(rows);
-            changes.insert(change);
-            store(rows, Table::ClientChanges, self.key, &(self.content, changes));
+            self.add(rows, change);
         }
     }
 
+    fn add(self, rows: &mut dyn RowsMut, change: Change) {
+        let mut changes = self.changes(rows);
+        changes.insert(change);
+        store(rows, Table::ClientChanges, self.key, &(self.content, changes));
+    }
+
     pub fn is_changed(&self, rows: &dyn Rows) -> bool {
-        self.changes(rows).iter().any(|change| *change != Change::Covering)
+        self.changes(rows)
+            .iter()
+            .any(|change| !matches!(change, Change::Covering | Change::Deletable))
+    }
+
+    /// Whether a deleted null version with other content had a date in the same second.
+    pub fn shares_second(&self, rows: &dyn Rows) -> bool {
+        let row: Option<(Content, Changes)> = load(rows, Table::ClientChanges, &self.key);
+        let both = row.and_then(|(content, _)| content).zip(self.content);
+        both.is_some_and(|(old, new)| old.0 == new.0 && old.1 != new.1)
     }
 
     pub fn was_covered(&self, rows: &dyn Rows) -> bool {
@@ -115,6 +133,16 @@ impl Imported {
     }
 }
 
+pub(crate) fn allow_delete(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    Imported::of_any(at, version).add(rows, Change::Deletable);
+}
+
+/// It holds until the id is imported again, so that a client can repeat its delete.
+pub(crate) fn is_deletable(rows: &dyn Rows, at: &Position, id: VersionId) -> bool {
+    let row: Option<(Content, Changes)> = load(rows, Table::ClientChanges, &row_key(at, &id.0));
+    row.is_some_and(|(_, changes)| changes.contains(&Change::Deletable))
+}
+
 /// Clients have deleted or overwritten what the key had before this date, so also what the source
 /// wrote before it and no import has copied. Only a key that has had an imported version has one,
 /// or one that was deleted while its bucket was being moved.
@@ -133,7 +161,7 @@ pub(crate) fn has_lost_imported(rows: &dyn Rows, at: &Position) -> bool {
         .any(|(_, row)| decode::<(Content, Changes)>(&row).1.contains(&Change::Deletion))
 }
 
-/// A client's delete, during a move, that found nothing. The source may have what it names.
+/// A client's delete, during a move of format 6, that found nothing. The source may have what it names.
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct EarlyDelete {
     pub id: Option<VersionId>,
@@ -180,7 +208,8 @@ pub(crate) fn of_bucket(
     let mut changes: Changes = settings::get(rows, bucket).unwrap_or_default();
     // A client's next bucket of that name keeps this, since the deleted versions are forgotten.
     changes.extend(was_deleted.then_some(Change::Deletion));
-    let creation = matches!(change, HomeChange::Create { .. }).then_some(Change::Deletion);
+    let creates = matches!(change, HomeChange::Create { .. } | HomeChange::BeginImport(()));
+    let creation = creates.then_some(Change::Deletion);
     let setting = Change::of_setting(change);
     match author {
         Author::Client => changes.extend(setting),

@@ -19,7 +19,7 @@ pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
         Command::Home(_, change) => match change.without_author() {
             HomeChange::SetTags(tags) if !tags.is_empty() => Growth::Data,
             HomeChange::SetCors(rules) if !rules.is_empty() => Growth::Data,
-            HomeChange::Create { .. } => Growth::Data,
+            HomeChange::Create { .. } | HomeChange::BeginImport(()) => Growth::Data,
             _ => Growth::None,
         },
         Command::Object(_, ObjectChange::Amend { amendment: Amendment::Tags(tags), .. })

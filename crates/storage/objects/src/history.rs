@@ -81,11 +81,45 @@ pub(crate) fn latest(rows: &dyn Rows, at: &Position) -> Option<Version> {
 
 /// Known even for a version that is gone, unless its id was null, or was chosen and left no trace.
 pub(crate) fn sequence_of(rows: &dyn Rows, at: &Position, id: VersionId) -> Option<u64> {
-    if id != VersionId::NULL {
-        return load(rows, Table::Sequences, &row_key(at, &id.0)).or(Some(start_of(id)));
+    let in_current = || current(rows, at).filter(|it| it.id == id).map(|it| it.sequence);
+    if id == VersionId::NULL {
+        return in_current().or_else(|| load(rows, Table::Nulls, &at.0));
     }
-    let in_current = current(rows, at).filter(|version| version.id == id);
-    in_current.map(|version| version.sequence).or_else(|| load(rows, Table::Nulls, &at.0))
+    let own = start_of(id);
+    let noted = load(rows, Table::Sequences, &row_key(at, &id.0));
+    // The row outlasts its version, which an import may bring again at the place that its id names.
+    let in_history = || load::<Version>(rows, Table::History, &history_key(at, own));
+    let is_at_own = || in_current() == Some(own) || in_history().is_some_and(|it| it.id == id);
+    Some(noted.filter(|_| !is_at_own()).unwrap_or(own))
+}
+
+/// Whether `Sequences` still has the place of an earlier import of this version.
+fn has_outdated_place(rows: &dyn Rows, at: &Position, version: &Version) -> bool {
+    version.imported_id.is_some()
+        && !has_chosen_id(version)
+        && rows.get(Table::Sequences, &row_key(at, &version.id.0)).is_some()
+}
+
+pub(crate) fn forget_outdated_place(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    if has_outdated_place(rows, at, version) {
+        rows.delete(Table::Sequences, &row_key(at, &version.id.0));
+    }
+}
+
+/// Like [`find`]. A command of format 6 misses an older version whose place is outdated, and must
+/// do so on every replica.
+pub(crate) fn find_for_command(
+    rows: &dyn Rows,
+    at: &Position,
+    id: Option<VersionId>,
+    knows_reimports: bool,
+) -> Result<Version, Refusal> {
+    let version = find(rows, at, id)?;
+    let is_missed = !knows_reimports
+        && id.is_some()
+        && has_outdated_place(rows, at, &version)
+        && !is_current(rows, at, &version);
+    if is_missed { Err(Refusal::NoSuchVersion) } else { Ok(version) }
 }
 
 /// The version `id`, or the latest.

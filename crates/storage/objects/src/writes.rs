@@ -1,6 +1,7 @@
 //! Applies changes to one object. Each checks everything before it writes anything.
 
 use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::import::UPLOAD_ID_END;
 use keyfall_proto::quota::Usage;
 use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
@@ -34,6 +35,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn apply(mut self, change: ObjectChange) -> Reply {
+        if self.bucket.is_importing && !self.may_pass_import(&change) {
+            return Err(Refusal::Importing);
+        }
         let (now, tells_freed) = (self.clock.now, change.tells_freed());
         let changed = match change {
             ObjectChange::Put { body, attributes, commit } => {
@@ -43,8 +47,8 @@ impl<'a> Writer<'a> {
             ObjectChange::Delete { version: Some(id), bypass_governance, commit } => {
                 self.delete_version(id, bypass_governance, &commit)?
             }
-            ObjectChange::Amend { version, amendment, author } => {
-                self.amend(version, amendment, author)?
+            ObjectChange::Amend { version, amendment, author, knows_reimports } => {
+                self.amend(version, amendment, author, knows_reimports)?
             }
             ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time } => {
                 self.check_lockable(attributes.lock)?;
@@ -62,9 +66,39 @@ impl<'a> Writer<'a> {
             }
             ObjectChange::AbortUpload(upload) => self.abort(upload)?,
             ObjectChange::Expire(expiry) => self.expire(&expiry)?,
+            ObjectChange::AllowDelete(id) => {
+                let version = history::find(self.rows, &self.at, Some(id))?;
+                client_changes::allow_delete(self.rows, &self.at, &version);
+                self.report(Some(&version))
+            }
         };
         let freed = if tells_freed { self.freed } else { Usage::default() };
         Ok(Changed { freed, ..changed }.into())
+    }
+
+    /// Clients may change tags and locks, since a later run can tell those changes with no clock.
+    fn may_pass_import(&self, change: &ObjectChange) -> bool {
+        let is_clients = |commit: &Commit| commit.author == Author::Client;
+        match change {
+            ObjectChange::Put { commit, .. } | ObjectChange::CompleteUpload { commit, .. } => {
+                !is_clients(commit)
+            }
+            ObjectChange::Delete { version, commit, .. } => {
+                let only = (self.bucket.versioning == Versioning::Never).then_some(VersionId::NULL);
+                let is_deletable = |id| client_changes::is_deletable(self.rows, &self.at, id);
+                !is_clients(commit) || version.or(only).is_some_and(is_deletable)
+            }
+            ObjectChange::StartUpload { upload, .. } => upload.0.ends_with(&UPLOAD_ID_END),
+            ObjectChange::Expire(_) => false,
+            ObjectChange::Amend { .. }
+            | ObjectChange::PutPart { .. }
+            | ObjectChange::AbortUpload(_)
+            | ObjectChange::AllowDelete(_) => true,
+        }
+    }
+
+    fn find(&self, id: VersionId, commit: &Commit) -> Result<Version, Refusal> {
+        history::find_for_command(self.rows, &self.at, Some(id), commit.knows_reimports)
     }
 
     fn put(&mut self, body: Body, attributes: Attributes, commit: &Commit) -> Outcome {
@@ -204,7 +238,7 @@ impl<'a> Writer<'a> {
     }
 
     fn delete_version(&mut self, id: VersionId, bypass: bool, commit: &Commit) -> Outcome {
-        let Ok(version) = history::find(self.rows, &self.at, Some(id)) else {
+        let Ok(version) = self.find(id, commit) else {
             self.note_early_delete(Some(id), commit);
             return Ok(Changed { version: Some(id), ..self.report(None) });
         };
@@ -213,6 +247,9 @@ impl<'a> Writer<'a> {
             return Err(Refusal::Locked);
         }
         check_conditions(&commit.conditions, &version)?;
+        if commit.knows_reimports {
+            history::forget_outdated_place(self.rows, &self.at, &version);
+        }
         // The steady clock shows that every replica knows the row that saves the search.
         history::remove(
             self.rows,
@@ -226,11 +263,17 @@ impl<'a> Writer<'a> {
         Ok(self.report(Some(&version)))
     }
 
-    fn amend(&mut self, id: Option<VersionId>, amendment: Amendment, author: Author) -> Outcome {
+    fn amend(
+        &mut self,
+        id: Option<VersionId>,
+        amendment: Amendment,
+        author: Author,
+        knows_reimports: bool,
+    ) -> Outcome {
         if !matches!(amendment, Amendment::Tags(_)) && !self.bucket.object_lock {
             return Err(Refusal::LockNotEnabled);
         }
-        let mut version = history::find(self.rows, &self.at, id)?;
+        let mut version = history::find_for_command(self.rows, &self.at, id, knows_reimports)?;
         let (imported, change) = (Imported::of(&self.at, &version), Change::of(&amendment));
         // An import lifts no hold. It only says that the source has none.
         if author == Author::Import && amendment == Amendment::LegalHold(false) {
@@ -278,13 +321,13 @@ impl<'a> Writer<'a> {
                 && old.imported_id.is_some()
                 && !lock_of(old).protects(self.clock, false)
         };
-        if versioning == Versioning::Never && id != VersionId::NULL {
+        if origin.needs_importing && !self.bucket.is_importing {
+            Err(Refusal::ChangedByClient)
+        } else if versioning == Versioning::Never && id != VersionId::NULL {
             Err(Refusal::VersioningChanged)
         } else if history::latest(self.rows, &self.at).map(|latest| latest.id) != origin.after {
             Err(Refusal::PreconditionFailed)
-        } else if history::find(self.rows, &self.at, Some(id))
-            .is_ok_and(|old| !is_replaceable(&old))
-        {
+        } else if self.find(id, commit).is_ok_and(|old| !is_replaceable(&old)) {
             Err(Refusal::IdTaken)
         } else {
             self.check_undoes_nothing(id, origin, commit.author)
@@ -337,7 +380,8 @@ impl<'a> Writer<'a> {
         } else if let Some(imported) = Imported::of(&self.at, version) {
             let is_rules_alone = author == Author::Rule && !imported.was_covered(self.rows);
             imported.note(self.rows, author, Change::Deletion);
-            if is_rules_alone {
+            // An importing bucket lets clients delete one version, which says nothing of its key.
+            if is_rules_alone || self.bucket.is_importing {
                 return;
             }
         } else if !self.is_moving() && client_changes::cleared_at(self.rows, &self.at).is_none() {
@@ -377,7 +421,7 @@ impl<'a> Writer<'a> {
         let current = history::current(self.rows, &self.at);
         for condition in &commit.conditions {
             if let Condition::VersionUnchanged((id, read)) = condition {
-                let version = history::find(self.rows, &self.at, Some(*id));
+                let version = self.find(*id, commit);
                 if version.ok().and_then(|version| version.object).as_ref() != Some(read) {
                     return Err(Refusal::PreconditionFailed);
                 }
@@ -406,6 +450,7 @@ impl<'a> Writer<'a> {
         {
             covered.note(self.rows, commit.author, Change::Covering);
         }
+        let modified = self.date_for(commit);
         let id = if commit
             .chosen_id
             .map_or(versioning == Versioning::Enabled, |id| id != VersionId::NULL)
@@ -426,7 +471,6 @@ impl<'a> Writer<'a> {
         }
         let steady_time =
             self.clock.steady.filter(|_| commit.keeps_steady_time && commit.origin.is_none());
-        let modified = commit.origin.as_ref().map_or(self.clock.now, |origin| origin.modified);
         if let Some(origin) = &commit.origin {
             Imported::arriving(&self.at, id, origin).forget(self.rows);
         }
@@ -436,6 +480,24 @@ impl<'a> Writer<'a> {
         history::push(self.rows, &self.at, current.as_ref(), &version);
         // S3 names no version when it stores an object under the null id.
         self.report(Some(&version).filter(|_| id != VersionId::NULL || version.object.is_none()))
+    }
+
+    /// The access log tells null versions apart by their dates, and many sources give only seconds.
+    /// So an imported one that follows another of the same second is a millisecond later.
+    fn date_for(&self, commit: &Commit) -> Timestamp {
+        let Some(origin) = &commit.origin else { return self.clock.now };
+        let (id, date) = (VersionId::NULL, origin.modified);
+        if !commit.knows_reimports || commit.chosen_id != Some(id) {
+            return date;
+        }
+        let taken = match self.find(id, commit) {
+            Ok(old) => Some(old.modified).filter(|old| *old >= date),
+            Err(_) => {
+                Imported::arriving(&self.at, id, origin).shares_second(self.rows).then_some(date)
+            }
+        };
+        let next = taken.map(|taken| Timestamp(taken.0.saturating_add(1)));
+        next.filter(|next| next.0 / 1000 == date.0 / 1000).unwrap_or(date)
     }
 
     /// No lock is in the way: a bucket with Object Lock always has versioning enabled, and an import has looked.

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_proto::import::{CHANGED_BY_CLIENT, MOVING, UNDELETE};
+use keyfall_proto::import::{CHANGED_BY_CLIENT, DELETABLE, IMPORTING, MOVING, UNDELETE};
 use keyfall_s3_client::{Client, Entry, Error, Method, Request, Response, element};
 
+use crate::description::text;
 use crate::history::id_of;
 use crate::retry::Failure::{self, Source, Target};
 use crate::seen::Seen;
@@ -14,12 +15,24 @@ use crate::{Import, settings};
 pub(crate) struct Bucket {
     pub import: Arc<Import>,
     pub name: String,
+    pub state: State,
     /// Keyfall had no version in it when this run began.
     pub was_empty: bool,
     pub is_versioned: bool,
     pub seen: Seen,
     has_locks: bool,
     has_problems: AtomicBool,
+}
+
+/// Who may add and remove the bucket's versions in Keyfall.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum State {
+    /// Only the import.
+    Importing,
+    /// Clients, who may have deleted whatever Keyfall lacks.
+    Open,
+    /// Both, since the cluster is in format 6. Keyfall remembers clients' deletes by their dates.
+    Moving,
 }
 
 /// The bucket in one of the two stores.
@@ -40,6 +53,22 @@ impl Side<'_> {
         let id = self.names_versions.then(|| id_of(version));
         Request::new(method, self.bucket, &version.key).version(id)
     }
+
+    /// The answer to a HEAD has no error code, so a GET finds out whether the keys have expired.
+    pub async fn head(self, request: impl Fn(Method) -> Request) -> Result<Response, Error> {
+        match self.store.send(request(Method::HEAD)).await {
+            Err(error) if error.status() == Some(400) && error.code().is_empty() => {
+                let again = self.store.download(request(Method::GET)).await;
+                let Err(cause) = again else { return self.store.send(request(Method::HEAD)).await };
+                Err(cause)
+            }
+            answer => answer,
+        }
+    }
+
+    pub fn does_without(self, name: &str) -> bool {
+        self.left_out.iter().any(|it| it == name)
+    }
 }
 
 /// A setting that has the element, with that element's text.
@@ -52,29 +81,51 @@ async fn setting_with(
     Ok(setting.texts(element)?.pop().filter(|text| !text.is_empty()).zip(Some(setting)))
 }
 
-async fn create(target: &Client, name: &str, undeletes: bool) -> Result<(), Failure> {
-    match target.create_bucket(name).await {
-        Ok(()) => Ok(()),
-        Err(error) if error.code() != CHANGED_BY_CLIENT => Err(Target(error)),
-        // Not in the first request, since the previous release refuses the header.
-        Err(_) if undeletes => {
-            let again = Request::new(Method::PUT, name, "").header(UNDELETE, "true");
-            target.send(again).await.map(drop).map_err(Target)
-        }
-        Err(_) => Err(Failure::not_carried(
+/// Creates the bucket if Keyfall lacks it.
+async fn begin(target: &Client, name: &str, undeletes: bool) -> Result<State, Failure> {
+    let create = || match undeletes {
+        true => Request::new(Method::PUT, name, "").header(UNDELETE, "true"),
+        false => Request::new(Method::PUT, name, ""),
+    };
+    let failure = |error: Error| match error.code() {
+        CHANGED_BY_CLIENT => Failure::not_carried(
             "a client has deleted it in Keyfall; to copy it again, give `--undelete`",
-        )),
+        ),
+        _ => Target(error),
+    };
+    match target.send(create().header(IMPORTING, "true")).await {
+        Ok(it) if text(&it.headers, IMPORTING) == Some("true") => Ok(State::Importing),
+        Ok(_) => Ok(State::Open),
+        // The cluster is in format 6.
+        Err(error) if error.code() == "NotImplemented" => match target.send(create()).await {
+            Err(error) if error.code() != "BucketAlreadyOwnedByYou" => Err(failure(error)),
+            _ => set_moving(target.clone(), name, true).await.map(|()| State::Moving),
+        },
+        Err(error) => Err(failure(error)),
     }
 }
 
-/// While it is, Keyfall remembers the keys that clients delete, even those that no run has copied.
+/// The end of a move opens the bucket to clients.
 pub(crate) async fn set_moving(target: Client, name: &str, is_moving: bool) -> Result<(), Failure> {
     let request = Request::new(Method::PUT, name, "").header(MOVING, is_moving.to_string());
-    match target.send(request).await {
-        // The previous release refuses the header.
-        Err(error) if error.code() != "NotImplemented" => Err(Target(error)),
-        _ => Ok(()),
-    }
+    target.send(request).await.map(drop).map_err(Target)
+}
+
+/// Lets clients delete a version though its bucket is importing.
+pub(crate) async fn allow_delete(
+    import: &Import,
+    bucket: &str,
+    version: &Entry,
+) -> Result<(), Failure> {
+    let allow = |target: Client| async move {
+        let request = Request::new(Method::PUT, bucket, &version.key).version(Some(id_of(version)));
+        let request = request.query("acl", "").header("x-amz-acl", "private");
+        match target.send(request.header(DELETABLE, "true")).await {
+            Err(error) if error.status() != Some(404) => Err(Target(error)),
+            _ => Ok(()),
+        }
+    };
+    import.patiently(allow).await
 }
 
 impl Bucket {
@@ -90,8 +141,7 @@ impl Bucket {
             let status = element("Status", &status);
             format!("<VersioningConfiguration>{status}</VersioningConfiguration>").into()
         });
-        create(&target, name, import.options.undeletes).await?;
-        set_moving(target.clone(), name, true).await?;
+        let state = begin(&target, name, import.options.undeletes).await?;
         for (kind, wanted) in [(versioning, status), (locking, locks.map(|(_, it)| it.body.into()))]
         {
             if let Some(wanted) = wanted
@@ -106,6 +156,7 @@ impl Bucket {
         Ok(Self {
             import,
             name: name.into(),
+            state,
             was_empty,
             is_versioned,
             seen,
@@ -144,6 +195,14 @@ impl Bucket {
     ) -> anyhow::Result<Option<T>> {
         self.has_problems.fetch_or(outcome.is_err(), Ordering::Relaxed);
         self.import.note((&self.name, version), outcome)
+    }
+
+    /// Lets the operator delete a version that a problem is about to name.
+    pub async fn allow_delete(&self, version: &Entry) -> Result<(), Failure> {
+        match self.state {
+            State::Importing => allow_delete(&self.import, &self.name, version).await,
+            State::Open | State::Moving => Ok(()),
+        }
     }
 
     pub fn has_problems(&self) -> bool {

@@ -7,10 +7,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use keyfall_proto::import as headers;
-use keyfall_s3_client::{Client, Download, Entry, Error, Method, Request, Upload};
+use keyfall_s3_client::{Client, Download, Entry, Error, Method, Request, Response, Upload};
 use md5::{Digest, Md5};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, State};
 use crate::description::{Description, text};
 use crate::history::{etag_of, id_of};
 use crate::retry::Failure::{self, Source, Target};
@@ -22,6 +22,9 @@ const MAX_PARTS: u64 = 10_000;
 const USUAL_PART_BYTES: u64 = 64 << 20;
 const PARTS_AT_ONCE: usize = 8;
 const LEAST_BYTES_PER_S: u64 = 32 << 10;
+const LONGEST_STALL: Duration = Duration::from_secs(30);
+/// For `--without`.
+pub(crate) const ETAG_CHECK: &str = "etag-check";
 const CHECKSUMS: [&str; 5] = [
     "x-amz-checksum-crc32",
     "x-amz-checksum-crc32c",
@@ -39,13 +42,32 @@ pub(crate) struct Append<'a> {
 }
 
 /// With time enough for a body of so many bytes.
-pub(crate) fn for_body(store: &Client, bytes: u64) -> Client {
+fn for_body(store: &Client, bytes: u64) -> Client {
     store.clone().with_timeout(Duration::from_secs(60 + bytes / LEAST_BYTES_PER_S))
 }
 
-/// An encrypted object's ETag need not be made of MD5s.
-fn has_md5_etag(headers: &HeaderMap) -> bool {
-    !headers.keys().any(|name| name.as_str().starts_with("x-amz-server-side-encryption"))
+pub(crate) fn for_download(store: &Client, bytes: u64) -> Client {
+    for_body(store, bytes).with_stall_timeout(LONGEST_STALL)
+}
+
+/// Sends `put` with the download as its body, and blames the store that failed.
+async fn relay(
+    download: Download,
+    bytes: u64,
+    target: &Client,
+    put: Request,
+) -> Result<Response, Failure> {
+    let (put, relay) = put.relayed_body(download, bytes);
+    // A source that stalls must be the first to run out of time.
+    let sent = for_body(target, bytes).with_stall_timeout(2 * LONGEST_STALL).send(put).await;
+    sent.map_err(|error| relay.failure().map_or(Target(error), Source))
+}
+
+fn wrong_etag() -> Failure {
+    Failure::not_carried(format!(
+        "the bytes that the source sent do not match its ETag or checksum. If the source's ETags \
+         are no MD5s, give `--without {ETAG_CHECK}` and `--verify`"
+    ))
 }
 
 impl Append<'_> {
@@ -73,6 +95,8 @@ impl Append<'_> {
     fn with_origin(&self, mut request: Request) -> Request {
         if self.bucket.import.options.undeletes {
             request = request.header(headers::UNDELETE, "true");
+        } else if self.bucket.state == State::Importing {
+            request = request.header(headers::IMPORTING, "true");
         }
         request
             .header(headers::VERSION_ID, id_of(self.version))
@@ -95,13 +119,21 @@ impl Append<'_> {
         }
     }
 
+    /// An encrypted object's ETag need not be made of MD5s, and some stores' never are.
+    fn checks_etag(&self, headers: &HeaderMap) -> bool {
+        !self.bucket.source().does_without(ETAG_CHECK)
+            && !headers.keys().any(|name| name.as_str().starts_with("x-amz-server-side-encryption"))
+    }
+
     async fn describe(&self, headers: &HeaderMap) -> Result<Description, Failure> {
         Description::of_answer(self.bucket.source(), self.version, headers).await.map_err(Source)
     }
 
     async fn download(&self, request: Request, bytes: u64) -> Result<Download, Failure> {
-        let download =
-            for_body(&self.bucket.import.source, bytes).download(request).await.map_err(Source)?;
+        let download = for_download(&self.bucket.import.source, bytes)
+            .download(request)
+            .await
+            .map_err(Source)?;
         self.check_unchanged(&download.headers)?;
         match text(&download.headers, "content-length") {
             Some(sent) if sent.parse() == Ok(bytes) => Ok(download),
@@ -119,7 +151,7 @@ impl Append<'_> {
         let description = self.describe(&download.headers).await?;
         let mut put = self.with_origin(description.add_to(self.to_key(Method::PUT)));
         if let Ok(md5) = hex::decode(etag_of(self.version))
-            && has_md5_etag(&download.headers)
+            && self.checks_etag(&download.headers)
         {
             put = put.header("content-md5", BASE64_STANDARD.encode(md5));
         }
@@ -128,17 +160,20 @@ impl Append<'_> {
         if let Some((name, value)) = checksums.find(|(_, value)| !value.contains('-')) {
             put = put.header(name, value);
         }
-        for_body(self.target, size).send(put.relayed_body(download, size)).await.map_err(Target)?;
-        Ok(description)
+        let checks_etag = self.checks_etag(&download.headers);
+        match relay(download, size, self.target, put).await {
+            Err(Target(error)) if checks_etag && error.code() == "BadDigest" => Err(wrong_etag()),
+            sent => sent.map(|_| description),
+        }
     }
 
     async fn in_parts(&self, count: u16) -> Result<Description, Failure> {
         let head =
-            self.bucket.import.source.send(self.to_source(Method::HEAD)).await.map_err(Source)?;
+            self.bucket.source().head(|method| self.to_source(method)).await.map_err(Source)?;
         self.check_unchanged(&head.headers)?;
         let description = self.describe(&head.headers).await?;
         let original = self.original_parts(count).await?;
-        let checks_etag = original.is_some() && has_md5_etag(&head.headers);
+        let checks_etag = original.is_some() && self.checks_etag(&head.headers);
         let size = self.version.size;
         let step = USUAL_PART_BYTES.max(size.div_ceil(MAX_PARTS));
         let even = || {
@@ -155,14 +190,17 @@ impl Append<'_> {
 
     /// `None` if the source does not tell them, or Keyfall would not take them.
     async fn original_parts(&self, count: u16) -> Result<Option<Vec<Range<u64>>>, Failure> {
-        let size_of = |number: u16| async move {
-            let head = self.to_source(Method::HEAD).query("partNumber", &number.to_string());
-            match self.bucket.import.source.send(head).await.map_err(Source) {
-                Err(failure) if failure.may_pass() => Err(failure),
-                head => Ok(head
-                    .ok()
-                    .and_then(|it| text(&it.headers, "content-length")?.parse::<u64>().ok())),
-            }
+        let size_of = |number: u16| {
+            let request =
+                move |method| self.to_source(method).query("partNumber", &number.to_string());
+            self.bucket.import.patiently(move |_| async move {
+                match self.bucket.source().head(request).await.map_err(Source) {
+                    Err(failure) if failure.may_pass() => Err(failure),
+                    head => Ok(head
+                        .ok()
+                        .and_then(|it| text(&it.headers, "content-length")?.parse::<u64>().ok())),
+                }
+            })
         };
         let sizes: Vec<_> =
             stream::iter(1..=count).map(size_of).buffered(PARTS_AT_ONCE).try_collect().await?;
@@ -208,30 +246,34 @@ impl Append<'_> {
         parts: Vec<Range<u64>>,
         checks_etag: bool,
     ) -> Result<(), Failure> {
-        let copies = stream::iter(parts.into_iter().zip(1..))
-            .map(|(bytes, number)| self.copy_part(upload.part(number), bytes));
+        let copies = stream::iter(parts.into_iter().zip(1..)).map(|(bytes, number)| {
+            let copy = move |target| self.copy_part(target, upload.part(number), bytes.clone());
+            self.bucket.import.patiently(copy)
+        });
         let etags: Vec<String> = copies.buffered(PARTS_AT_ONCE).try_collect().await?;
         let md5s = hex::decode(etags.concat().replace('"', "")).unwrap_or_default();
         if checks_etag && !etag_of(self.version).starts_with(&hex::encode(Md5::digest(md5s))) {
-            return Err(Failure::not_carried(
-                "the bytes that the source sent do not match its ETag",
-            ));
+            return Err(wrong_etag());
         }
-        self.target
-            .send(self.with_origin(upload.completion(&etags)))
-            .await
-            .map(drop)
-            .map_err(Target)
+        let etags = &etags;
+        let complete = |target: Client| async move {
+            target.send(self.with_origin(upload.completion(etags))).await.map(drop).map_err(Target)
+        };
+        self.bucket.import.patiently(complete).await
     }
 
     /// Returns its ETag.
-    async fn copy_part(&self, put: Request, bytes: Range<u64>) -> Result<String, Failure> {
+    async fn copy_part(
+        &self,
+        target: Client,
+        put: Request,
+        bytes: Range<u64>,
+    ) -> Result<String, Failure> {
         let (_permit, size) =
             (self.bucket.import.transfers.acquire().await, bytes.end - bytes.start);
         let get = self
             .to_source(Method::GET)
             .header("range", format!("bytes={}-{}", bytes.start, bytes.end - 1));
-        let put = put.relayed_body(self.download(get, size).await?, size);
-        Ok(for_body(self.target, size).send(put).await.map_err(Target)?.meta().etag)
+        Ok(relay(self.download(get, size).await?, size, &target, put).await?.meta().etag)
     }
 }

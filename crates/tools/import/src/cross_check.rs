@@ -8,9 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_proto::import::IMPORTING;
 use keyfall_s3_client::{Client, Entry, Listed, Marker, Method, Request};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, allow_delete};
+use crate::description::text;
 use crate::history::id_of;
 use crate::listing::{self, Store};
 use crate::retry::Failure::{self, Source, Target};
@@ -28,9 +30,40 @@ pub(crate) async fn buckets(import: &Import, of_source: &[String]) -> Result<()>
     for name in held.iter().filter(|name| of_source.binary_search(name).is_err()) {
         let request = || Request::new(Method::GET, name, "").query("max-keys", "1");
         let is_served = import.patiently(|_| is_served(&import.source, request())).await;
-        import.note((name, None), is_served.and_then(unlisted_or_gone))?;
+        let outcome = match is_served {
+            Ok(false) => allow_emptying(import, name).await.and(unlisted_or_gone(false)),
+            is_served => is_served.and_then(unlisted_or_gone),
+        };
+        import.note((name, None), outcome)?;
     }
     Ok(())
+}
+
+/// Lets the operator delete each version of a bucket that the source lacks, if it is importing.
+async fn allow_emptying(import: &Import, name: &str) -> Result<(), Failure> {
+    let ask = |target: Client| async move {
+        target.send(Request::new(Method::HEAD, name, "")).await.map_err(Target)
+    };
+    if text(&import.patiently(ask).await?.headers, IMPORTING) != Some("true") {
+        return Ok(());
+    }
+    let mut from = None;
+    loop {
+        let marker = from.as_ref();
+        let list = |target: Client| async move {
+            target.versions_page(name, "", marker).await.map_err(Target)
+        };
+        let page = import.patiently(list).await?;
+        let allow = |version| async move { allow_delete(import, name, &version).await };
+        stream::iter(page.entries)
+            .map(Ok)
+            .try_for_each_concurrent(import.options.parallel, allow)
+            .await?;
+        from = page.next;
+        if from.is_none() {
+            return Ok(());
+        }
+    }
 }
 
 pub(crate) async fn versions(bucket: &Arc<Bucket>) -> Result<()> {
@@ -98,7 +131,11 @@ async fn check_key(bucket: &Arc<Bucket>, store: Store, mut versions: Vec<Entry>)
         // Otherwise the source has deleted it since it was listed.
         if !matches!((store, &is_served), (Store::Source, Ok(false))) {
             bucket.seen.add(std::slice::from_ref(version));
-            bucket.note(Some(version), is_served.and_then(unlisted_or_gone))?;
+            let outcome = match is_served {
+                Ok(false) => bucket.allow_delete(version).await.and(unlisted_or_gone(false)),
+                is_served => is_served.and_then(unlisted_or_gone),
+            };
+            bucket.note(Some(version), outcome)?;
         }
     }
     Ok(())

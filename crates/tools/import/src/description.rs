@@ -10,6 +10,7 @@ use keyfall_s3_client::{Entry, Error, Method, Request, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::Side;
+use crate::history::etag_of;
 
 const HOLD: &str = "x-amz-object-lock-legal-hold";
 const MODE: &str = "x-amz-object-lock-mode";
@@ -20,6 +21,10 @@ pub(crate) const NOT_CARRIED: [(&str, &str); 3] = [
     ("event-hold", "x-amz-object-lock-event-hold"),
     ("website-redirect", "x-amz-website-redirect-location"),
 ];
+/// For `--without`.
+pub(crate) const OBJECT_TAGGING: &str = "object-tagging";
+/// Far more than any version's tags or locks take.
+const MOST_ANSWER_BYTES: usize = 1 << 20;
 /// How stores say that a version has no hold, or no retention.
 const NO_LOCK: [&str; 3] = [
     "NoSuchObjectLockConfiguration",
@@ -51,7 +56,7 @@ pub(crate) fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
 
 impl Description {
     pub async fn read(side: Side<'_>, version: &Entry) -> Result<Self, Error> {
-        let head = side.store.send(side.request(Method::HEAD, version)).await?;
+        let head = side.head(|method| side.request(method, version)).await?;
         Self::of_answer(side, version, &head.headers).await
     }
 
@@ -75,7 +80,7 @@ impl Description {
             retention: retention(mode.as_deref(), until.as_deref())?,
             not_carried: NOT_CARRIED
                 .into_iter()
-                .filter(|(name, _)| side.left_out.iter().all(|it| it != name))
+                .filter(|(name, _)| !side.does_without(name))
                 .find(|(_, header)| text(headers, header).is_some_and(|it| it != "OFF"))
                 .map(|(name, _)| name),
         })
@@ -112,13 +117,49 @@ fn metadata(headers: &HeaderMap) -> Result<BTreeMap<String, String>, Error> {
     Ok(kept)
 }
 
-/// A refusal says what was asked for.
-async fn ask(side: Side<'_>, version: &Entry, kind: &'static str) -> Result<Response, Error> {
-    let mut answer = side.store.send(side.request(Method::GET, version).query(kind, "")).await;
-    if let Err(Error::Refused { message, .. }) = &mut answer {
-        *message = format!("cannot read its {kind}: {message}");
+fn cannot_read(kind: &str, why: &str) -> String {
+    match kind {
+        "tagging" => format!(
+            "cannot read its tagging: {why} (to do without that, give `--without {OBJECT_TAGGING}`)"
+        ),
+        _ => format!("cannot read its {kind}: {why}"),
     }
-    answer
+}
+
+fn unreadable(kind: &str, why: &str) -> Error {
+    Error::BadAnswer(cannot_read(kind, why))
+}
+
+/// `None` if the store ignores `kind`, and so sends the object. A refusal says what was asked for.
+async fn ask(
+    side: Side<'_>,
+    version: &Entry,
+    kind: &'static str,
+) -> Result<Option<Response>, Error> {
+    let mut answer = side.store.download(side.request(Method::GET, version).query(kind, "")).await;
+    if let Err(Error::Refused { message, .. }) = &mut answer {
+        *message = cannot_read(kind, message);
+    }
+    let (mut answer, mut body) = (answer?, Vec::new());
+    // The object itself may be a document of tags, so only the headers can tell the two apart.
+    let is_of_object = text(&answer.headers, "etag")
+        .map_or(answer.headers.contains_key("last-modified"), |it| {
+            it.trim_matches('"') == etag_of(version)
+        });
+    let length = text(&answer.headers, "content-length").and_then(|it| it.parse::<u64>().ok());
+    if is_of_object && length == Some(version.size) {
+        return Ok(None);
+    }
+    while let Some(piece) = answer.next().await? {
+        body.extend(piece);
+        if body.len() > MOST_ANSWER_BYTES {
+            return if is_of_object { Ok(None) } else { Err(unreadable(kind, "it is too long")) };
+        }
+    }
+    if is_of_object && body.len() as u64 == version.size {
+        return Ok(None);
+    }
+    Ok(Some(Response { status: answer.status, headers: answer.headers, body: body.into() }))
 }
 
 async fn tags(
@@ -127,14 +168,20 @@ async fn tags(
     headers: &HeaderMap,
 ) -> Result<BTreeMap<String, String>, Error> {
     let count = text(headers, "x-amz-tagging-count");
-    if !count.map_or(side.may_hide_tags, |count| count != "0") {
+    if side.does_without(OBJECT_TAGGING) || !count.map_or(side.may_hide_tags, |count| count != "0")
+    {
         return Ok(BTreeMap::new());
     }
+    let says_none = |error: &Error| matches!(error.code(), "NotImplemented" | "NoSuchTagSet");
+    let is_tagging = |answer: &Response| answer.root().is_ok_and(|root| root.name == "Tagging");
     match ask(side, version, "tagging").await {
-        // This store has no tags at all.
-        Err(error) if count.is_none() && error.code() == "NotImplemented" => Ok(BTreeMap::new()),
+        Ok(Some(answer)) if is_tagging(&answer) => {
+            Ok(answer.texts("Key")?.into_iter().zip(answer.texts("Value")?).collect())
+        }
+        Ok(None) if count.is_none() => Ok(BTreeMap::new()),
+        Ok(_) => Err(unreadable("tagging", "the answer is no set of tags")),
+        Err(error) if count.is_none() && says_none(&error) => Ok(BTreeMap::new()),
         Err(error) => Err(error),
-        Ok(answer) => Ok(answer.texts("Key")?.into_iter().zip(answer.texts("Value")?).collect()),
     }
 }
 
@@ -152,7 +199,7 @@ async fn lock<const N: usize>(
     }
     let answer = match ask(side, version, kind).await {
         Err(error) if NO_LOCK.contains(&error.code()) => return Ok(values),
-        answer => answer?,
+        answer => answer?.ok_or_else(|| unreadable(kind, "the object came instead"))?,
     };
     for (value, (_, element)) in values.iter_mut().zip(fields) {
         *value = answer.texts(element)?.pop().filter(|text| !text.is_empty());

@@ -1,22 +1,25 @@
 //! Brings one key's history in Keyfall up to the source's, and compares the two.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use keyfall_proto::import::CHANGED_BY_CLIENT;
-use keyfall_s3_client::{Client, Entry, Error, Method, element};
+use keyfall_s3_client::{Client, Entry, Method, element};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::bucket::{Bucket, Side};
-use crate::copy::{Append, for_body};
-use crate::description::{Description, Retention};
+use crate::bucket::{self, Bucket};
+use crate::copy::Append;
+use crate::description::{Description, OBJECT_TAGGING, Retention};
 use crate::history::{Fate, fates, id_of, is_same};
-use crate::listing;
-use crate::retry::Failure::{self, Source, Target};
+use crate::listing::{self, Store};
+use crate::retry::Failure::{self, Target};
+use crate::verify;
 
 const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall, or has changed its key; to \
                              copy it all the same, give `--undelete`";
+const IS_OPEN: &str = "it was not copied, since the bucket is open to clients, who may have deleted \
+                       it; to copy it all the same, give `--undelete`";
 const TOO_LATE: &str = "it was not copied, since Keyfall has a later version of the key";
 
 struct Key {
@@ -25,6 +28,7 @@ struct Key {
     versions: Vec<Entry>,
     /// Until something is sent, a bucket that was empty needs no listing.
     is_surely_new: AtomicBool,
+    copied: AtomicU64,
     /// One for each version.
     states: Mutex<Vec<State>>,
 }
@@ -45,22 +49,22 @@ pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow:
         return Ok(());
     }
     let states = Mutex::new(versions.iter().map(|_| State::Unknown).collect());
-    let key = Key { is_surely_new, bucket, versions, states };
+    let key = Key { is_surely_new, bucket, versions, states, copied: 0.into() };
     AbortOnDropHandle::new(tokio::spawn(copy_and_compare(key))).await?
 }
 
 async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
     let import = &key.bucket.import;
-    let appended = import.patiently(|target| key.append_new(target)).await;
+    let appended = import
+        .while_progressing(|| key.copied.load(Ordering::Relaxed), |target| key.append_new(target))
+        .await;
     let states = std::mem::take(&mut *key.states.lock());
     import.counts.lock().versions_seen += states.len() as u64;
     let mut is_whole = true;
     for (version, state) in key.versions.iter().zip(states) {
         let outcome = match state {
             State::Copied(None) if !import.options.verifies => Ok(()),
-            State::Present | State::Copied(_) => {
-                import.patiently(|target| key.reconcile(target, version)).await
-            }
+            State::Present | State::Copied(_) => key.reconcile(version).await,
             State::Failed(failure) => Err(failure),
             State::Unknown => {
                 Err(Failure::not_carried("it was not copied, since its key's import failed"))
@@ -90,6 +94,7 @@ impl Key {
                     .map_err(Target)?
             }
         };
+        let may_copy = bucket.state != bucket::State::Open || bucket.import.options.undeletes;
         let mut latest = held.last();
         for (nth, (version, fate)) in
             self.versions.iter().zip(fates(&self.versions, &held)).enumerate()
@@ -97,11 +102,16 @@ impl Key {
             let state = match fate {
                 Fate::Present => State::Present,
                 Fate::TooLate => State::Failed(Failure::not_carried(TOO_LATE)),
+                Fate::Appended if !may_copy => State::Failed(Failure::not_carried(IS_OPEN)),
                 Fate::Appended => {
-                    match (Append { bucket, target, version, after: latest.map(id_of) }).run().await
+                    match (Append { bucket, target, version, after: latest.map(id_of) })
+                        .run()
+                        .await
+                        .map_err(Failure::for_key)
                     {
                         Ok(not_carried) => {
                             latest = Some(version);
+                            self.copied.fetch_add(1, Ordering::Relaxed);
                             let mut counts = bucket.import.counts.lock();
                             counts.versions_copied += 1;
                             counts.bytes_copied += version.size;
@@ -126,22 +136,26 @@ impl Key {
     }
 
     /// Gives a version that Keyfall has the source's tags and locks. It weakens no lock.
-    async fn reconcile(&self, target: Client, version: &Entry) -> Result<(), Failure> {
+    async fn reconcile(&self, version: &Entry) -> Result<(), Failure> {
         let (bucket, import) = (&*self.bucket, &self.bucket.import);
         if !version.delete_marker {
-            let (wanted, held) = tokio::join!(
-                self.read(bucket.source(), version),
-                self.read(bucket.target(&target), version)
-            );
-            let ((wanted, wanted_bytes), (held, held_bytes)) =
-                (wanted.map_err(Source)?, held.map_err(Target)?);
-            if held.is_hold_off && !wanted.is_held {
-                self.say_source_has_no_hold(&target, version).await?;
-            }
-            self.update(&target, version, &wanted, &held).await?;
+            let ((wanted, wanted_bytes), (held, held_bytes)) = tokio::try_join!(
+                verify::read(bucket, Store::Source, version),
+                verify::read(bucket, Store::Keyfall, version)
+            )?;
+            let (wanted, held) = (&wanted, &held);
+            let follow = |target| async move {
+                if held.is_hold_off && !wanted.is_held {
+                    self.say_source_has_no_hold(&target, version).await?;
+                }
+                self.update(&target, version, wanted, held).await
+            };
+            import.patiently(follow).await?;
             if wanted_bytes != held_bytes {
+                bucket.allow_delete(version).await?;
                 return Err(Failure::not_carried("its bytes differ"));
             } else if wanted.metadata != held.metadata {
+                bucket.allow_delete(version).await?;
                 return Err(Failure::not_carried("its metadata differs"));
             } else if let Some(lost) = wanted.not_carried {
                 return Err(Failure::not_carried(format!(
@@ -153,25 +167,6 @@ impl Key {
         Ok(())
     }
 
-    /// With the digest of its bytes, if they are to be verified.
-    async fn read(
-        &self,
-        side: Side<'_>,
-        version: &Entry,
-    ) -> Result<(Description, Option<blake3::Hash>), Error> {
-        if !self.bucket.import.options.verifies {
-            return Ok((Description::read(side, version).await?, None));
-        }
-        let request = side.request(Method::GET, version);
-        let (mut download, mut hasher) =
-            (for_body(side.store, version.size).download(request).await?, blake3::Hasher::new());
-        while let Some(piece) = download.next().await? {
-            hasher.update(&piece);
-        }
-        let description = Description::of_answer(side, version, &download.headers).await?;
-        Ok((description, Some(hasher.finalize())))
-    }
-
     /// Keyfall then knows the source's next hold for a new one, and not the one that a client lifted.
     async fn say_source_has_no_hold(
         &self,
@@ -180,7 +175,7 @@ impl Key {
     ) -> Result<(), Failure> {
         let put = self.bucket.target(target).request(Method::PUT, version).query("legal-hold", "");
         match target.send(put.digested_body("<LegalHold><Status>OFF</Status></LegalHold>")).await {
-            // It is denied before format 6, and if a client has just set a hold.
+            // It is denied if a client has just set a hold.
             Err(error) if error.code() != "AccessDenied" => Err(Target(error)),
             _ => Ok(()),
         }
@@ -197,7 +192,7 @@ impl Key {
         if wanted.is_held && !held.is_held {
             changes.push(("legal-hold", "<LegalHold><Status>ON</Status></LegalHold>".to_owned()));
         }
-        if wanted.tags != held.tags {
+        if wanted.tags != held.tags && !self.bucket.source().does_without(OBJECT_TAGGING) {
             let tag = |(key, value): (&String, &String)| {
                 ["<Tag>", &element("Key", key), &element("Value", value), "</Tag>"].concat()
             };

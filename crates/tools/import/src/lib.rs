@@ -10,14 +10,16 @@ mod description;
 mod history;
 mod key;
 mod listing;
+mod opening;
 mod profile;
 mod retry;
 mod seen;
 mod settings;
+mod verify;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,15 +28,18 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::bucket::{Bucket, set_moving};
+use crate::bucket::{Bucket, State, set_moving};
 use crate::listing::Store;
+pub use crate::opening::open_buckets;
 pub use crate::profile::{follow_profile, public_roots, source_client};
 
 const BUCKETS_AT_ONCE: usize = 4;
 
 /// What an import can be told to do without.
 pub fn dispensable() -> impl Iterator<Item = &'static str> {
-    settings::setting_names().chain(description::NOT_CARRIED.map(|(name, _)| name))
+    settings::setting_names()
+        .chain(description::NOT_CARRIED.map(|(name, _)| name))
+        .chain([description::OBJECT_TAGGING, copy::ETAG_CHECK])
 }
 
 pub struct Import {
@@ -44,6 +49,8 @@ pub struct Import {
     next_target: AtomicUsize,
     /// Tasks that were given up since the last success.
     given_up: AtomicUsize,
+    /// The source has said so of its keys.
+    keys_have_expired: AtomicBool,
     options: Options,
     /// One permit for each body that is on its way.
     transfers: Semaphore,
@@ -53,9 +60,9 @@ pub struct Import {
 
 pub struct Options {
     pub verifies: bool,
-    /// The source is no longer in use, so its lifecycle rules may act in Keyfall.
+    /// The source is no longer in use, so clients and its lifecycle rules may act in Keyfall.
     pub is_final: bool,
-    /// Versions that clients have deleted in Keyfall are copied again.
+    /// Versions that clients have deleted in Keyfall are copied again, also into open buckets.
     pub undeletes: bool,
     /// What the operator can do without, of all that is [`dispensable`].
     pub left_out: Vec<String>,
@@ -75,6 +82,8 @@ pub struct Counts {
     pub problems: u64,
     /// The buckets whose lifecycle rules wait for a final run.
     pub rules_waiting: BTreeSet<String>,
+    /// The buckets that take no writes of clients until then.
+    pub closed: BTreeSet<String>,
 }
 
 /// Something that is not in Keyfall as it is in the source.
@@ -94,13 +103,14 @@ impl Import {
         options: Options,
         on_problem: impl Fn(Problem) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (next_target, given_up, counts) = Default::default();
+        let (next_target, given_up, keys_have_expired, counts) = Default::default();
         let (transfers, on_problem) = (Semaphore::new(options.parallel), Box::new(on_problem));
         Arc::new(Self {
             source,
             targets,
             next_target,
             given_up,
+            keys_have_expired,
             options,
             transfers,
             counts,
@@ -133,13 +143,19 @@ impl Import {
     async fn import_bucket(self: &Arc<Self>, name: &str) -> Result<()> {
         let prepared = self.patiently(|target| Bucket::prepare(self.clone(), target, name)).await;
         let Some(bucket) = self.note((name, None), prepared)?.map(Arc::new) else { return Ok(()) };
+        if bucket.state == State::Importing {
+            self.counts.lock().closed.insert(name.into());
+        }
         let import_key = |versions| key::import(bucket.clone(), versions);
         let keys = listing::keys(&bucket, Store::Source, "");
         keys.try_for_each_concurrent(self.options.parallel, import_key).await?;
         cross_check::versions(&bucket).await?;
         settings::carry_all(&bucket).await?;
         if self.options.is_final && !bucket.has_problems() {
-            bucket.note(None, self.patiently(|target| set_moving(target, name, false)).await)?;
+            let opened = self.patiently(|target| set_moving(target, name, false)).await;
+            if bucket.note(None, opened)?.is_some() {
+                self.counts.lock().closed.remove(name);
+            }
         }
         self.counts.lock().buckets += 1;
         Ok(())

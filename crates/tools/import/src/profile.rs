@@ -6,12 +6,15 @@ use std::convert::Infallible;
 use std::env;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use configparser::ini::Ini;
 use keyfall_disk::read_text;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
+
+use crate::Import;
 
 /// Where Debian, Red Hat and the others keep the certificates of public CAs.
 const ROOT_FILES: [&str; 3] =
@@ -59,7 +62,14 @@ impl Profile {
     }
 }
 
-fn read_profile() -> Result<Profile> {
+/// As in AWS's tools, the case of a section's name counts, and that of a setting's does not.
+fn setting(file: &Ini, section: &str, name: &str) -> Option<String> {
+    let mut settings = file.get_map_ref().get(section)?.iter();
+    settings.find(|(key, _)| key.eq_ignore_ascii_case(name))?.1.clone()
+}
+
+/// Keys in the environment go first, until they have expired.
+fn read_profile(have_expired: bool) -> Result<Profile> {
     let profile = variable("AWS_PROFILE").unwrap_or("default".into());
     let files = [
         read_file("AWS_SHARED_CREDENTIALS_FILE", "credentials")?,
@@ -67,14 +77,17 @@ fn read_profile() -> Result<Profile> {
     ];
     let in_profile = |name: &str| {
         files.iter().find_map(|file| {
-            file.get(&profile, name).or_else(|| file.get(&format!("profile {profile}"), name))
+            setting(file, &profile, name)
+                .or_else(|| setting(file, &format!("profile {profile}"), name))
         })
     };
     let keys_in = |setting: &dyn Fn(&str) -> Option<String>| {
         let (id, secret) = (setting("aws_access_key_id")?, setting("aws_secret_access_key")?);
         Some((id, secret, setting("aws_session_token")))
     };
-    let keys = keys_in(&|name| variable(&name.to_uppercase())).or_else(|| keys_in(&in_profile));
+    let keys = keys_in(&|name| variable(&name.to_uppercase()))
+        .filter(|_| !have_expired)
+        .or_else(|| keys_in(&in_profile));
     let (access_key, secret_key, session_token) = keys.with_context(|| {
         format!("the source needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or keys in the profile {profile:?}")
     })?;
@@ -84,22 +97,22 @@ fn read_profile() -> Result<Profile> {
     Ok(Profile { access_key, secret_key, session_token, region, ca_bundle })
 }
 
-/// Gives `source` the profile's present keys, since temporary ones may end before an import does.
-pub async fn follow_profile(source: Client) -> Infallible {
+/// Gives the source the profile's present keys, since temporary ones may end before an import does.
+pub async fn follow_profile(import: &Import) -> Infallible {
     let mut last = None;
     loop {
         tokio::time::sleep(REREAD_EVERY).await;
-        let read = read_profile().ok();
+        let read = read_profile(import.keys_have_expired.load(Relaxed)).ok();
         // A file that is being rewritten may be read in part, but not twice alike.
         if let Some(profile) = read.as_ref().filter(|_| read == last) {
-            source.renew(profile.credentials());
+            import.source.renew(profile.credentials());
         }
         last = read;
     }
 }
 
 pub fn source_client(url: &str) -> Result<Client> {
-    let profile = read_profile()?;
+    let profile = read_profile(false)?;
     let roots = match &profile.ca_bundle {
         Some(path) => read_text(path.as_ref())
             .with_context(|| format!("cannot read the CA bundle {path}"))?

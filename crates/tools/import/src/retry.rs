@@ -11,6 +11,8 @@ use crate::{Import, Problem};
 
 /// The pauses come to about a minute, which outlasts a failover or a restart.
 const TRIES: u32 = 16;
+/// A try that runs out of time counts as so many, since it has taken half a minute or more.
+const TRIES_PER_TIMEOUT: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// So many in a row mean that a store is down, and not that some of its objects are damaged.
@@ -24,6 +26,12 @@ pub(crate) enum Failure {
     Target(Error),
     #[error("{0}")]
     NotCarried(String),
+    /// An earlier try or another import may have done the work, so the key is listed again.
+    #[error("Keyfall: {0}")]
+    Outdated(Error),
+    /// It has had all of its tries, so the task that it is a step of does not repeat it.
+    #[error(transparent)]
+    GivenUp(Box<Self>),
 }
 
 impl Failure {
@@ -39,29 +47,45 @@ impl Failure {
             None => !matches!(error, Error::Invalid(_) | Error::BadAnswer(_)),
         };
         match self {
-            Self::Source(error) => is_passing(error),
-            // After these, an earlier try or another import may have done the work.
+            // The profile may have other keys, or be about to get them.
+            Self::Source(error) => is_passing(error) || self.has_expired_keys(),
             Self::Target(error) => {
-                is_passing(error)
-                    || matches!(
-                        error.code(),
-                        "PreconditionFailed"
-                            | "OperationAborted"
-                            | "NoSuchUpload"
-                            | "IncompleteBody"
-                    )
+                is_passing(error) || matches!(error.code(), "OperationAborted" | "IncompleteBody")
             }
-            Self::NotCarried(_) => false,
+            Self::Outdated(_) => true,
+            Self::NotCarried(_) | Self::GivenUp(_) => false,
         }
+    }
+
+    /// For a failure that a step of a copy has handed up to its key.
+    pub fn for_key(self) -> Self {
+        match self {
+            Self::Target(error)
+                if matches!(error.code(), "PreconditionFailed" | "NoSuchUpload") =>
+            {
+                Self::Outdated(error)
+            }
+            other => other,
+        }
+    }
+
+    fn has_expired_keys(&self) -> bool {
+        matches!(self, Self::Source(error) if error.code() == "ExpiredToken")
+    }
+
+    fn is_timeout(&self) -> bool {
+        let (Self::Source(error) | Self::Target(error)) = self else { return false };
+        matches!(error, Error::TimedOut(_) | Error::Stalled(_))
     }
 
     fn is_for_all(&self) -> bool {
         match self {
-            Self::Source(error) => matches!(error.code(), "InvalidAccessKeyId" | "ExpiredToken"),
+            Self::Source(error) => error.code() == "InvalidAccessKeyId" || self.has_expired_keys(),
             Self::Target(error) => {
                 matches!(error.code(), "InvalidAccessKeyId" | "QuotaExceeded" | "AccessDenied")
             }
-            Self::NotCarried(_) => false,
+            Self::GivenUp(failure) => failure.is_for_all(),
+            Self::NotCarried(_) | Self::Outdated(_) => false,
         }
     }
 }
@@ -72,15 +96,33 @@ impl Import {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let (first, mut tries) = (self.next_target.fetch_add(1, Relaxed), 0);
+        self.while_progressing(|| 0, attempt).await
+    }
+
+    /// Like [`Self::patiently`], but the tries begin anew whenever `progress` has changed.
+    pub(crate) async fn while_progressing<T, F>(
+        &self,
+        progress: impl Fn() -> u64,
+        attempt: impl Fn(Client) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let (mut turn, mut tries) = (self.next_target.fetch_add(1, Relaxed), 0);
         loop {
-            let target = self.targets[(first + tries as usize) % self.targets.len()].clone();
-            match attempt(target).await {
-                Err(failure) if failure.may_pass() && tries + 1 < TRIES => {}
+            let before = progress();
+            let failure = match attempt(self.targets[turn % self.targets.len()].clone()).await {
+                Err(failure) if failure.may_pass() => failure,
                 outcome => return outcome.inspect(|_| self.given_up.store(0, Relaxed)),
+            };
+            self.keys_have_expired.fetch_or(failure.has_expired_keys(), Relaxed);
+            let cost = if failure.is_timeout() { TRIES_PER_TIMEOUT } else { 1 };
+            tries = if progress() == before { tries + cost } else { 1 };
+            if tries >= TRIES {
+                return Err(Failure::GivenUp(failure.into()));
             }
-            sleep((FIRST_PAUSE * (1 << tries)).min(LONGEST_PAUSE)).await;
-            tries += 1;
+            sleep((FIRST_PAUSE * (1 << (tries - 1))).min(LONGEST_PAUSE)).await;
+            turn += 1;
         }
     }
 
@@ -95,7 +137,8 @@ impl Import {
             Err(failure) => failure,
         };
         if failure.is_for_all()
-            || failure.may_pass() && self.given_up.fetch_add(1, Relaxed) >= MOST_GIVEN_UP
+            || matches!(failure, Failure::GivenUp(_))
+                && self.given_up.fetch_add(1, Relaxed) >= MOST_GIVEN_UP
         {
             bail!(failure);
         }

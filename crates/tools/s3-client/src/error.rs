@@ -18,6 +18,8 @@ pub enum Error {
     Refused { status: u16, code: String, message: String },
     #[error("the answer is not valid S3: {0}")]
     BadAnswer(String),
+    #[error("no byte moved for {0:?}")]
+    Stalled(Duration),
 }
 
 impl Error {
@@ -38,6 +40,7 @@ impl Error {
             Self::TimedOut(_) => "TimedOut",
             Self::Refused { code, .. } => code,
             Self::BadAnswer(_) => "BadAnswer",
+            Self::Stalled(_) => "Stalled",
         }
     }
 
@@ -46,7 +49,7 @@ impl Error {
         match self {
             Self::Invalid(_) | Self::Unreachable { .. } => false,
             Self::Refused { status, .. } => !(400..500).contains(status),
-            Self::Broken(_) | Self::TimedOut(_) | Self::BadAnswer(_) => true,
+            Self::Broken(_) | Self::TimedOut(_) | Self::BadAnswer(_) | Self::Stalled(_) => true,
         }
     }
 }

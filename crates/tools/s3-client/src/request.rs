@@ -13,7 +13,7 @@ use hyper::body::Frame;
 use md5::{Digest, Md5};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::{Content, Download};
+use crate::{Content, Download, Relay};
 
 pub type Body = UnsyncBoxBody<Bytes, Infallible>;
 
@@ -30,6 +30,7 @@ pub struct Request {
     pub(crate) headers: Vec<(Cow<'static, str>, String)>,
     pub(crate) body: Body,
     pub(crate) body_bytes: u64,
+    pub(crate) relay: Option<Relay>,
 }
 
 impl Request {
@@ -43,6 +44,7 @@ impl Request {
             headers: Vec::new(),
             body,
             body_bytes: 0,
+            relay: None,
         }
     }
 
@@ -99,13 +101,12 @@ impl Request {
     }
 
     /// A body that is passed on while it arrives. If it breaks off, so does this request.
-    pub fn relayed_body(mut self, download: Download, bytes: u64) -> Self {
+    pub fn relayed_body(mut self, download: Download, bytes: u64) -> (Self, Relay) {
+        let relay = Relay::default();
         self.body_bytes = bytes;
-        let pieces = futures::stream::unfold(download, |mut download| async {
-            Some((Ok(Frame::data(download.next().await.ok()??)), download))
-        });
-        self.body = StreamBody::new(pieces).boxed_unsync();
-        self
+        self.body = relay.clone().body_of(download);
+        self.relay = Some(relay.clone());
+        (self, relay)
     }
 
     /// A body that is generated while it is sent, so that its size costs no memory.

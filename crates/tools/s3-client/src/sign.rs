@@ -64,7 +64,7 @@ impl Credentials {
         host: &str,
         now: Timestamp,
     ) -> Result<http::Request<Body>, Error> {
-        let Request { method, path, mut query, mut headers, body, body_bytes } = request;
+        let Request { method, path, mut query, mut headers, body, body_bytes, .. } = request;
         let time = now.strftime("%Y%m%dT%H%M%SZ").to_string();
         headers.extend([("host".into(), host.to_owned()), ("x-amz-date".into(), time.clone())]);
         headers.extend(

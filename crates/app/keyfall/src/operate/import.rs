@@ -27,18 +27,22 @@ pub struct Args {
     tenant: String,
     /// The other store, such as https://s3.eu-west-1.amazonaws.com. Its credentials come from the
     /// AWS_ variables, or from the profile that AWS_PROFILE names
-    #[arg(long, value_name = "URL")]
-    from: String,
+    #[arg(long, value_name = "URL", required_unless_present = "open")]
+    from: Option<String>,
     /// [default: every bucket]
     #[arg(long = "bucket", value_name = "BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     buckets: Vec<String>,
     /// Also read every version from both stores, and compare its bytes and locks
     #[arg(long)]
     verify: bool,
-    /// The source is no longer in use: also copy its lifecycle rules, which then begin to delete
+    /// The source is no longer in use: open each bucket that has no problem to clients, and copy its
+    /// lifecycle rules, which then begin to delete
     #[arg(long = "final")]
     is_final: bool,
-    /// Also copy again the buckets and versions that clients or rules have deleted in Keyfall
+    /// Copy nothing, and open the buckets to clients as they are, as after a trial or the source's loss
+    #[arg(long, conflicts_with_all = ["from", "verify", "is_final", "undelete", "without"])]
+    open: bool,
+    /// Also copy into buckets that are open to clients, though that brings back what they have deleted
     #[arg(long)]
     undelete: bool,
     /// A setting of the buckets or versions that need not be in Keyfall as it is in the source
@@ -52,16 +56,29 @@ pub struct Args {
     to: Vec<String>,
 }
 
+#[derive(serde::Serialize)]
+struct Opened {
+    open: Vec<String>,
+}
+
 pub async fn run(args: Args, session: &Session) -> Result<()> {
-    let Args { tenant, from, buckets, verify, is_final, undelete, without, parallel, to } = args;
-    let source =
-        keyfall_import::source_client(&from).map_err(|why| exit::usage(format!("{why:#}")))?;
+    let Args { tenant, from, buckets, verify, is_final, undelete, without, parallel, to, open: _ } =
+        args;
+    let source = from.as_deref().map(keyfall_import::source_client).transpose();
+    let source = source.map_err(|why| exit::usage(format!("{why:#}")))?;
     let (api, out) = (session.api()?, session.out);
     let endpoints = endpoints(&api, to).await?;
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (access_key, credentials) = add_access_key(&api, &tenant).await?;
-    let targets = endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
+    let targets: Vec<_> =
+        endpoints.into_iter().map(|it| Client::new(it, credentials.clone())).collect();
+    let Some(source) = source else {
+        let opened = keyfall_import::open_buckets(&targets, buckets).await;
+        revoke_access_key(&api, &tenant, &access_key).await;
+        let opened = Opened { open: opened? };
+        return out.report(&opened, || format!("Buckets open to clients: {}.", opened.open.len()));
+    };
     let options = Options {
         verifies: verify,
         is_final,
@@ -69,21 +86,17 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         left_out: without,
         parallel: parallel.into(),
     };
-    let import = Import::new(source.clone(), targets, options, move |it| name(&it, out));
+    let import = Import::new(source, targets, options, move |it| name(&it, out));
     let outcome = tokio::select! {
         outcome = import.run(buckets) => outcome,
-        never = follow_profile(source) => match never {},
+        never = follow_profile(&import) => match never {},
         never = show_progress(&import) => match never {},
         _ = interrupt.recv() => Err(anyhow!("it was interrupted")),
         _ = terminate.recv() => Err(anyhow!("it was told to stop")),
     };
-    let path = tenant_path(&tenant, &format!("/access-keys/{}", escaped(&access_key)));
-    if let Err(cause) = api.delete::<Done>(&path).await {
-        let command = format!("keyfall access-key revoke {} {access_key}", quoted(&tenant));
-        eprintln!("The import's access key is not revoked ({cause}). Run `{command}`.");
-    }
+    revoke_access_key(&api, &tenant, &access_key).await;
     let counts = import.counts();
-    out.report(&counts, || summary(&counts) + &waiting_rules(&counts))?;
+    out.report(&counts, || summary(&counts) + &waiting_rules(&counts) + &closed_buckets(&counts))?;
     outcome.context("the import is not finished; the same command carries it on")?;
     ensure!(counts.problems == 0, "what is named above is not in Keyfall as it is in the source");
     Ok(())
@@ -109,6 +122,14 @@ async fn add_access_key(api: &Api, tenant: &str) -> Result<(String, Credentials)
     let (id, secret) = added.access_key.zip(added.secret_key).context("no access key was made")?;
     let credentials = Credentials::new(&id, &secret);
     Ok((id, credentials))
+}
+
+async fn revoke_access_key(api: &Api, tenant: &str, access_key: &str) {
+    let path = tenant_path(tenant, &format!("/access-keys/{}", escaped(access_key)));
+    if let Err(cause) = api.delete::<Done>(&path).await {
+        let command = format!("keyfall access-key revoke {} {access_key}", quoted(tenant));
+        eprintln!("The import's access key is not revoked ({cause}). Run `{command}`.");
+    }
 }
 
 fn name(problem: &Problem, out: Output) {
@@ -145,6 +166,15 @@ fn waiting_rules(counts: &Counts) -> String {
         )
     };
     counts.rules_waiting.iter().map(line).collect()
+}
+
+fn closed_buckets(counts: &Counts) -> String {
+    match counts.closed.len() {
+        0 => String::new(),
+        count => format!(
+            "\nBuckets closed to clients' writes: {count}. `--final` opens each that has no problem."
+        ),
+    }
 }
 
 /// The source's size is not known until all of it is listed.

@@ -193,7 +193,7 @@ impl Expirer {
                     search.next_page(&rules, rows, clock, least_time, upgraded_at, ROWS_PER_PAGE);
                 // Markers wait for a later pass, so that this one goes on and frees space.
                 if is_full {
-                    due.retain(|(name, expiry)| {
+                    due.retain(|(name, expiry, _)| {
                         let change = ObjectChange::Expire(expiry.clone().into());
                         growth(rows, &bounds, &Command::Object(name.clone(), change))
                             == Growth::None
@@ -203,7 +203,7 @@ impl Expirer {
             });
             page.await?
         };
-        let expire = |(name, expiry)| self.expire(name, expiry);
+        let expire = |(name, expiry, shown_id)| self.expire(name, expiry, shown_id);
         let expiries = stream::iter(due).map(expire).buffer_unordered(EXPIRIES_IN_FLIGHT);
         let is_full = expiries.try_collect::<Vec<_>>().await?.contains(&true) || is_full;
         if search.is_done() {
@@ -216,7 +216,12 @@ impl Expirer {
 
     /// A refusal is no failure: the version or the rule has changed since the search.
     /// Returns whether the disks were too full for it.
-    async fn expire(&self, name: ObjectName, expiry: Expiry) -> Result<bool, Failure> {
+    async fn expire(
+        &self,
+        name: ObjectName,
+        expiry: Expiry,
+        shown_id: Option<String>,
+    ) -> Result<bool, Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
         let has_format_6 = member.view().format >= FormatVersion::V6;
@@ -226,11 +231,12 @@ impl Expirer {
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
             keeps_traces: has_format_6,
+            knows_reimports: member.view().format >= FormatVersion::V7,
             ..Commit::default()
         };
         // Before format 6, only the search is as strict.
         let aging = if has_format_6 { expiry.aging } else { Aging::WholeDays };
-        let entry = LogEntry::begin(&self.recorder, &name, expiry.target);
+        let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
         let reply = match self.catalog.write(Command::Object(name, change)).await {
             Err(CatalogError::Full) => {

@@ -4,6 +4,7 @@ use keyfall_objects::{BucketName, HomeChange, Refusal, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::import::importing_header;
 use super::list::{parse_token, token_after};
 use super::{Caller, Reply, convert};
 use crate::data::Failure;
@@ -111,6 +112,10 @@ impl Caller {
                 home => drop(home?),
             }
         }
+        if request.headers.contains_key(keyfall_proto::import::IMPORTING) {
+            let answer = self.begin_import(&bucket, &request.headers).await?;
+            return Ok(S3Response::with_headers(CreateBucketOutput::default(), answer));
+        }
         let create = HomeChange::Create { object_lock }.by(self.author_with(&request.headers));
         match self.backend.change_bucket(self.warrant(), &bucket, create).await {
             Err(Failure::Refused(Refusal::BucketExists))
@@ -150,9 +155,10 @@ impl Caller {
         self,
         request: S3Request<HeadBucketInput>,
     ) -> Reply<HeadBucketOutput> {
-        self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let home = self.backend.home(&self.bucket(&request.input.bucket)).await?;
         let bucket_region = Some(self.backend.region.clone());
-        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+        let output = HeadBucketOutput { bucket_region, ..Default::default() };
+        Ok(S3Response::with_headers(output, importing_header(&home)))
     }
 
     pub(super) async fn delete_bucket(

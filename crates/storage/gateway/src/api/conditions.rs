@@ -27,6 +27,7 @@ impl Caller {
             keeps_steady_time: self.has_format_5(),
             keeps_traces: has_format_6,
             is_at_quota: has_format_6 && self.backend.is_at_quota(self.tenant),
+            knows_reimports: self.knows_reimports(),
             ..Commit::default()
         }
     }

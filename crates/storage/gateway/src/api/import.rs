@@ -1,20 +1,63 @@
-//! The headers with which `keyfall import` gives a version the id, date and ETag that it had elsewhere.
+//! The headers with which `keyfall import` keeps clients out of a bucket, and gives a version the id,
+//! date and ETag that it had elsewhere.
 
 use std::time::Duration;
 
-use http::HeaderMap;
-use keyfall_objects::{Author, BucketName, Commit, Etag, HomeChange, Origin};
-use keyfall_proto::import::{AFTER, ETAG, MODIFIED, UNDELETE, VERSION_ID, version_named};
-use keyfall_types::{FormatVersion, Timestamp};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use keyfall_objects::{Author, BucketName, Commit, Etag, Home, HomeChange, ObjectChange, Origin};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::import::{
+    AFTER, ETAG, IMPORTING, MODIFIED, UNDELETE, VERSION_ID, version_named,
+};
+use keyfall_types::{FormatVersion, Timestamp, VersionId};
 use s3s::{S3Result, s3_error};
 
 use super::Caller;
 use super::convert::{self, number_header, text_header};
+use crate::error::lacking;
 
 /// A move that nobody ends must not make every delete leave a row for ever.
 const LONGEST_PAUSE_OF_A_MOVE: Duration = Duration::from_hours(30 * 24);
 
+pub(super) fn importing_header(home: &Home) -> HeaderMap {
+    let header = (HeaderName::from_static(IMPORTING), HeaderValue::from_static("true"));
+    home.state.config.is_importing.then_some(header).into_iter().collect()
+}
+
 impl Caller {
+    pub(super) fn knows_reimports(&self) -> bool {
+        self.backend.member.view().format >= FormatVersion::V7
+    }
+
+    fn check_may_close_buckets(&self) -> S3Result {
+        if !self.rights.imports() {
+            Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."))
+        } else if !self.knows_reimports() {
+            Err(lacking("closing a bucket for an import until the cluster's upgrade is finished"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the headers of the answer.
+    pub(super) async fn begin_import(
+        &self,
+        bucket: &BucketName,
+        headers: &HeaderMap,
+    ) -> S3Result<HeaderMap> {
+        self.check_may_close_buckets()?;
+        let begin = HomeChange::BeginImport(()).by(self.author_with(headers));
+        self.backend.change_bucket(self.warrant(), bucket, begin).await?;
+        Ok(importing_header(&self.backend.home(bucket).await?))
+    }
+
+    pub(super) async fn allow_delete(&self, name: ObjectName, version: Option<&str>) -> S3Result {
+        self.check_may_close_buckets()?;
+        let id = convert::parse_version(version)?.unwrap_or(VersionId::NULL);
+        self.backend.change(self.warrant(), name, ObjectChange::AllowDelete(id)).await?;
+        Ok(())
+    }
+
     pub(super) async fn set_moving(&self, bucket: &BucketName, is_moving: bool) -> S3Result {
         if !self.rights.imports() {
             return Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."));
@@ -61,6 +104,7 @@ impl Caller {
             ),
             etag: etag.transpose()?,
             after: convert::parse_version(text_header(headers, AFTER))?,
+            needs_importing: headers.contains_key(IMPORTING) && self.knows_reimports(),
         };
         let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
         let author = self.author_with(headers);

@@ -128,6 +128,7 @@ impl Caller {
             version,
             amendment: Amendment::Retention { retention, bypass_governance },
             author: self.author(),
+            knows_reimports: self.knows_reimports(),
         };
         let (name, version) = (self.object(&input.bucket, &input.key), input.version_id.as_deref());
         self.change_bypassing(name, version, input.bypass_governance_retention, change).await?;
@@ -188,7 +189,12 @@ impl Caller {
             .change(
                 self.warrant(),
                 name,
-                ObjectChange::Amend { version, amendment, author: self.author() },
+                ObjectChange::Amend {
+                    version,
+                    amendment,
+                    author: self.author(),
+                    knows_reimports: self.knows_reimports(),
+                },
             )
             .await?)
     }

@@ -43,8 +43,12 @@ impl Caller {
     ) -> Reply<PutObjectAclOutput> {
         let input = request.input;
         self.check_private(input.access_control_policy)?;
-        let name = self.object(&input.bucket, &input.key);
-        self.find(name, input.version_id.as_deref(), Wanted::Nothing).await?;
+        let (name, version) = (self.object(&input.bucket, &input.key), input.version_id.as_deref());
+        if request.headers.contains_key(keyfall_proto::import::DELETABLE) {
+            self.allow_delete(name, version).await?;
+        } else {
+            self.find(name, version, Wanted::Nothing).await?;
+        }
         Ok(S3Response::new(PutObjectAclOutput::default()))
     }
 

@@ -90,7 +90,8 @@ fn report(member: &Member, tenant: TenantId, activity: Activity) {
 pub(super) fn of_bucket(bucket: &BucketName, change: &HomeChange) -> Activity {
     let bytes = (RECORD_BYTES + 2 * bucket.name.len() + to_marked(change).len()) as u64;
     // A setting may replace a larger one.
-    let has_deleted = !matches!(change.without_author(), HomeChange::Create { .. });
+    let has_deleted =
+        !matches!(change.without_author(), HomeChange::Create { .. } | HomeChange::BeginImport(()));
     Activity { added: Usage { bytes, objects: 0 }, has_deleted, freed: None }
 }
 

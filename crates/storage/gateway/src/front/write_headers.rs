@@ -51,10 +51,12 @@ fn taken_by(operation: &str) -> &'static [&'static str] {
         "CreateBucket" => &[
             "x-amz-acl x-amz-bucket-namespace x-amz-bucket-object-lock-enabled \
             x-amz-object-ownership",
+            keyfall_proto::import::IMPORTING,
             keyfall_proto::import::MOVING,
             keyfall_proto::import::UNDELETE,
         ],
-        "PutBucketAcl" | "PutObjectAcl" => &["x-amz-acl"],
+        "PutBucketAcl" => &["x-amz-acl"],
+        "PutObjectAcl" => &["x-amz-acl", keyfall_proto::import::DELETABLE],
         "PutBucketLifecycleConfiguration" => &["x-amz-transition-default-minimum-object-size"],
         "PutObjectLockConfiguration" => &["x-amz-bucket-object-lock-token"],
         _ => &[],

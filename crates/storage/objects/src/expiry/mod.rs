@@ -109,7 +109,7 @@ pub(crate) fn is_due(rows: &dyn Rows, clock: Clock, name: &ObjectName, expiry: &
             return upload.is_ok_and(|upload| calendar.is_upload_due(rule, &name.key, &upload));
         }
     };
-    let find = |id| history::find(rows, at, id).ok();
+    let find = |id| history::find_for_command(rows, at, id, expiry.commit.knows_reimports).ok();
     let version = find(Some(id)).filter(|version| version.modified == modified);
     let (Some(version), Some(latest), Some(next)) = (version, find(None), find(successor)) else {
         return false;

@@ -45,7 +45,7 @@ struct Page<'a> {
     rows: &'a dyn Rows,
     calendar: Calendar,
     rows_left: usize,
-    due: Vec<(ObjectName, Expiring, &'a Rule)>,
+    due: Vec<(ObjectName, Expiring, &'a Rule, Option<String>)>,
 }
 
 impl Subject {
@@ -89,7 +89,8 @@ impl ExpirySearch {
         self.next.is_none()
     }
 
-    /// What is due among the next `most_rows`. Each expiry has a blank commit.
+    /// What is due among the next `most_rows`, and for a version the id that clients see.
+    /// Each expiry has a blank commit.
     pub fn next_page(
         &mut self,
         lifecycle: &Lifecycle,
@@ -98,7 +99,7 @@ impl ExpirySearch {
         least_time: Timestamp,
         upgraded_at: Option<Timestamp>,
         most_rows: usize,
-    ) -> Vec<(ObjectName, Expiry)> {
+    ) -> Vec<(ObjectName, Expiry, Option<String>)> {
         let Some((subject, from)) = self.next.take() else { return Vec::new() };
         let (day, epoch, aging) =
             (lifecycle.day, lifecycle.epoch, Aging::ToMidnight { upgraded_at });
@@ -130,7 +131,10 @@ impl ExpirySearch {
             commit: Commit::default(),
             aging,
         };
-        page.due.into_iter().map(|(name, target, rule)| (name, expiry(target, rule))).collect()
+        page.due
+            .into_iter()
+            .map(|(name, target, rule, id)| (name, expiry(target, rule), id))
+            .collect()
     }
 }
 
@@ -142,7 +146,8 @@ impl<'a> Page<'a> {
             self.rows_left -= 1;
             let ((name, id), upload) = (name_of(&key), decode(&row));
             let rule = rules.iter().find(|it| self.calendar.is_upload_due(it, &name.key, &upload));
-            self.due.extend(rule.map(|rule| (name, Expiring::Upload(uploads::id_of(id)), *rule)));
+            self.due
+                .extend(rule.map(|rule| (name, Expiring::Upload(uploads::id_of(id)), *rule, None)));
         }
         scan.next().map(|(key, _)| Position(key))
     }
@@ -179,7 +184,8 @@ impl<'a> Page<'a> {
             let successor = above.as_ref().map(|above| above.nearest.0);
             let target =
                 Expiring::Version { id: version.id, modified: version.modified, successor };
-            self.due.extend(rule.map(|rule| (name.clone(), target, *rule)));
+            self.due
+                .extend(rule.map(|rule| (name.clone(), target, *rule, Some(version.shown_id()))));
             let nearest = (version.id, version.birth());
             *last = Some(match above {
                 // A version that goes cannot vouch for the age of those below it.

@@ -54,10 +54,15 @@ pub struct BucketConfig {
     /// The epoch of the bucket's [`crate::Lifecycle`], if that has rules. Only the home has those.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub lifecycle: Option<u64>,
-    /// Until then an import may bring any key, so each key keeps the date of a client's delete.
+    /// The end of a move of format 6, which leaves the bucket open. Until then an import may bring
+    /// any key, so each key keeps the date of a client's delete.
     #[serde(default, with = "keyfall_types::since_v6")]
     #[serde(skip_serializing_if = "keyfall_types::is_default_before_v6")]
     pub moves_until: Option<Timestamp>,
+    /// Only the import adds and removes versions, so no clock need order two writers.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub is_importing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,8 +75,13 @@ pub enum HomeChange {
     Adopt(BucketState),
     #[serde(with = "keyfall_types::only_v6")]
     Authored((Author, Box<HomeChange>)),
+    /// `None` ends the import, and so opens the bucket to clients.
     #[serde(with = "keyfall_types::only_v6")]
     SetMoveEnd(Option<Timestamp>),
+    /// Creates a bucket that [is importing](crate::BucketConfig::is_importing), or takes over a move
+    /// of format 6. Any other bucket stays as it is.
+    #[serde(with = "keyfall_types::only_v7")]
+    BeginImport(()),
 }
 
 impl HomeChange {
@@ -107,6 +112,9 @@ pub enum ObjectChange {
         amendment: Amendment,
         #[serde(default, with = "keyfall_types::since_v6")]
         author: Author,
+        /// As in a [`Commit`].
+        #[serde(default, with = "keyfall_types::since_v7")]
+        knows_reimports: bool,
     },
     StartUpload {
         upload: UploadId,
@@ -129,6 +137,9 @@ pub enum ObjectChange {
     AbortUpload(UploadId),
     #[serde(with = "keyfall_types::only_v5")]
     Expire(Box<Expiry>),
+    /// The source lacks this version, so clients may delete it while the bucket is importing.
+    #[serde(with = "keyfall_types::only_v7")]
+    AllowDelete(VersionId),
 }
 
 /// A change to a version that leaves its content, id and date alone.
@@ -214,6 +225,10 @@ pub struct Commit {
     /// A delete then adds no marker that would hide nothing.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub is_at_quota: bool,
+    /// Every replica finds a version that was imported again at another place in its history, and
+    /// dates an imported null version after the one before it.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub knows_reimports: bool,
 }
 
 /// Who makes a change, which matters to later imports.
@@ -242,6 +257,9 @@ pub struct Origin {
     pub etag: Option<Etag>,
     /// The key's latest version must be this one, so that versions keep their order and none is doubled.
     pub after: Option<VersionId>,
+    /// The bucket must still be importing, so that a run which outlasts its opening undoes no delete.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub needs_importing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

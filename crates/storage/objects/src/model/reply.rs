@@ -51,6 +51,8 @@ pub enum Refusal {
     IdTaken,
     #[error("A client has changed or deleted the version, which an import does not undo.")]
     ChangedByClient,
+    #[error("The bucket is being imported.")]
+    Importing,
 }
 
 macro_rules! answers {

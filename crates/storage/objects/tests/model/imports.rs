@@ -13,7 +13,13 @@ const SECOND: &str = "000000000000000100000000000000ff";
 impl Ranges {
     pub fn import(&mut self, id: &str, after: &str) -> Result<Changed, Refusal> {
         let (etag, after) = (Some(Etag { md5: [7; 16], parts: 2 }), version_named(after));
-        let origin = Some(Box::new(Origin { id: id.into(), modified: Timestamp(5), etag, after }));
+        let origin = Some(Box::new(Origin {
+            id: id.into(),
+            modified: Timestamp(5),
+            etag,
+            after,
+            needs_importing: false,
+        }));
         let commit = Commit { chosen_id: version_named(id), origin, ..self.commit() };
         let (body, attributes) = (self.body(&[10]), Attributes::default());
         self.change("a", ObjectChange::Put { body, attributes, commit })
@@ -56,7 +62,15 @@ fn a_null_version_replaces_only_one_that_was_imported_and_is_not_locked() {
     assert_eq!((ranges.live_writes(), ranges.list(Listed::Versions, "", "", 1).len()), (2, 2));
     let (version, amendment) = (Some(VersionId::NULL), Amendment::LegalHold(true));
     ranges
-        .change("a", ObjectChange::Amend { version, amendment, author: Default::default() })
+        .change(
+            "a",
+            ObjectChange::Amend {
+                version,
+                amendment,
+                author: Default::default(),
+                knows_reimports: true,
+            },
+        )
         .unwrap();
     assert_eq!(ranges.import("null", "null"), Err(Refusal::IdTaken));
 }
@@ -68,7 +82,13 @@ impl Ranges {
             Item::Version { id, .. } => id,
             _ => unreachable!(),
         });
-        let origin = Origin { id: id.into(), modified: Timestamp(ms), etag: None, after };
+        let origin = Origin {
+            id: id.into(),
+            modified: Timestamp(ms),
+            etag: None,
+            after,
+            needs_importing: false,
+        };
         let (chosen_id, origin) = (version_named(id), Some(origin.into()));
         let commit = Commit { chosen_id, origin, author, ..self.commit() };
         let (body, attributes) = (self.body(&[10]), Attributes::default());
@@ -92,7 +112,11 @@ impl Ranges {
     }
 
     fn amend_as(&mut self, author: Author, amendment: Amendment) -> Result<(), Refusal> {
-        self.change("a", ObjectChange::Amend { version: None, amendment, author }).map(drop)
+        self.change(
+            "a",
+            ObjectChange::Amend { version: None, amendment, author, knows_reimports: true },
+        )
+        .map(drop)
     }
 }
 
@@ -144,8 +168,13 @@ impl Ranges {
 
     /// Appends a key's first version, which has `ETAG`.
     fn import_first(&mut self, id: &str, ms: u64, lock: Lock) -> Result<(), Refusal> {
-        let origin =
-            Origin { id: id.into(), modified: Timestamp(ms), etag: Some(ETAG), after: None };
+        let origin = Origin {
+            id: id.into(),
+            modified: Timestamp(ms),
+            etag: Some(ETAG),
+            after: None,
+            needs_importing: false,
+        };
         let (chosen_id, origin) = (version_named(id), Some(origin.into()));
         let commit = Commit { chosen_id, origin, author: Author::Import, ..self.commit() };
         let (body, attributes) = (self.body(&[10]), Attributes { lock, ..Attributes::default() });
@@ -357,5 +386,153 @@ fn an_import_changes_no_setting_that_a_client_has_changed() {
         let mut set = |author| ranges.change_bucket(change.clone().by(author)).map(drop);
         let outcomes = [Author::Import, Author::Client, Author::Import].map(&mut set);
         assert_eq!(outcomes, [Ok(()), Ok(()), UNDOES]);
+    }
+}
+
+impl Ranges {
+    fn importing(has_versions: bool) -> Self {
+        let mut ranges = Self::new();
+        ranges.change_bucket(HomeChange::BeginImport(()).by(Author::Import)).unwrap();
+        if has_versions {
+            ranges.change_bucket(HomeChange::SetVersioning { enabled: true }).unwrap();
+        }
+        ranges.set_time(3000);
+        ranges
+    }
+
+    fn begin_import(&mut self) -> bool {
+        self.change_bucket(HomeChange::BeginImport(())).unwrap().state.config.is_importing
+    }
+
+    fn try_as_client(
+        &mut self,
+        change: impl FnOnce(Commit) -> ObjectChange,
+    ) -> Result<(), Refusal> {
+        let commit = Commit { author: Author::Client, ..self.commit() };
+        self.change("a", change(commit)).map(drop)
+    }
+
+    fn try_delete(&mut self, version: Option<VersionId>) -> Result<(), Refusal> {
+        self.try_as_client(|commit| ObjectChange::Delete {
+            version,
+            bypass_governance: false,
+            commit,
+        })
+    }
+
+    fn try_put(&mut self) -> Result<(), Refusal> {
+        let (body, attributes) = (self.body(&[10]), Attributes::default());
+        self.try_as_client(|commit| ObjectChange::Put { body, attributes, commit })
+    }
+
+    fn allow_delete(&mut self, id: &str) {
+        self.change("a", ObjectChange::AllowDelete(version_named(id).unwrap())).unwrap();
+    }
+
+    fn import_null(&mut self, md5: u8, needs_importing: bool) -> Result<Timestamp, Refusal> {
+        let after = self.find("a", None, Wanted::Nothing).ok().map(|it| it.version.id);
+        let (id, etag) = ("null".into(), Some(Etag { md5: [md5; 16], parts: 0 }));
+        let origin = Origin { id, modified: Timestamp(1000), etag, after, needs_importing };
+        let (chosen_id, origin) = (Some(VersionId::NULL), Some(origin.into()));
+        let commit = Commit { chosen_id, origin, author: Author::Import, ..self.commit() };
+        let (body, attributes) = (self.body(&[10]), Attributes::default());
+        self.change("a", ObjectChange::Put { body, attributes, commit })?;
+        Ok(self.find("a", None, Wanted::Nothing)?.version.modified)
+    }
+}
+
+const CLOSED: Result<(), Refusal> = Err(Refusal::Importing);
+
+#[test]
+fn clients_add_and_remove_no_version_until_the_import_ends_however_long_it_takes() {
+    for (has_versions, id) in [(false, "null"), (true, FIRST)] {
+        let mut ranges = Ranges::importing(has_versions);
+        ranges.split("a");
+        ranges.set_time(u64::MAX / 2);
+        for is_copied in [false, true] {
+            if is_copied {
+                ranges.import_as(Author::Import, id, 1000).unwrap();
+            }
+            assert_eq!(ranges.try_put(), CLOSED);
+            assert_eq!([None, version_named(id)].map(|it| ranges.try_delete(it)), [CLOSED; 2]);
+        }
+        ranges.amend_as(Author::Client, Amendment::Tags(Pairs::new())).unwrap();
+        ranges.change_bucket(HomeChange::SetMoveEnd(None)).unwrap();
+        assert!(!ranges.begin_import());
+        assert_eq!([ranges.try_put(), ranges.try_delete(None)], [Ok(()), Ok(())]);
+    }
+}
+
+#[test]
+fn a_client_deletes_what_the_source_lacks_and_no_clock_keeps_a_later_write_out() {
+    for (has_versions, id, next) in [(false, "null", "null"), (true, FIRST, SECOND)] {
+        let mut ranges = Ranges::importing(has_versions);
+        ranges.import_first(id, 1000, Lock::default()).unwrap();
+        ranges.allow_delete(id);
+        assert_eq!(ranges.try_delete(None), if has_versions { CLOSED } else { Ok(()) });
+        for _ in 0..2 {
+            ranges.try_delete(version_named(id)).unwrap();
+        }
+        assert_eq!(ranges.import_first(id, 1000, Lock::default()), UNDOES);
+        // By the source's clock, this came before the delete.
+        ranges.import_as(Author::Import, next, 2000).unwrap();
+        assert_eq!(ranges.try_delete(version_named(next)), CLOSED);
+    }
+}
+
+#[test]
+fn an_import_closes_a_bucket_that_exists_only_to_take_over_a_move_of_format_6() {
+    assert!(!Ranges::with_bucket(false).begin_import());
+    for (ms, is_under_way) in [(8999, true), (9000, false)] {
+        let mut ranges = Ranges::being_moved(false);
+        ranges.delete_as_client(None, 3000);
+        ranges.set_time(ms);
+        assert_eq!([ranges.begin_import(), ranges.begin_import()], [is_under_way; 2]);
+        assert_eq!(ranges.import_as(Author::Import, "null", 2000), UNDOES);
+    }
+}
+
+#[test]
+fn a_run_that_outlasts_the_opening_of_its_bucket_adds_nothing() {
+    let mut ranges = Ranges::importing(false);
+    ranges.import_null(1, true).unwrap();
+    ranges.change_bucket(HomeChange::SetMoveEnd(None)).unwrap();
+    assert_eq!(ranges.import_null(2, true), Err(Refusal::ChangedByClient));
+}
+
+#[test]
+fn null_versions_of_one_second_get_dates_of_their_own() {
+    let mut ranges = Ranges::importing(false);
+    assert_eq!([1, 2, 3].map(|md5| ranges.import_null(md5, true).unwrap().0), [1000, 1001, 1002]);
+
+    let mut ranges = Ranges::importing(false);
+    ranges.import_null(1, true).unwrap();
+    ranges.allow_delete("null");
+    ranges.try_delete(None).unwrap();
+    assert_eq!(ranges.import_null(2, true), Ok(Timestamp(1001)));
+}
+
+#[test]
+fn a_version_that_comes_again_at_the_place_that_its_id_names_is_found_there() {
+    const REPORT: &str = "000000000000000200000000000000ff";
+    let (mut ranges, id) = (Ranges::with_bucket(true), version_named(REPORT));
+    for text in [FIRST, SECOND, REPORT] {
+        ranges.import_as(Author::Import, text, 1000).unwrap();
+    }
+    for version in [version_named(SECOND), id] {
+        ranges.delete_as_client(version, 2000);
+    }
+    ranges.import_as(Author::Undeleter, REPORT, 1000).unwrap();
+    ranges.put("a", Lock::default()).unwrap();
+    assert_eq!(ranges.find("a", id, Wanted::Nothing).unwrap().version.sequence, 2);
+
+    // A command of format 6 must do what it does on a node of that format.
+    for (knows_reimports, left) in [(false, 3), (true, 2)] {
+        let (amendment, author) = (Amendment::Tags(Pairs::new()), Author::Client);
+        let amend = ObjectChange::Amend { version: id, amendment, author, knows_reimports };
+        assert_eq!(ranges.change("a", amend).is_ok(), knows_reimports);
+        let commit = Commit { knows_reimports, ..ranges.commit() };
+        ranges.delete_with(id, commit);
+        assert_eq!(ranges.list(Listed::Versions, "", "", 1).len(), left);
     }
 }

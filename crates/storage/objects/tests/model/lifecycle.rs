@@ -45,7 +45,12 @@ impl Ranges {
     fn amend(&mut self, key: &str, version: VersionId, amendment: Amendment) {
         self.change(
             key,
-            ObjectChange::Amend { version: Some(version), amendment, author: Default::default() },
+            ObjectChange::Amend {
+                version: Some(version),
+                amendment,
+                author: Default::default(),
+                knows_reimports: true,
+            },
         )
         .unwrap();
     }
@@ -57,14 +62,9 @@ impl Ranges {
         for (span, rows) in &self.all {
             let mut search = ExpirySearch::new(bucket(), span.clone());
             while !search.is_done() {
-                due.extend(search.next_page(
-                    &rules,
-                    rows,
-                    self.clock,
-                    self.clock.steady.unwrap(),
-                    Some(UPGRADE),
-                    1,
-                ));
+                let least_time = self.clock.steady.unwrap();
+                let page = search.next_page(&rules, rows, self.clock, least_time, Some(UPGRADE), 1);
+                due.extend(page.into_iter().map(|(name, expiry, _)| (name, expiry)));
             }
         }
         due
@@ -361,4 +361,19 @@ fn the_removal_of_a_lone_marker_needs_no_space() {
     };
     let all: Vec<_> = ranges.search().into_iter().map(growth_of).collect();
     assert_eq!(all, [Growth::DeleteMarker, Growth::None]);
+}
+
+#[test]
+fn no_rule_acts_while_its_bucket_is_importing() {
+    let mut ranges = Ranges::new();
+    ranges.change_bucket(HomeChange::BeginImport(())).unwrap();
+    ranges.set_rules(&[after_days(1)]);
+    ranges.set_time(0);
+    ranges.import("null", "").unwrap();
+    ranges.set_time(9 * DAY);
+    let searched = |it: &Ranges| buckets_with_lifecycle(&it.all[0].1, &it.all[0].0).len();
+    let due = ranges.search();
+    assert_eq!((searched(&ranges), due.len(), ranges.carry_out(due.clone())), (0, 1, 0));
+    ranges.change_bucket(HomeChange::SetMoveEnd(None)).unwrap();
+    assert_eq!((searched(&ranges), ranges.carry_out(due)), (1, 1));
 }

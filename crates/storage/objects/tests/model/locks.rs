@@ -37,6 +37,7 @@ fn rule_8_a_held_version_is_refused_where_the_delete_is_applied() {
                 version,
                 amendment: Amendment::LegalHold(false),
                 author: Default::default(),
+                knows_reimports: true,
             },
         )
         .unwrap();
@@ -73,7 +74,12 @@ fn retention_that_binds_can_only_grow() {
         let amendment = Amendment::Retention { retention: new.retention, bypass_governance };
         let outcome = ranges.change(
             "a",
-            ObjectChange::Amend { version: None, amendment, author: Default::default() },
+            ObjectChange::Amend {
+                version: None,
+                amendment,
+                author: Default::default(),
+                knows_reimports: true,
+            },
         );
         assert_eq!(outcome.is_ok(), allowed, "{old:?} to {new:?}");
     }
@@ -107,6 +113,7 @@ fn a_bucket_without_object_lock_promises_no_protection() {
         version: None,
         amendment: Amendment::LegalHold(true),
         author: Default::default(),
+        knows_reimports: true,
     };
     assert_eq!(ranges.change("a", hold), Err(Refusal::LockNotEnabled));
 }
@@ -136,7 +143,15 @@ fn retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage() {
     let retention = retention_of(1, ranges.clock);
     let amendment = Amendment::Retention { retention, bypass_governance: false };
     ranges
-        .change("b", ObjectChange::Amend { version: None, amendment, author: Default::default() })
+        .change(
+            "b",
+            ObjectChange::Amend {
+                version: None,
+                amendment,
+                author: Default::default(),
+                knows_reimports: true,
+            },
+        )
         .unwrap();
     ranges.clock = at(502, 72);
     assert_eq!(ranges.delete("b", of_format_1, true), Err(Refusal::Locked));

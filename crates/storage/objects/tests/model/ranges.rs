@@ -133,6 +133,7 @@ impl Ranges {
             nonce: self.writes,
             keeps_steady_time: true,
             keeps_traces: true,
+            knows_reimports: true,
             ..Commit::default()
         }
     }

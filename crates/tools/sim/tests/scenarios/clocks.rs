@@ -49,10 +49,15 @@ fn with_no_lease_on_either_side_wall_clocks_end_no_retention_of_the_first_releas
         let (mode, until) = (RetentionMode::Compliance, Timestamp::now().plus(365 * DAY));
         let retention = Some(Retention { mode, until, steady_until: None });
         let amendment = Amendment::Retention { retention, bypass_governance: false };
-        write(ObjectChange::Amend { version, amendment, author: Default::default() })
-            .await
-            .unwrap()
-            .unwrap();
+        write(ObjectChange::Amend {
+            version,
+            amendment,
+            author: Default::default(),
+            knows_reimports: true,
+        })
+        .await
+        .unwrap()
+        .unwrap();
 
         set_clocks(&scene.cluster, false, 400 * DAY_MS);
         sleep(Duration::from_secs(5)).await;

@@ -1,7 +1,7 @@
 //! Makes each expiry's record for the access log, under the names that S3's logs use.
 
 use keyfall_access_log::Recorder;
-use keyfall_objects::{Changed, Expiring, Reply, shown_id};
+use keyfall_objects::{Changed, Expiring, Reply};
 use keyfall_proto::access_log::{AccessRecord, NO_ANSWER};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_types::TenantId;
@@ -19,13 +19,16 @@ pub(super) struct LogEntry<'a> {
 }
 
 impl<'a> LogEntry<'a> {
-    pub fn begin(recorder: &'a Recorder, name: &ObjectName, target: Expiring) -> Self {
+    pub fn begin(
+        recorder: &'a Recorder,
+        name: &ObjectName,
+        target: Expiring,
+        version_id: Option<String>,
+    ) -> Self {
         recorder.begin_request();
-        let (operation, version_id, modified) = match target {
-            Expiring::Version { id, modified, .. } => {
-                ("S3.EXPIRE.OBJECT", Some(shown_id(id, None)), Some(modified))
-            }
-            Expiring::Upload(_) => ("S3.DELETE.UPLOAD", None, None),
+        let (operation, modified) = match target {
+            Expiring::Version { modified, .. } => ("S3.EXPIRE.OBJECT", Some(modified)),
+            Expiring::Upload(_) => ("S3.DELETE.UPLOAD", None),
         };
         let record = AccessRecord {
             operation: Some(operation.into()),
@@ -47,10 +50,7 @@ impl<'a> LogEntry<'a> {
         self.record.status = if reply.is_ok() { DONE } else { NO_LONGER_DUE };
         let changed = reply.ok().and_then(|answer| Changed::try_from(answer).ok());
         let (Some(changed), Expiring::Version { id, .. }) = (changed, self.target) else { return };
-        if changed.version == Some(id) {
-            // Only the reply has the id of an imported version.
-            self.record.version_id = changed.shown_id();
-        } else if changed.delete_marker {
+        if changed.version != Some(id) && changed.delete_marker {
             self.record.operation = Some("S3.CREATE.DELETEMARKER".into());
         }
     }
