@@ -1,5 +1,8 @@
 //! A running node: its config, and the wiring of its parts.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 pub mod backup;
 mod btrfs;
 mod config;

@@ -1,5 +1,7 @@
 //! A volume's reserve: who may take it, and what holds it.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

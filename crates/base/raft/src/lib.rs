@@ -12,6 +12,9 @@
 //! | `engine` | openraft's storage and network traits, over those two |
 //! | `replica` | One replica at work: its timers, elections, reads, recovery and snapshots |
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod config;
 mod core;
 mod engine;

@@ -1,5 +1,7 @@
 //! The scheduler against models of a capped disk, on a paused clock, under a node's reference load.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 use std::sync::Arc;
 use std::time::Duration;
 

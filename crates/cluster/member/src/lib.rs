@@ -3,6 +3,9 @@
 //! Call [`Member::join`], add every [`FenceKeeper`], then [`Member::start_renewing`]. From then on
 //! the node may serve whenever [`Member::has_lease`] says so.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod applicant;
 mod boot;
 mod common_clock;

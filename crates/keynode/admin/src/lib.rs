@@ -5,6 +5,9 @@
 //! decides nothing: it passes each request to control's leader, the key service or the audit.
 //! The voter that leads control also sends its events to the webhook.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod api;
 mod disks;
 mod listener;

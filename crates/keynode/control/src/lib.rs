@@ -7,6 +7,9 @@
 //!
 //! The first three have no sockets and no clock.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod allowance;
 pub mod client_waits;
 mod congestion;

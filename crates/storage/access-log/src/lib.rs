@@ -8,6 +8,9 @@
 //!
 //! Key nodes read the log, through the calls in `keyfall_proto::access_log`.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod allowance;
 mod fetching;
 mod file;

@@ -12,6 +12,9 @@
 //!
 //! The catalog knows nothing of S3: `keyfall_objects` gives commands and queries their meaning.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod client;
 pub mod disk;
 mod leader;

@@ -4,6 +4,9 @@
 //! - `api`: one function for each S3 operation, from s3s's types to the catalog's and back;
 //! - `data`: bodies to chunks and chunks to bodies, and the calls to the catalog.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod admission;
 mod api;
 mod budget;

@@ -7,6 +7,9 @@
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
 //! while its key could not be had.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod bulk;
 mod compare;
 mod copy;

@@ -1,5 +1,7 @@
 //! When a read may call a chunk missing, or its key lost.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -1,5 +1,7 @@
 //! Many gateways that all want one chunk, which three other nodes hold.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;

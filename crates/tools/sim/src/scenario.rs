@@ -9,8 +9,6 @@ use std::{env, thread};
 
 use crate::world;
 
-/// Another number gives every scenario other delays and another placement.
-const SEED: &str = "KEYFALL_SCENARIO_SEED";
 const IS_ALONE: &str = "KEYFALL_SCENARIO_IS_ALONE";
 
 thread_local! {
@@ -22,8 +20,7 @@ pub fn simulate(story: impl Future<Output = ()>) {
     let is_first = !HAS_BEGUN.replace(true);
     if env::var_os(IS_ALONE).is_some() {
         if is_first {
-            let seed = env::var(SEED).map_or(Ok(0), |seed| seed.parse());
-            world::seed_this_thread(seed.expect("a seed is a number"));
+            world::seed_this_thread(keyfall_replay::test_seed());
         }
         world::run_story(story);
     } else if is_first {

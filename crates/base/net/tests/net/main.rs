@@ -1,5 +1,7 @@
 //! The network's behaviour as its users see it, over TLS on loopback and in memory.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod ask;
 mod hosts;
 mod memory;

@@ -1,5 +1,7 @@
 //! Whole hosts, with real files, over the in-memory network and a paused clock.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod absences;
 mod calls;
 mod chaos;

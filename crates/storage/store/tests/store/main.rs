@@ -1,5 +1,7 @@
 //! The store on an in-memory disk that fails, and on a real one.
 
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod door;
 mod faults;
 mod fixture;
