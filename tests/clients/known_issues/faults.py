@@ -124,6 +124,11 @@ class WallClock:
         draft.replace(self.file)
 
 
+def fix_receive_buffers(size: int) -> None:
+    """For every socket that is opened from now on, in place of the kernel's own tuning."""
+    Path("/proc/sys/net/ipv4/tcp_rmem").write_text(f"{size} {size} {size}")
+
+
 def drop_packets(match: str) -> None:
     """`match` is in the words of nftables."""
     run(

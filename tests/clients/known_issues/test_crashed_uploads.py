@@ -13,7 +13,7 @@ from .lab import STORAGE, Lab, in_parallel
 from .verdicts import expect, open_bug, require, within
 
 
-@open_bug("crashed-upload-waits-for-scrub", strict=False)
+@open_bug("crashed-upload-waits-for-scrub")
 @pytest.mark.time_limit(300)
 def test_a_crashed_uploads_chunks_go_though_every_member_restarted(lab: Lab) -> None:
     """If the gateway alone crashes, they go within about 30 s."""

@@ -74,7 +74,7 @@ def test_empty_buckets_with_many_rules_take_little_memory(lab: Lab) -> None:
 
 @pytest.mark.parametrize(
     "has_snapshot",
-    [False, pytest.param(True, marks=open_bug("full-btrfs-ends-node", strict=False))],
+    [False, pytest.param(True, marks=open_bug("full-btrfs-ends-node"))],
 )
 def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab, has_snapshot: bool) -> None:
     """The other program must win the space that the node's ballast frees."""

@@ -45,6 +45,10 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     lab.bucket("acme").store(240, 50_000)
     time.sleep(3)  # The ballast follows what is stored.
     take_space(lab, "storage-1")
+    # The ballast would hold a whole segment, so most of its space is taken too.
+    require(within(20, lambda: free_bytes(lab, "storage-1") > 4 * MIB), "the ballast stays")
+    (lab.data("storage-1") / "foreign").rename(lab.data("storage-1") / "first-foreign")
+    take_space(lab, "storage-1", leave=3 * MIB)
     time.sleep(3)
     lab.order("sweep", "limit", "acme", "500kB")
     lab.begin_job("acme")

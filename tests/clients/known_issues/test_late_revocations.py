@@ -12,12 +12,12 @@ from .lab import Lab
 from .verdicts import expect, open_bug, require
 
 PROMISED_S = 6
-WORK_S = 2
+WORK_S = 3.5
 
 
-@open_bug("revocation-outwaits-dead-leader", strict=False)
+@open_bug("revocation-outwaits-dead-leader")
 def test_a_revocation_takes_under_six_seconds_though_its_leader_dies_late(lab: Lab) -> None:
-    """The wait depends on when the leader last renewed its own lease, so it may not show."""
+    """It dies so late that even the oldest lease that it may hold outlasts the six seconds."""
     slowness = failing(lab, "sync", "*/keys/*.key*", "hold")
     lab.plan()
     lab.up(slowness.env)

@@ -6,7 +6,9 @@ import socket
 from contextlib import closing
 
 import raw
+from cluster import MIB
 
+from .faults import fix_receive_buffers
 from .lab import Lab
 from .scenes import acme
 from .verdicts import expect, open_bug, require
@@ -16,9 +18,9 @@ BYTES_PER_S = 20_000
 READ_TIMEOUT_S = 3
 
 
-@open_bug("paced-upload-outlasts-read-timeout", strict=False)
+@open_bug("paced-upload-outlasts-read-timeout")
 def test_a_paced_upload_is_answered_soon_after_its_client_has_sent_it(lab: Lab) -> None:
-    """How much the buffers take depends on the kernel."""
+    fix_receive_buffers(MIB)  # The node's socket takes the whole body at once.
     tenant = acme(lab).tenant
     lab.order("tenant", "quota", "acme", "--bytes-per-s", str(BYTES_PER_S))
     headers = raw.sign(tenant, "PUT", "/data/key")

@@ -9,6 +9,7 @@ from http.client import IncompleteRead
 
 import raw
 
+from .faults import fix_receive_buffers
 from .lab import Bucket, Lab
 from .verdicts import expect, open_bug, require, within
 
@@ -37,9 +38,8 @@ def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
     expect_a_slow_download_to_end(lab.bucket("acme"))
 
 
-@open_bug("very-slow-download-is-cut", strict=False)
+@open_bug("very-slow-download-is-cut")
 def test_a_download_at_3_kib_a_second_is_not_cut_on_a_crowded_node(lab: Lab) -> None:
-    """It depends on the steps in which the client's kernel opens its window."""
     lab.plan()
     config = lab.config("storage-1")
     config.write_text(re.sub(r"connections = \d+", "connections = 32", config.read_text()))
@@ -51,6 +51,8 @@ def test_a_download_at_3_kib_a_second_is_not_cut_on_a_crowded_node(lab: Lab) -> 
             connection = crowd.enter_context(closing(raw.connect(bucket.tenant)))
             connection.request("HEAD", "/data", headers=raw.sign(bucket.tenant, "HEAD", "/data"))
             connection.getresponse().read()
+        # Linux opens a shut window once a 16th of the buffer is free, which takes this reader 43 s.
+        fix_receive_buffers(2 << 20)
         expect_a_slow_download_to_end(bucket)
 
 

@@ -72,7 +72,7 @@ def test_a_restore_on_fresh_hosts_refuses_spent_tokens_and_takes_new_ones(lab: L
     expect(within(30, lambda: bucket.must("GET", "kept").body == b"bytes"), "the object differs")
 
 
-@open_bug("used-token-stays-an-identity", strict=False)
+@open_bug("used-token-stays-an-identity")
 @pytest.mark.time_limit(300)
 def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab: Lab) -> None:
     lab.found()
@@ -85,7 +85,8 @@ def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab:
     lab.up()
     lab.order("join", token, "--dir", other)
     restore(lab, backup, backup, backup)
-    for name in (*VOTERS[:2], *STORAGE):
+    # The storage nodes know that the token is spent, so they stay down.
+    for name in VOTERS[:2]:
         lab.dev("start", name, "--no-wait")
 
     def has_key() -> bool:

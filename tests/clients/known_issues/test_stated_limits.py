@@ -6,11 +6,13 @@ import time
 
 import pytest
 
+from cluster import MIB
+
 from .faults import WallClock, drop_packets, failing
 from .lab import STORAGE, VOTERS, Lab, in_parallel
 from .scenes import acme
 from .test_keys_and_dates import retain, soon
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, open_bug, require, within
 
 
 @open_bug("retention-under-slow-clocks-is-late")
@@ -38,18 +40,33 @@ def test_two_voters_of_three_found_a_cluster(lab: Lab) -> None:
     expect(within(20, lambda: lab.is_ready("storage-1")), "it waits for the third")
 
 
-@open_bug("half-working-nodes-hold-jobs", strict=False)
+@open_bug("half-working-nodes-hold-jobs")
 @pytest.mark.time_limit(240)
 def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
-    """It does not show in every cluster."""
-    acme(lab, 200, zones="abcde")
+    """The two share a group. A range that one of them leads can still ask that one, so every
+    range has a job."""
+    lab.found(zones="abcde")
+    buckets = lab.bucket_in_each_range()
+    buckets[0].must("PUT", "first", bytes(MIB))
+
+    def holders() -> list[str]:
+        names = (f"storage-{number}" for number in range(1, 6))
+        return [name for name in names if lab.admin("inspect", str(lab.data(name)))]
+
+    require(within(20, lambda: len(holders()) == 3), "the object lacks a copy")
+    pair = holders()[1:]
+    for bucket in buckets:
+        bucket.store(50)
     lab.order("settings", "set", "evict_after=10s")
-    for name in ("storage-4", "storage-5"):
+    for name in pair:
         drop_packets(f"tcp dport {lab.member(name)['address'].rpartition(':')[2]}")
 
-    lab.begin_job("acme")
+    tenants = [bucket.tenant.name for bucket in buckets]
+    for tenant in tenants:
+        lab.begin_job(tenant)
 
-    expect(within(60, lambda: lab.is_done("acme")), lab.blockers("acme"))
+    have_ended = within(60, lambda: all(map(lab.is_done, tenants)))
+    expect(have_ended, " ".join(map(lab.blockers, tenants)))
 
 
 @open_bug("reads-stop-without-the-audit")
@@ -68,11 +85,15 @@ def test_reads_under_a_revoked_key_go_on_while_the_audit_cannot_be_written(lab: 
     expect(read.status == 200, f"it gets {read.body!r}", sign=read.status == 503)
 
 
-@open_bug("quota-is-passed-between-counts", strict=False)
+@open_bug("quota-is-passed-between-counts")
 def test_a_burst_of_writes_does_not_pass_the_quota(lab: Lab) -> None:
-    """The writes must come before the next count."""
-    bucket = acme(lab)
+    hold = failing(lab, "sync", "*/key-*/data/control/*", "hold")
+    lab.plan("lease=30s")
+    lab.up(hold.env)
+    bucket = lab.bucket("acme")
+    bucket.store(1)
     lab.order("tenant", "quota", "acme", "--objects", "2")
+    hold.begin()  # Control cannot log the result of a count before the writes have ended.
 
     answers = in_parallel(lambda number: bucket.send("PUT", str(number)).status, range(16))
 

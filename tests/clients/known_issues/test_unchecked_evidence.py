@@ -19,19 +19,22 @@ from .verdicts import expect, open_bug, require, within
 pytestmark = pytest.mark.time_limit(240)
 
 
-@open_bug("cut-audit-is-called-intact", strict=False)
+@open_bug("cut-audit-is-called-intact")
 @pytest.mark.parametrize("stop", ["clean", "power-cut"])
 def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
     lab: Lab, stop: str
 ) -> None:
-    """Control writes the entry again if it had not yet noted that the audit has it."""
     acme(lab)
     lab.dev("stop", "key-3")
     insist(lab, "key", "list", "acme")
     chains = [chain for name in VOTERS[:2] for chain in lab.data(name).glob("audit/*.chain")]
     sizes = {chain: chain.stat().st_size for chain in chains}
     insist(lab, "tenant", "quota", "acme", "--objects", "424242")
-    audited(lab, "set-quota", "detail")
+    earlier = audited(lab, "set-quota", "detail")
+    # Control would write the entry again unless it has noted that the audit has it. It notes that
+    # before it writes the next.
+    insist(lab, "tenant", "quota", "acme", "--objects", "7")
+    audited(lab, "set-quota", "detail", len(earlier) + 1)
     for name in VOTERS[:2]:
         if stop == "clean":
             lab.dev("stop", name)
