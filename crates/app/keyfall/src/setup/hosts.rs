@@ -141,9 +141,10 @@ pub async fn add(args: Add, session: &Session) -> Result<()> {
         // A node may be needed before the founding, or to end an outage.
         _ => eprintln!(
             "The cluster did not list its nodes. Make sure that this is the newest copy of its \
-             folder, or the new node may take a member's place."
+             folder, or the new node may get a name that is taken, and be refused."
         ),
     }
+    cluster.inventory.hashes_ids = true;
     let Inventory { nodes, taken, .. } = &cluster.inventory;
     if let Some((_, name)) = taken.iter().find(|(id, _)| nodes.iter().all(|it| it.id != *id)) {
         eprintln!("This folder lacks {}. Use the newest copy if you have it.", output::plain(name));

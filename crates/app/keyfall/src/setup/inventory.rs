@@ -1,6 +1,9 @@
 //! The list of a cluster's nodes, from which their config files are made.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -18,6 +21,8 @@ pub const FORMAT: u32 = 1;
 /// S3, calls between nodes and the admin listener, in that order.
 pub const PORTS_PER_NODE: u16 = 3;
 const DEFAULT_PORT: u16 = 9000;
+/// Above those that are counted, and below those of further disks.
+const HASHED_IDS: Range<u32> = 100_000..900_000;
 const DEFAULT_DATA_DIR: &str = "/var/lib/keyfall/{name}";
 const MAX_NAME_BYTES: usize = 63;
 
@@ -43,6 +48,10 @@ pub struct Inventory {
     /// The nodes that the cluster has named, which an older copy of the folder may lack.
     #[serde(skip)]
     pub taken: Vec<(NodeId, String)>,
+    /// A new node's id comes from its name and host, since another copy of the folder may have given
+    /// the next number away.
+    #[serde(skip)]
+    pub hashes_ids: bool,
 }
 
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
@@ -137,8 +146,19 @@ pub struct NewNode {
 impl Inventory {
     pub fn new(settings: Settings, s3_tls: bool) -> Self {
         let (s3_hosts, s3_domain, placement, admins, nodes, taken) = Default::default();
-        let format = FORMAT;
-        Self { format, s3_tls, s3_hosts, s3_domain, placement, settings, admins, nodes, taken }
+        let (format, hashes_ids) = (FORMAT, false);
+        Self {
+            format,
+            s3_tls,
+            s3_hosts,
+            s3_domain,
+            placement,
+            settings,
+            admins,
+            nodes,
+            taken,
+            hashes_ids,
+        }
     }
 
     fn ids_and_names(&self) -> impl Iterator<Item = (NodeId, &str)> {
@@ -206,7 +226,7 @@ impl Inventory {
             return Err(usage("each node needs three ports from 1 to 65534; give another --port"));
         }
         let entry = NodeEntry {
-            id: self.ids_and_names().map(|(id, _)| id).max().unwrap_or_default().next(),
+            id: self.unused_id(&name, &new.host),
             kind: new.kind,
             zone: new.zone.unwrap_or_else(|| name.clone()),
             host: new.host,
@@ -217,6 +237,18 @@ impl Inventory {
         };
         self.nodes.push(entry.clone());
         Ok(entry)
+    }
+
+    /// A hashed id is the same each time, so an addition that was cut short can be repeated.
+    fn unused_id(&self, name: &str, host: &str) -> NodeId {
+        let taken = BTreeSet::from_iter(self.ids_and_names().map(|(id, _)| id));
+        let first = if self.hashes_ids {
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((name, host));
+            HASHED_IDS.start + (hash % HASHED_IDS.len() as u64) as u32
+        } else {
+            taken.range(..NodeId(HASHED_IDS.start)).next_back().map_or(1, |last| last.0 + 1)
+        };
+        (first..u32::MAX).map(NodeId).find(|id| !taken.contains(id)).expect("few ids are taken")
     }
 
     fn unused_name(&self, kind: NodeKind) -> String {
