@@ -56,3 +56,5 @@ By rule 13, a name still needs a leader if its last write is not known to be com
 | Prove a listing by a majority, as a lookup of all 512 slots | Not built. It helps only a range that was idle when its leader died, and the simulation checks listings only after its faults have ended |
 
 A witness must also be able to hand its log on. A delete that only it and the leader have would otherwise be lost with the leader's disk.
+
+To refuse new objects beside one full voter was [weighed again](../one-full-voter.md), and not built.

@@ -13,6 +13,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::{Code, Membership, NodeKind};
 use keyfall_types::{
     FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
@@ -182,7 +183,15 @@ impl State {
             voters.filter(move |id| is_short || !self.votes_with_present_disk(*id, range))
         });
         let waiting = self.storage_members().map(|(id, _)| id).filter(|id| self.cannot_vote(*id));
-        absent.map(Gap::RangesToMove).chain(waiting.map(Gap::CannotVote))
+        // A voter with no space falls behind, and its ranges then need both of their other voters.
+        let full = self.storage_members().map(|(id, _)| id).filter(|id| {
+            let standing = self.nodes[id].standing.as_ref();
+            standing.is_some_and(|it| it.troubles.contains_key(&Work::CatalogSpace))
+        });
+        absent
+            .map(Gap::RangesToMove)
+            .chain(waiting.map(Gap::CannotVote))
+            .chain(full.map(Gap::Unfit))
     }
 
     fn cannot_vote(&self, id: NodeId) -> bool {

@@ -343,3 +343,13 @@ fn nodes_must_acknowledge_the_eviction_of_a_key_node() {
     world.change_node(3, NodeChange::Evict).unwrap();
     assert_eq!(world.state.fence_revision, world.state.view.revision);
 }
+
+#[test]
+fn a_node_whose_catalog_has_no_space_is_not_settled() {
+    let mut world = World::new(3);
+    let troubles = [(keyfall_proto::standing::Work::CatalogSpace, "catalog is full".into())].into();
+    assert!(world.info(12).settled);
+    world.stand(12, Standing { troubles, ..Standing::default() });
+    let keyfall_proto::operator::NodeInfo { settled, blockers, .. } = world.info(12);
+    assert!(!settled && blockers[0].advice.contains("catalog is full"), "{blockers:?}");
+}
