@@ -48,3 +48,7 @@ Control marks such a node, and gateways acknowledge no chunk without a copy on a
 **An attempt for the delete.** It was built and run: a range's leader gave no vote to a replica on a marked node if most voters would then be on such nodes. The delete got 503 in the one run, and both tests of missed mounts in `operator` passed.
 But the nodes then never settled, `status` named no problem while the range had only two working voters, and the two tests of bare mount points could not reach their scenes. It was not kept.
 It needs advice in `status`, new scenes for those tests, and a check that the disks can still return in either order, which an earlier rule had got wrong.
+
+## From format 7 the start is refused
+
+Control [refuses a bare mount point, and a second empty disk](../misplaced-disks.md). That ends the delete and the wrong disk. The renamed folder is left.

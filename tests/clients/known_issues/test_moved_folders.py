@@ -24,5 +24,5 @@ def test_a_moved_folder_is_no_bare_mount_point_after_a_disks_replacement(lab: La
 
     lab.up()
 
-    is_marked = within(5, lambda: "mount-missing" in str(lab.admin("status")["warnings"]))
+    is_marked = within(5, lambda: "mount-missing" in str(lab.admin("status")))
     expect(not is_marked, "its own, full directory is taken for a bare mount point")

@@ -1,37 +1,13 @@
-"""Disks that stand in for others, refuse to read, or make a copy slow."""
+"""Disks that refuse to read, or make a copy slow."""
 
 from __future__ import annotations
 
 from http.client import IncompleteRead
 
-from cluster import run
-
-from .faults import failing, mount_disk
-from .lab import STORAGE, Lab
+from .faults import failing
+from .lab import Lab
 from .test_long_copies import LARGE, begin_copy, found_on_slow_disks
 from .verdicts import expect, open_bug, require, within
-
-
-def test_no_write_is_acknowledged_on_bare_mount_points_alone(lab: Lab) -> None:
-    lab.plan()
-    for name in STORAGE:
-        mount_disk(lab, name, 2048)
-    lab.up()
-    bucket = lab.bucket("acme")
-    for name in STORAGE[:2]:
-        lab.dev("stop", name)
-        run("umount", "--lazy", lab.data(name))
-        lab.up()
-    lab.dev("stop", "storage-3")
-
-    is_stored = within(30, lambda: bucket.send("PUT", "key", bytes(9000)).status == 200)
-
-    expect(not is_stored, "the write is on no real disk")
-    warned = [it["node"] for it in lab.admin("status")["warnings"] if it["kind"] == "mount-missing"]
-    expect(warned == list(STORAGE[:2]), f"status warns of {warned}")
-    lab.order("node", "resume", "storage-1")
-    is_stored = within(30, lambda: bucket.send("PUT", "key", bytes(9000)).status == 200)
-    expect(is_stored, "the operator's word does not count")
 
 
 def test_an_unreadable_copy_of_a_deleted_object_holds_up_no_job(lab: Lab) -> None:

@@ -8,16 +8,13 @@ from cluster import run
 
 from .faults import mount_disk
 from .lab import STORAGE, Lab
-from .verdicts import expect, within
+from .test_wrong_empty_disks import is_refused, refused
+from .verdicts import expect
 
 
 def miss_mount(lab: Lab, name: str) -> None:
     lab.dev("stop", name)
     run("umount", "--lazy", lab.data(name))
-
-
-def marked(lab: Lab) -> list[str]:
-    return [it["node"] for it in lab.admin("status")["warnings"] if it["kind"] == "mount-missing"]
 
 
 @pytest.mark.time_limit(300)
@@ -26,23 +23,18 @@ def test_a_missed_mount_is_noticed_after_a_disks_replacement(lab: Lab) -> None:
     for name in STORAGE:
         mount_disk(lab, name, 2048)
     lab.up()
-    bucket = lab.bucket("acme")
-    for name in STORAGE[:2]:
-        miss_mount(lab, name)
-        lab.up()
-        lab.dev("stop", name)
-        mount_disk(lab, name, 2048)
-        lab.up()
+    miss_mount(lab, "storage-1")
+    expect(is_refused(lab, "storage-1"), "the bare mount point was not noticed")
+    lab.order("node", "resume", "storage-1")
+    lab.up()
+    lab.dev("stop", "storage-1")
+    mount_disk(lab, "storage-1", 2048)
+    lab.up()
 
-    for name in STORAGE[:2]:
-        miss_mount(lab, name)
-        lab.up()
+    miss_mount(lab, "storage-1")
 
-    warned = marked(lab)
-    lab.dev("stop", "storage-3")
-    is_stored = within(10, lambda: bucket.send("PUT", "key", bytes(9000)).status == 200)
-    expect(not is_stored, f"the write is on no real disk, and status warns of {warned}")
-    expect(warned == list(STORAGE[:2]), f"status warns of {warned}")
+    expect(is_refused(lab, "storage-1"), "it runs on the mount point that it used before")
+    expect(refused(lab, "mount-missing") == ["storage-1"], "status does not name it")
 
 
 @pytest.mark.time_limit(300)
@@ -56,11 +48,23 @@ def test_a_deep_folder_that_is_bound_in_its_place_is_no_bare_mount_point(lab: La
     lab.up()
 
     miss_mount(lab, "storage-1")
-    lab.up()
-    is_noticed = within(20, lambda: marked(lab) == ["storage-1"])
-    lab.dev("stop", "storage-1")
+    expect(is_refused(lab, "storage-1"), "the bare mount point was not noticed")
     run("mount", "--bind", volume, data)
+
+    expect(not is_refused(lab, "storage-1"), "its own volume is taken for a bare mount point")
+
+
+@pytest.mark.time_limit(300)
+def test_a_bare_mount_point_is_noticed_though_systemd_binds_it(lab: Lab) -> None:
+    """`ReadWritePaths` binds a folder onto itself. The node has first run without that."""
+    lab.plan()
+    mount_disk(lab, "storage-1", 2048)
+    config, folder = lab.config("storage-1"), lab.data("storage-1") / "keyfall"
+    config.write_text(config.read_text().replace('"data"', '"data/keyfall"'))
     lab.up()
 
-    expect(within(20, lambda: not marked(lab)), "its own volume is taken for a bare mount point")
-    expect(is_noticed, "the bare mount point was not noticed")
+    miss_mount(lab, "storage-1")
+    folder.mkdir()
+    run("mount", "--bind", folder, folder)
+
+    expect(is_refused(lab, "storage-1"), "the bare mount point was not noticed")

@@ -115,6 +115,10 @@ pub trait Disk: Send + Sync + 'static {
     fn depth_of(&self, _name: &str) -> Option<u32> {
         None
     }
+    /// A number for this path on this file system. It stays if the folder is emptied or made again.
+    fn site(&self) -> Option<u64> {
+        None
+    }
 
     /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
     /// copied. `None` if that is not known.

@@ -6,6 +6,7 @@ mod ledger;
 mod lost_and_found;
 #[cfg(feature = "memory")]
 mod memory;
+mod mounts;
 mod numbers;
 mod pending;
 mod real;

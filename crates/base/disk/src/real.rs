@@ -15,6 +15,7 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::ledger::is_spare;
+use crate::mounts::{depth_below, site_of};
 use crate::numbers::{self, Counted};
 use crate::pending::watch;
 use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space, Threads};
@@ -119,20 +120,6 @@ fn is_mount_in(dir: &Path, path: &Path) -> bool {
     let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
     let is_root = stat.is_ok_and(|stat| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
     inner.is_dir() && (inner.dev() != outer.dev() || is_root)
-}
-
-/// The [depth](Disk::depth_of) of what lies `further` folders below `dir`. A bind mount, as
-/// containers and systemd make them, may show any folder of its file system.
-fn depth_below(dir: &Path, further: u32) -> Option<u32> {
-    let dir = dir.canonicalize().ok()?;
-    let stat = rustix::fs::statx(CWD, &dir, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
-    let mounts = fs::read("/proc/self/mountinfo").ok()?;
-    let (mounts, id) = (String::from_utf8_lossy(&mounts), format!("{} ", stat.stx_mnt_id));
-    let mut fields = mounts.lines().find(|line| line.starts_with(&id))?.split(' ').skip(3);
-    let (shown, mount_point) = (Path::new(fields.next()?), Path::new(fields.next()?));
-    let [shown, mount_point, dir] = [shown, mount_point, &dir].map(|it| it.iter().count() as u32);
-    let in_mount = (dir + further).checked_sub(mount_point)?;
-    Some(in_mount << 16 | (shown + in_mount).checked_sub(1)?)
 }
 
 struct Pools {
@@ -393,6 +380,10 @@ impl Disk for RealDisk {
 
     fn depth_of(&self, name: &str) -> Option<u32> {
         depth_below(&self.dir.join(name), 0).or_else(|| depth_below(&self.dir, 1))
+    }
+
+    fn site(&self) -> Option<u64> {
+        site_of(&self.dir)
     }
 
     /// Its time of birth where there is one, since a copy on another volume may get the same inode.

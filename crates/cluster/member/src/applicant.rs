@@ -293,6 +293,7 @@ impl Applicant {
             steady,
             suspects_folder: self.suspects_folder,
             forgoes_folder: self.forgoes_folder,
+            place: self.volumes().place(),
         };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {

@@ -301,6 +301,7 @@ impl Shared {
             log_handed_over_at: reports.log_handed_over_at,
             lacks_log: reports.lacks_log,
             segments_depth: self.volumes.as_ref().and_then(crate::Volumes::segments_depth),
+            place: self.volumes.as_ref().and_then(crate::Volumes::place),
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()

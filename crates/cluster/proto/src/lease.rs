@@ -32,6 +32,23 @@ pub struct DiskMark {
     pub era: Start,
 }
 
+/// Where a node's folders lie, as `Disk::depth_of` and `Disk::site` tell it (rule 11). A key node has
+/// neither folder, so both depths follow its data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub segments_depth: u32,
+    pub catalog_depth: u32,
+    /// Of the data directory.
+    pub site: u64,
+}
+
+impl Place {
+    /// A new disk is mounted where the old one was. A bare mount point lies deeper.
+    pub fn lies_deeper_than(&self, other: &Self) -> bool {
+        self.segments_depth > other.segments_depth || self.catalog_depth > other.catalog_depth
+    }
+}
+
 /// The first call of every start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register {
@@ -68,6 +85,9 @@ pub struct Register {
     /// a copy is in a folder's place.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub forgoes_folder: bool,
+    /// `None` if the node cannot tell.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub place: Option<Place>,
 }
 
 /// Which host starts with the identity from which join token.

@@ -105,6 +105,8 @@ pub struct Standing {
     /// How many folders lead from the top of their file system to its segments, if that is known.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub segments_depth: Option<u32>,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub place: Option<crate::lease::Place>,
 }
 
 impl Standing {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use keyfall_disk::{Disk, Queue};
-use keyfall_proto::lease::{ClusterId, DiskMark};
+use keyfall_proto::lease::{ClusterId, DiskMark, Place};
 use keyfall_proto::view::NodeKind;
 use parking_lot::Mutex;
 
@@ -48,7 +48,7 @@ struct Inner {
     /// What its volumes said together as they were opened. An empty data directory knows less.
     claimed: Owner,
     is_format_4: AtomicBool,
-    segments_depth: Option<u32>,
+    place: Option<Place>,
 }
 
 impl Volumes {
@@ -67,9 +67,7 @@ impl Volumes {
         root.owner.name = name.into();
         let is_format_4 = file.is_format_4().into();
         let (root, root_file) = (Mutex::new(root), Mutex::new(file));
-        let segments = VolumeKind::Segments.path(keyfall_types::Incarnation::FIRST);
-        let segments_depth =
-            data_dir.depth_of(&segments).filter(|_| node_kind == NodeKind::Storage);
+        let place = place_of(&*data_dir);
         Ok(Self(Arc::new(Inner {
             data_dir,
             node_kind,
@@ -77,13 +75,17 @@ impl Volumes {
             root_file,
             claimed,
             is_format_4,
-            segments_depth,
+            place,
         })))
     }
 
-    /// See [`Disk::depth_of`].
+    pub(crate) fn place(&self) -> Option<Place> {
+        self.0.place
+    }
+
+    /// What format 6 has of a place.
     pub(crate) fn segments_depth(&self) -> Option<u32> {
-        self.0.segments_depth
+        self.0.place.filter(|_| self.0.node_kind == NodeKind::Storage).map(|it| it.segments_depth)
     }
 
     pub fn data_dir(&self) -> &Arc<dyn Disk> {
@@ -109,6 +111,14 @@ impl Volumes {
         let volumes = self.clone();
         self.0.data_dir.run(Queue::Writes, move || job(&volumes))
     }
+}
+
+fn place_of(data_dir: &dyn Disk) -> Option<Place> {
+    Some(Place {
+        segments_depth: data_dir.depth_of("segments")?,
+        catalog_depth: data_dir.depth_of("catalog")?,
+        site: data_dir.site().unwrap_or_default(),
+    })
 }
 
 /// Refuses a stranger's volume, for a program that only reads the data directory.

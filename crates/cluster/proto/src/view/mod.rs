@@ -332,9 +332,13 @@ pub struct Condition {
     /// It is leaving, and its latest start has shown that its disk has no copies.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub has_emptied_disk: bool,
-    /// The disk whose mount seems to be missing, and how deep its segments lay.
+    /// The disk whose mount seems to be missing, and how deep its segments lay. Only format 6 lets
+    /// such a node start.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub unmounted: Option<(Incarnation, u32)>,
+    /// Where it last ran, or where an operator has let it start.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub place: Option<crate::lease::Place>,
 }
 
 impl Condition {

@@ -11,6 +11,7 @@ use keyfall_proto::view::{Code, Membership};
 use keyfall_types::{FormatVersion, NodeId};
 
 use super::Reporter;
+use crate::state::Misplaced;
 
 /// A failed request is shown for this long.
 const RECENT: Duration = Duration::from_mins(1);
@@ -28,6 +29,7 @@ impl Reporter {
         let nodes = self.state.view.nodes.iter();
         let up = nodes.filter(|(_, node)| node.up && node.membership != Membership::Evicted);
         let up: Vec<_> = up.map(|(id, _)| *id).collect();
+        let members = self.state.view.nodes.keys().filter(|id| !self.state.view.is_evicted(**id));
         let troubles = up.iter().filter_map(|node| self.own_trouble(*node));
         let limps = up.iter().filter_map(|node| self.limping(*node));
         let stand_ins = up.iter().filter_map(|node| self.other_disk(*node));
@@ -40,7 +42,7 @@ impl Reporter {
             .chain(self.needed_full_voters())
             .chain(self.needed_returners())
             .chain(self.waiting_voters())
-            .chain(self.state.storage_members().filter_map(|(id, _)| self.folder_wait(id)))
+            .chain(members.filter_map(|id| self.folder_wait(*id)))
             .chain(self.eviction_problems())
             .chain(stand_ins)
             .chain(troubles)
@@ -197,7 +199,15 @@ impl Reporter {
         self.state.awaits_disk_for_group(node).then(|| self.on_node(node, "other-disk", advice()))
     }
 
+    /// The node runs only once its disk or folder is back, or is given up.
     pub(super) fn folder_wait(&self, node: NodeId) -> Option<Blocker> {
+        if let Some((why, _)) = self.state.nodes[&node].misplaced {
+            let kind = match why {
+                Misplaced::BareMountPoint => "mount-missing",
+                Misplaced::SecondEmptyDisk(_) => "other-disk",
+            };
+            return Some(self.on_node(node, kind, self.state.advice_for_misplaced(node, why)));
+        }
         let advice = || {
             format!(
                 "It started with an empty or old `segments` or `catalog`, and waits while other \

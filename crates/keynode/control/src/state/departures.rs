@@ -56,6 +56,7 @@ impl State {
         let (action, reason) = match change {
             NodeChange::Resume => {
                 let gives_up_keys = self.awaits_known_keys(id) && self.may_have_stand_in(id);
+                self.accept_place(&order.actor, id);
                 if node.membership == Membership::Member {
                     self.give_up_earlier_disk(id);
                 }

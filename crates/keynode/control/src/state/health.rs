@@ -67,7 +67,11 @@ impl State {
         if was_fit && !self.view.is_fit(id) {
             self.end_waits_for_backup();
         }
-        self.note_segments_depth(id, standing.segments_depth);
+        // A node sends its place from format 7 on, and is then refused where it used to be marked.
+        if standing.place.is_none() || self.view.condition(id).is_unmounted() {
+            self.note_segments_depth(id, standing.segments_depth);
+        }
+        self.note_place(id, standing.place);
         let takes_no_groups = standing.catalog_only && format >= FormatVersion::V6;
         if standing.is_full() || standing.fill_failure.is_some() || takes_no_groups {
             self.give_up_returns(id);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, KmsUse};
-use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal, StopCleanly};
+use keyfall_proto::lease::{DiskMark, Place, Register, Registered, Renewal, StopCleanly};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Node, NodeKind};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disks::FormerDisks;
 use super::health::crashes::Crashes;
-use super::{About, CLUSTER_ACTOR, Departure, Outcome, State, check_name, invalid};
+use super::{About, CLUSTER_ACTOR, Departure, Misplaced, Outcome, State, check_name, invalid};
 
 /// What control knows of a node beyond the view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +105,12 @@ pub struct NodeRecord {
     /// The first revision that names it. Zero for a founder, and for a node from before format 6.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub added_at: Revision,
+    /// Why its latest try to start was refused, and where that was.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub misplaced: Option<(Misplaced, Place)>,
+    /// When it came with an empty disk and left its last one elsewhere, by control's uptime.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub(super) left_disk_behind: Option<Duration>,
 }
 
 impl State {
@@ -138,7 +144,9 @@ impl State {
     }
 
     pub fn would_start(&self, node: NodeId, request: &Register) -> bool {
-        !self.is_registered(node, request.nonce) && self.check_registration(node, request).is_ok()
+        !self.is_registered(node, request.nonce)
+            && self.check_registration(node, request).is_ok()
+            && self.why_misplaced(node, request).is_none()
     }
 
     pub(super) fn add_node(&mut self, Founder { id, name, kind, address, zone }: Founder) {
@@ -157,6 +165,7 @@ impl State {
             return Ok(answer);
         }
         self.check_registration(id, &request)?;
+        self.admit_place(id, &request)?;
         let is_unconfirmed = self.missed_confirmation(id, &request);
         let Register { nonce, name, kind, address, zone, disk, token, suspects_folder, .. } =
             request;

@@ -51,6 +51,7 @@ impl World<'_> {
                 steady: None,
                 suspects_folder: false,
                 forgoes_folder: false,
+                place: None,
                 nonce,
                 name,
                 kind,

@@ -23,6 +23,7 @@ mod orders;
 mod outages;
 mod pins;
 mod placement;
+mod places;
 mod range_losses;
 mod range_zones;
 mod restore;

@@ -129,6 +129,7 @@ impl World {
             steady: None,
             suspects_folder: false,
             forgoes_folder: false,
+            place: self.standings.get(&id).and_then(|standing| standing.place),
             nonce: rand::random(),
             name,
             kind,

@@ -26,20 +26,22 @@ pub const WHOLE_CAPACITY_BYTES: u64 = 64 << 20;
 pub struct Drive {
     /// The folder of segments.
     pub files: MemoryDisk,
+    /// It is the folder that a mount should hide.
+    pub is_bare: bool,
 }
 
 impl Default for Drive {
     fn default() -> Self {
         let files = MemoryDisk::new(WHOLE_CAPACITY_BYTES).at(SEGMENTS);
         files.set_capacity(CAPACITY_BYTES);
-        Self { files }
+        Self { files, is_bare: false }
     }
 }
 
 impl Drive {
     #[must_use]
     pub fn image(&self) -> Self {
-        Self { files: self.files.image() }
+        Self { files: self.files.image(), ..*self }
     }
 
     /// Without the faults that are under way.
@@ -166,6 +168,10 @@ impl Disk for Mounted {
 
     fn path(&self) -> &Path {
         self.files.path()
+    }
+
+    fn depth_of(&self, _: &str) -> Option<u32> {
+        Some(1 + u32::from(self.node.drive.lock().is_bare))
     }
 
     fn sync_dir(&self) -> io::Result<()> {

@@ -99,6 +99,29 @@ fn a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced() {
     });
 }
 
+#[test]
+fn nodes_on_bare_mount_points_get_no_lease_and_cost_no_disk() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, pair) = (&scene.cluster, &scene.nodes[1..]);
+        let chunk = scene.put(&name(PLAIN_BUCKET, "earlier")).await;
+        let swap = |node: &Arc<Node>, drive: Drive| {
+            let taken = node.swap_drive(cluster, drive.repaired());
+            node.start(cluster);
+            taken
+        };
+        let bare = || Drive { is_bare: true, ..Drive::default() };
+        let disks = Vec::from_iter(pair.iter().map(|node| swap(node, bare())));
+        sleep(LONG).await;
+        assert!(pair.iter().all(|node| !node.has_lease()));
+
+        pair.iter().zip(disks).for_each(|(node, disk)| _ = swap(node, disk));
+        scene.come_to_rest().await;
+        assert!(scene.nodes.iter().all(|node| has(node, &chunk)));
+        assert!(!cluster.state().nodes.values().any(|it| it.former_disks.any_since(Revision(0))));
+    });
+}
+
 /// Kills the first node, and starts it with `old`, or nothing, in one of its folders.
 async fn expect_new_incarnation_with(scene: &Scene, path: &str, old: Option<MemoryDisk>) {
     let (cluster, node) = (&scene.cluster, &scene.nodes[0]);

@@ -656,6 +656,26 @@ fn status_offers_to_abandon_voters_only_if_most_remain() {
 }
 
 #[test]
+fn a_restore_keeps_the_place_of_a_node_that_joined_since_the_backup() {
+    let place = |depth| {
+        Some(keyfall_proto::lease::Place { segments_depth: depth, catalog_depth: depth, site: 1 })
+    };
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    world.start(14);
+    world.stand(14, keyfall_proto::standing::Standing { place: place(1), ..Default::default() });
+    world.standings.remove(&14);
+
+    restore_and_start(&mut world, &backup);
+
+    let starts_empty = |depth| {
+        let request = Register { disk: None, place: place(depth), ..world.registration(14) };
+        world.state.would_start(NodeId(14), &request)
+    };
+    assert_eq!([1, 4].map(starts_empty), [true, false]);
+}
+
+#[test]
 fn a_restore_keeps_what_was_found_of_bare_mount_points_since_the_backup() {
     let at = |depth| keyfall_proto::standing::Standing {
         segments_depth: Some(depth),
