@@ -14,6 +14,7 @@
 //!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
+mod activity;
 mod class;
 mod metrics;
 mod pace;
@@ -23,6 +24,7 @@ mod seeks;
 mod task;
 mod throttle;
 
+pub use activity::Activity;
 pub use class::{Class, MOST_REBUILD_BYTES_PER_S};
 pub use scheduler::{Scheduler, Turn};
 pub use seeks::SeekSample;

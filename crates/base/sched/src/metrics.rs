@@ -7,6 +7,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::activity::Activities;
+
 pub type Tasks = Family<[(&'static str, String); 4], Gauge>;
 type Seconds = Counter<f64, AtomicU64>;
 
@@ -14,6 +16,7 @@ type Seconds = Counter<f64, AtomicU64>;
 pub struct Metrics {
     pub bytes: Family<[(&'static str, &'static str); 1], Counter>,
     pub tasks: Tasks,
+    pub rewrites: Activities,
     pub disk: Seconds,
     pub harm_by_disk: Seconds,
     pub harm_by_lag: Seconds,
@@ -28,6 +31,8 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("background");
         registry.register("task", "Each task that is running, and its state", self.tasks.clone());
         registry.register("bytes", "Bytes that each class has worked on", self.bytes.clone());
+        let help = "Where the time of sweeps and compaction goes";
+        registry.register("rewrite_seconds", help, self.rewrites.seconds.clone());
         registry.register("disk_seconds", "Time in its reads and writes", self.disk.clone());
         let help = "Seconds' worth of requests that waited too long for the disk beside it";
         registry.register("harm_by_disk_seconds", help, self.harm_by_disk.clone());

@@ -13,7 +13,7 @@ use crate::metrics::Metrics;
 use crate::pace::{LONG_WAIT, Observation, Pace};
 use crate::queue::{FairQueue, Ticket};
 use crate::seeks::{Finding, SeekSample, judge};
-use crate::{Class, MOST_REBUILD_BYTES_PER_S, Throttle};
+use crate::{Activity, Class, MOST_REBUILD_BYTES_PER_S, Throttle};
 
 /// One block is being read, one written, and the others are with the ciphers.
 const TURNS_AT_ONCE: usize = 4;
@@ -129,6 +129,11 @@ impl Scheduler {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
+    }
+
+    /// Counts the time of a rewrite's `work` in the metrics.
+    pub async fn during<T>(&self, activity: Activity, work: impl Future<Output = T>) -> T {
+        self.0.metrics.rewrites.during(activity, work).await
     }
 
     /// For each read and write of a client, with how long the disk kept it.

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
 use keyfall_proto::keys::{Envelope, KeyError, Purpose};
 use keyfall_proto::store::StoreError;
-use keyfall_sched::Class;
+use keyfall_sched::{Activity, Class};
 use keyfall_store::format::footer::{Listed, footer_len};
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
@@ -147,11 +147,15 @@ fn lay_out(
 }
 
 impl Rewriter {
+    pub async fn during<T>(&self, activity: Activity, work: impl Future<Output = T>) -> T {
+        self.opener.store.scheduler().during(activity, work).await
+    }
+
     pub async fn source(&self, claim: Arc<Claim>) -> io::Result<Source> {
         let name = claim.info.name;
         let listing = match claim.info.live_copies {
             0 => Listing { name, copies: Vec::new() },
-            _ => self.opener.store.listing(name).await?,
+            _ => self.during(Activity::Files, self.opener.store.listing(name)).await?,
         };
         Ok(Source { claim, listing, keys: None })
     }
@@ -174,14 +178,15 @@ impl Rewriter {
             let (mut reservation, has_waited) = self.reserve(&rest, steered).await?;
             let part = take_part(&mut rest, reservation.bytes);
             let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
-            let output =
-                self.opener.store.create_output(key, bytes as usize, copies as usize).await?;
+            let output = self.opener.store.create_output(key, bytes as usize, copies as usize);
+            let output = self.during(Activity::Files, output).await?;
             reservation.note_allocated();
             let filled = self.fill(&output, &part, class, Pending::new(steered, has_waited)).await;
             let claim = output.claim().clone();
             drop(output);
             for claim in iter::once(&claim).chain(part.iter().map(|source| &source.claim)) {
-                if !claim.unlink_if_empty().await? && (has_waited || reservation.is_of_headroom()) {
+                let is_gone = self.during(Activity::Files, claim.unlink_if_empty()).await?;
+                if !is_gone && (has_waited || reservation.is_of_headroom()) {
                     claim.punch_holes().await;
                 }
             }
@@ -236,7 +241,7 @@ impl Rewriter {
         } else {
             transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?
         };
-        output.swap(records).await?;
+        self.during(Activity::Files, output.swap(records)).await?;
         pending.note_swap();
         Ok(())
     }
@@ -253,11 +258,13 @@ impl Rewriter {
         let start = output.first_offset() + transfer.bytes_before;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         // So that a pause keeps what is written, the rest of the output is left blank.
-        let is_skipped = match pending.before_block(transfer.block.span.len()).await {
+        let allowed = pending.before_block(transfer.block.span.len());
+        let is_skipped = match self.during(Activity::Pace, allowed).await {
             Err(RewriteError::Paused) if !pending.is_empty() => true,
             allowed => allowed.map(|()| false)?,
         };
-        let turn = store.scheduler().turn(class, block.span.len()).await;
+        let turn =
+            self.during(Activity::Pace, store.scheduler().turn(class, block.span.len())).await;
         let (mut buffers, reader) = (self.buffers.take(), store.clone());
         let (turn, outcome, mut buffers) = if is_skipped {
             buffers.block[start % BLOCK_BYTES..][..amount.bytes as usize].fill(0);
@@ -267,18 +274,20 @@ impl Rewriter {
                 let len = reader.read_block(name, &block, &mut buffers.block[READ_AT..], &turn)?;
                 io::Result::Ok((turn, len, buffers))
             };
-            let (turn, len, mut buffers) = store.disk().run(Queue::BulkReads, read).await?;
+            let (turn, len, mut buffers) =
+                self.during(Activity::Transfer, store.disk().run(Queue::BulkReads, read)).await?;
             let (keeper, names) = (store.clone(), [name, output.claim().info.name]);
             let convert = move || {
                 let hidings = names.map(|name| keeper.hiding(name));
                 (turn, transfer.convert(len, place, hidings, &mut buffers), buffers)
             };
-            store.disk().run(Queue::Background, convert).await
+            self.during(Activity::Ciphers, store.disk().run(Queue::Background, convert)).await
         };
         let (pool, span) = (self.buffers.clone(), start..start + amount.bytes as usize);
         let write =
             move || output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers));
-        store.disk().run(store.queue_for_bulk_writes(), write).await?;
+        self.during(Activity::Transfer, store.disk().run(store.queue_for_bulk_writes(), write))
+            .await?;
         let Outcome { records, suspects, new_keys } = outcome;
         store.keep_data_keys(place.segment, &new_keys);
         for copy in suspects {

@@ -13,7 +13,7 @@ use keyfall_proto::keys::Purpose;
 use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Job, Steering};
-use keyfall_sched::{Class, Next, Task};
+use keyfall_sched::{Activity, Class, Next, Task};
 use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
 use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
@@ -524,7 +524,7 @@ impl Sweep {
         let versions: Vec<_> = claims.iter().map(|claim| claim.info.name.key.version).collect();
         let sources = stream::iter(claims).map(|claim| self.all.rewriter.source(claim));
         let mut sources: Vec<_> = sources.buffered(LISTINGS_AT_ONCE).try_collect().await?;
-        let added = self.add_keys(&mut sources).await;
+        let added = self.all.rewriter.during(Activity::Keys, self.add_keys(&mut sources)).await;
         self.note_keys(&versions, matches!(added, Err(RewriteError::Keys(_))));
         let version = added?;
         let class = if is_small { Class::SmallJob } else { Class::Sweep };
