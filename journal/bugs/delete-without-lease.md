@@ -11,3 +11,6 @@ External script: `leads-delete_without_lease_ends_old_retention`. Found by a mod
 **Cost.** A write that is under way when both leases end waits for control, or fails.
 
 **Test.** `with_no_lease_on_either_side_wall_clocks_end_no_retention_of_the_first_release` fails with both switched off, and passes with them. The script waits for format 3, so it was run with that changed to 3 or later, and holds.
+
+**Lifecycle rules.** A version with no reading is aged from the upgrade, so one that was committed long after it would have only wall clocks to guard its age. That was suspected, and is ruled out: every version that a gateway or a rule adds asks for the reading, and this fix refuses the commit without one.
+`no_version_is_committed_while_nobody_has_a_reading_of_the_steady_clock` keeps it so.

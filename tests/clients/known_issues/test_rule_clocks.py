@@ -6,8 +6,10 @@ import re
 import time
 from functools import partial
 
+import pytest
+
 from .faults import WallClock
-from .lab import STORAGE, Lab
+from .lab import STORAGE, VOTERS, Bucket, Lab
 from .scenes import as_importer, metrics, with_new_key
 from .test_tenant_limits import document_of, set_rules
 from .verdicts import expect, open_bug, require, within
@@ -31,6 +33,17 @@ def plan_short_days(lab: Lab) -> None:
         config.write_text(config.read_text().replace("[s3]\n", '[s3]\nlifecycle_day = "1s"\n'))
 
 
+def import_an_object(bucket: Bucket) -> None:
+    origin = {"version-id": "null", "modified": str(int(time.time()) * 1000)}
+    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
+    as_importer(bucket).must("PUT", "imported", b"1", headers)
+
+
+def expired(lab: Lab) -> int:
+    text = "".join(metrics(lab, name) for name in STORAGE)
+    return sum(map(int, re.findall(r"lifecycle_expired_total\S* (\d+)", text)))
+
+
 def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab: Lab) -> None:
     clock = WallClock(lab)
     clock.shift(30 * HOUR)
@@ -45,9 +58,7 @@ def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab
         return with_new_key(bucket, "--expires", "1h").send("GET").status == 200
 
     require(within(60, is_corrected), "control has not seen the correction")
-    origin = {"version-id": "null", "modified": str(int(time.time()) * 1000)}
-    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
-    as_importer(bucket).must("PUT", "imported", b"1", headers)
+    import_an_object(bucket)
     for key in ("dated", "past", "witness"):
         bucket.must("PUT", key, b"1")
     set_rules(
@@ -58,19 +69,44 @@ def test_no_rule_acts_early_when_clocks_are_again_as_fast_as_at_the_founding(lab
         rule("witness", "<Days>15</Days>"),
     )
 
-    def expired() -> int:
-        text = "".join(metrics(lab, name) for name in STORAGE)
-        return sum(map(int, re.findall(r"lifecycle_expired_total\S* (\d+)", text)))
-
     clock.shift(30 * HOUR)
     # Only the witness is due later than at once, so a pass has run under the fast clocks by then.
-    require(within(90, lambda: expired() >= 2), "the rules that are due did not act")
+    require(within(90, lambda: expired(lab) >= 2), "the rules that are due did not act")
     clock.shift(0)
 
     require(within(60, lambda: bucket.send("GET").status == 200), "the bucket is not served")
     for key in ("dated", "imported"):
         status = bucket.send("HEAD", key).status
         expect(status == 200, f"{key} is gone before its date", sign=status == 404)
+
+
+@pytest.mark.time_limit(300)
+def test_no_rule_acts_early_though_most_storage_nodes_missed_a_correction(lab: Lab) -> None:
+    """The clocks are fast by less than a signature may be off."""
+    clock = WallClock(lab)
+    clock.shift(800)
+    plan_short_days(lab)
+    lab.up(clock.env)
+    bucket = lab.bucket("acme")
+    lab.dev("down")
+    for name in (*VOTERS, STORAGE[0]):
+        lab.dev("start", name, "--no-wait")
+
+    def is_corrected() -> bool:
+        # Only a key that has not expired gets this far, and the answer needs no range.
+        return with_new_key(bucket, "--expires", "1m").send("GET", "any?torrent").status == 501
+
+    require(within(90, is_corrected), "control has not seen the correction")
+    lab.dev("down")
+    lab.up(clock.env)
+    import_an_object(bucket)
+    bucket.must("PUT", "witness", b"1")
+
+    set_rules(bucket, rule("imported", "<Days>500</Days>"), rule("witness", "<Days>15</Days>"))
+
+    require(within(90, lambda: bucket.send("HEAD", "witness").status == 404), "no rule has acted")
+    status = bucket.send("HEAD", "imported").status
+    expect(status == 200, "it is gone before its date", sign=status == 404)
 
 
 @open_bug("slow-clocks-delay-date-rules")

@@ -17,10 +17,14 @@ const SETTLES_AFTER: Duration = Duration::from_mins(15);
 /// Control notes a lap a moment after it has begun, and a client's clock may be a little behind.
 const LAP_MARGIN: Duration = Duration::from_secs(10);
 const MOST_LAPS: usize = 16;
+const MOST_SETBACKS: usize = 16;
+/// A gap that ends longer before a step back lacks only requests from before that step. An idle
+/// gateway stores a batch each minute, and a gap begins [`LEAST_CORRECTION`] before the last.
+const GAP_REACH: Duration = Duration::from_mins(2);
 /// The start of 2025. A clock that shows less has been reset, as by a flat battery.
 const EARLIEST_TRUE_TIME: Timestamp = Timestamp(1_735_689_600_000);
 /// A smaller step of most nodes' clocks may be only the delay of their renewals.
-const LEAST_CORRECTION: Duration = Duration::from_secs(30);
+pub const LEAST_CORRECTION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockHistory {
@@ -30,6 +34,9 @@ pub struct ClockHistory {
     laps: Vec<Lap>,
     /// All steps ahead that have not been undone, as one that ends where the last did.
     advance: Option<ClockStep>,
+    /// The latest steps back, oldest first.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    setbacks: Vec<ClockStep>,
 }
 
 /// Most storage nodes' clocks went from one time to another at once.
@@ -118,6 +125,28 @@ impl ClockHistory {
     pub fn note_step(&mut self, ClockStep { from, to }: ClockStep) {
         let earlier = self.advance.map_or(Duration::ZERO, |it| it.to.since(it.from));
         self.advance = ClockStep::between(from.minus(earlier), to).filter(|it| it.from < it.to);
+    }
+
+    pub fn note_setback(&mut self, step: ClockStep) {
+        self.setbacks.extend(Some(step).filter(|it| it.to < it.from));
+        self.setbacks.drain(..self.setbacks.len().saturating_sub(MOST_SETBACKS));
+    }
+
+    /// Where a gap between these dates must begin. If the clocks went back meanwhile, the records
+    /// that it lacks may have earlier ones.
+    pub fn start_of_gap(&self, from: Timestamp, to: Timestamp) -> Timestamp {
+        self.setbacks.iter().fold(from, |date, step| {
+            let is_near = date <= step.from && step.from.minus(GAP_REACH) <= to;
+            if is_near { date.min(step.to.minus(LEAST_CORRECTION)) } else { date }
+        })
+    }
+
+    /// A gap after a batch that is later than this begins after `date`.
+    pub fn last_batch_of_gap_by(&self, date: Timestamp) -> Timestamp {
+        let undo = |date: Timestamp, step: &ClockStep| {
+            if step.to.minus(LEAST_CORRECTION) <= date { date.max(step.from) } else { date }
+        };
+        self.setbacks.iter().rev().fold(date, undo).plus(LEAST_CORRECTION)
     }
 
     /// The earliest date that the nodes may have given to what happened at the true `time`.

@@ -54,7 +54,7 @@ impl Clocks {
     }
 
     /// In order.
-    fn times_of(&self, nodes: &[NodeId]) -> Vec<Timestamp> {
+    pub fn times_of(&self, nodes: &[NodeId]) -> Vec<Timestamp> {
         let now = Instant::now();
         let readings = nodes.iter().filter_map(|node| self.readings.get(node));
         let mut times: Vec<_> = readings.map(|(time, at)| time.plus(now - *at)).collect();

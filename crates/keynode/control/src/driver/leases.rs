@@ -253,7 +253,7 @@ impl Service {
                     Err(error) => Err(error.clone()),
                 });
             }
-            self.note_clock_lead(&clocks, &serving).await;
+            self.note_clock_lead(&clocks, &serving, &voters).await;
             if let Some(step) = clocks.step(&serving)
                 && self.replica.with(State::format) >= FormatVersion::V6
             {
@@ -262,9 +262,12 @@ impl Service {
         }
     }
 
-    /// Only the storage nodes' clocks count, since S3's clients must agree with those.
-    async fn note_clock_lead(&self, clocks: &Clocks, serving: &[NodeId]) {
-        let of_rules = self.replica.with(|state| state.new_lead_of_rules(&clocks.all_of(serving)?));
+    /// The storage nodes' clocks count, since S3's clients must agree with those. Voters only confirm them.
+    async fn note_clock_lead(&self, clocks: &Clocks, serving: &[NodeId], voters: &[NodeId]) {
+        let of_voters = clocks.times_of(voters);
+        let of_rules = self
+            .replica
+            .with(|state| state.new_lead_of_rules(&clocks.all_of(serving)?, &of_voters));
         if let Some(lead) = of_rules {
             _ = self.propose(Command::LeadOfRules(lead)).await;
         }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use keyfall_proto::grant::Grant;
-use keyfall_proto::view::{ClockHistory, ClusterView, Credential, changes, one_of_each_node};
+use keyfall_proto::view::{
+    ClockHistory, ClockStep, ClusterView, Credential, changes, one_of_each_node,
+};
 use keyfall_types::{FormatVersion, Timestamp};
 
 use super::State;
@@ -21,13 +23,22 @@ impl State {
         self.view.clocks.new_lead(self.comparable_least_time()?, wall_clocks)
     }
 
-    /// The same for lifecycle rules. Their lead never falls, so most of all storage nodes must be that
-    /// far behind, those that are down included.
-    pub fn new_lead_of_rules(&self, wall_clocks: &[Timestamp]) -> Option<Duration> {
+    /// The same for lifecycle rules. Their lead never falls, so no one machine may raise it. Either most
+    /// of all storage nodes must be that far behind, those that are down included, or most of those
+    /// that are up and most of all key voters. `of_voters` has their readings, in order.
+    pub fn new_lead_of_rules(
+        &self,
+        wall_clocks: &[Timestamp],
+        of_voters: &[Timestamp],
+    ) -> Option<Duration> {
         let (least_time, old) = (self.comparable_least_time()?, lead_of_rules(&self.view));
         let members = one_of_each_node(self.storage_members().map(|(id, _)| id)).count();
-        let lead =
-            ClockHistory::default().new_lead(least_time, &[*wall_clocks.get(members / 2)?])?;
+        let with_voters = wall_clocks
+            .get(wall_clocks.len() / 2)
+            .zip(of_voters.get(self.view.key_voters().count() / 2))
+            .map(|(storage, voters)| storage.max(voters));
+        let time = wall_clocks.get(members / 2).into_iter().chain(with_voters).min()?;
+        let lead = ClockHistory::default().new_lead(least_time, &[*time])?;
         let new = Credential::rules().lead_after(old, lead, least_time);
         (new > old + LAG_PRECISION).then_some(new)
     }
@@ -54,6 +65,13 @@ impl State {
     /// The later of the storage nodes' time and the least time. The leader's clock has no part in it.
     pub(super) fn gateways_time(&self) -> Option<Timestamp> {
         Some(self.comparable_least_time()?.plus(self.clock_lag?))
+    }
+
+    pub(super) fn note_clock_step(&mut self, step: ClockStep) {
+        self.view.clocks.note_step(step);
+        if self.format() >= FormatVersion::V7 {
+            self.view.clocks.note_setback(step);
+        }
     }
 
     pub(super) fn note_clock_lead(&mut self, lead: Duration) {

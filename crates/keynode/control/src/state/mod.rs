@@ -291,7 +291,7 @@ impl State {
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
             Command::Refuse((order, why)) => self.log_refusal(order, why)?,
             Command::ClockLag(lag) => self.clock_lag = Some(lag),
-            Command::ClockStep(step) => self.view.clocks.note_step(step),
+            Command::ClockStep(step) => self.note_clock_step(step),
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::LeadOfRules(lead) => self.raise_lead_of_rules(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),

@@ -19,15 +19,21 @@ fn in_2030(storage: u32) -> World {
 
 /// The clocks of the nodes that are up are so many hours behind. Returns the rules' lead in hours.
 fn compare(world: &mut World, behind: &[u32]) -> u64 {
+    compare_beside(world, behind, &[0; 3])
+}
+
+fn compare_beside(world: &mut World, behind: &[u32], voters_behind: &[u32]) -> u64 {
     let least_time = world.state.least_time().unwrap();
-    let clocks = Vec::from_iter(behind.iter().map(|hours| least_time.minus(HOUR * *hours)));
+    let [clocks, voters] = [behind, voters_behind]
+        .map(|all| Vec::from_iter(all.iter().map(|hours| least_time.minus(HOUR * *hours))));
     if let Some(lead) = world.state.new_clock_lead(&clocks) {
         world.apply(Command::ClockLead(lead)).unwrap();
     }
-    if let Some(lead) = world.state.new_lead_of_rules(&clocks) {
+    if let Some(lead) = world.state.new_lead_of_rules(&clocks, &voters) {
         world.apply(Command::LeadOfRules(lead)).unwrap();
     }
-    let again = world.state.new_clock_lead(&clocks).or(world.state.new_lead_of_rules(&clocks));
+    let again =
+        world.state.new_clock_lead(&clocks).or(world.state.new_lead_of_rules(&clocks, &voters));
     assert_eq!(again, None, "it would be logged again and again");
     hours_of_lead(world)
 }
@@ -50,6 +56,16 @@ fn the_lead_of_rules_rises_only_on_the_clocks_of_most_of_all_storage_nodes() {
     assert_eq!(world.state.view.clocks.lead(), Some(HOUR * 2));
     assert_eq!(compare(&mut world, &[30, 30]), 9);
     assert_eq!(world.state.view.clocks.lead(), Some(HOUR * 30));
+}
+
+#[test]
+fn rules_learn_of_a_correction_that_half_the_storage_nodes_miss() {
+    let mut world = in_2030(4);
+    for (storage, voters) in [(&[9, 9][..], &[9, 0, 0][..]), (&[9], &[9]), (&[9, 0], &[9; 3])] {
+        assert_eq!(compare_beside(&mut world, storage, voters), 0, "{storage:?} {voters:?}");
+    }
+    assert_eq!(compare_beside(&mut world, &[9, 9], &[9, 9, 0]), 9);
+    assert_eq!(compare(&mut world, &[0; 4]), 9, "the clocks are as fast as at the founding");
 }
 
 #[test]

@@ -54,6 +54,23 @@ async fn a_delete_that_was_held_up_past_the_fence_leaves_its_version_listed() {
     }
 }
 
+/// Lifecycle rules would have only wall clocks to tell the age of such a version.
+#[tokio::test(start_paused = true)]
+async fn no_version_is_committed_while_nobody_has_a_reading_of_the_steady_clock() {
+    let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    put(&cluster.catalog, "first").await;
+    let set_leases = |has_lease| {
+        nodes(1..=3).into_iter().for_each(|node| cluster.handle(node).set_lease(has_lease));
+        cluster.gateway.set_lease(has_lease);
+    };
+    set_leases(false);
+    let mut second = std::pin::pin!(put(&cluster.catalog, "second"));
+    assert!(timeout(Duration::from_secs(2), &mut second).await.is_err());
+    set_leases(true);
+    second.await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 2);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fence_waits_for_the_deletes_that_its_node_has_proposed() {
     let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
