@@ -25,6 +25,6 @@ Each holder also reads one file in each round, so that damage is found and repla
 
 **Cost.** One call to each storage node at each start, and a read of one file every five seconds.
 
-**Left.** A peer that fails three calls, or six rounds, is not waited for.
+**Left.** A peer that failed three calls, or six rounds, was not waited for. [A later fix](drain-drops-last-log-copies.md) ended that.
 
 **Tests.** `test_a_node_with_a_new_disk_settles_only_with_its_part_of_the_log`, `a_holder_says_that_it_has_offered_its_files_only_once_the_asker_has_them` and `a_damaged_copy_that_nobody_reads_is_replaced`.

@@ -15,8 +15,8 @@ A model found it by reading the code, and it was a stated limit before a test sh
 
 **Cost.** A long flood's refusals are only sampled, and a stranger can cause a gap of refusals in every tenant's listing. The notes take about 15 bytes a second.
 
-**Left open.** A tenant's served requests still displace the other tenants' records, unless it has a rate. A fix needs holders to expire each tenant's sections apart, with an index of their sizes, and readers to learn of that. It was not tried.
+**Served requests.** A tenant's own served requests displaced the others' records too, until holders [shared the log out](../sharing-the-access-log.md).
 
-**Tests.** `test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log` and `a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_concerns`. `test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log` is expected to fail.
+**Tests.** `test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log` and `a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_concerns`.
 
 **Expected failure.** `test_refused_requests_do_not_push_a_tenants_records_out_of_the_log_in_format_5` shows that strangers still displace records until the format is 6.

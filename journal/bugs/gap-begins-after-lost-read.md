@@ -1,6 +1,6 @@
 # A crash's gap began after the read that it lost
 
-Partly open. Found by a model-run test of [the fix for clocks that step back](clock-step-hides-gap.md).
+Found by a model-run test of [the fix for clocks that step back](clock-step-hides-gap.md).
 
 **How it showed.** A node's clock was 20 s ahead, and was set right. The node served a read and crashed within two seconds. Its gap began 20 s after that read, so a listing with `--until` had neither.
 
@@ -15,6 +15,13 @@ So from format 6 each batch says how far its end is ahead of the storage nodes' 
 
 **Cost.** A stall of control's leader looks like a lead, so a crash just then has a gap that is wider by the stall, and by 30 s at most.
 
-**Left open.** If most clocks are ahead together, and are set back together, there is no lead to see.
+**A third fix, which replaces the second.** If most clocks are ahead together, and are set back together, there is no lead to see. A recorded load showed that in three of 26 seeds.
+So every gap after a stored batch begins 30 s earlier, which is the least step that control notes, and batches carry no lead. From format 7 the view keeps the last 16 larger steps back, and a gap that includes one, or ends just before it, reaches back over it.
 
-**Tests.** `test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap`, whose case with all clocks is expected to fail, `a_crashs_gap_begins_earlier_by_the_lead_of_the_gateways_clock` and `a_clock_that_went_back_hides_no_gap_and_makes_none`.
+A reader takes a segment that it did not list for a gap, which used to lie outside its window. With earlier beginnings it would not, so the listing goes on for as long as such a gap could reach back.
+
+**Cost.** A crash's gap is 30 s wider than its loss. `read` is not affected, since its search has no end.
+
+**Left.** A step back of over 30 s is not noted while control has no leader. It takes that, the step and a crash within 2 s of it to begin a gap late.
+
+**Tests.** `test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap`, `a_crashs_gap_begins_as_early_as_clocks_can_have_gone_back_unnoted`, `a_gap_that_begins_as_the_clocks_go_back_covers_their_earlier_dates` and `a_clock_that_went_back_hides_no_gap_and_makes_none`.

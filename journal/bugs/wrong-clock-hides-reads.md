@@ -22,14 +22,17 @@ A leader that is up to 2 s ahead is not corrected, so gateways follow one that i
 So for a leak from before it, the search begins earlier by that step. A read that it finds only there makes `read` null for what is not known to be read. Marking such a read as true would be wrong after a fault.
 Comparing the steady clock with the wall clocks was rejected: a power cut looks the same there, and would make most lists null.
 
-**Left open.** If all clocks are behind and stay so, nothing in the cluster knows the true time, and a true `--leaked-at` is too late by that much. The same goes for a correction of under 30 s, or one while control has no leader. Records from before the upgrade keep their dates.
+**All clocks behind, and never set.** Nothing in the cluster knows the true time, but the operator's machine does, and sends it with each request. From format 7 an incident keeps how far the cluster was behind, if by over 2 s. The search begins earlier by that and 30 s, and a read that it finds only there makes `read` null.
+A margin for every leak was rejected. With right clocks, a read just before the leak must stay `false`, and a busy tenant always has one.
+
+**Left open.** A correction between the leak and the order is not noted if it is under 30 s, or comes while control has no leader. Noting smaller steps would take each stall of renewals for one. Records from before the upgrade keep their dates.
 
 **Cost.** One more lock and one more reading of a clock for each request.
 
 **Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.
 Also `test_a_clock_that_was_far_ahead_leaves_no_long_gap`, `test_a_read_counts_though_every_storage_nodes_clock_is_behind`, and the tests named `a_leader_whose_clock_is_...` in Python and in Rust.
 
-**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` passes if the clocks are corrected, and shows what is left if they are not.
+**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` passes but for its case with a correction of 20 s.
 
 **Clocks that are set in turn.** A model-run test found that the step was not noted if no majority of the storage nodes agreed for over 20 s. The leader's watch lapsed meanwhile, though it went on leading.
 It now lapses only if the leader has taken no renewals for that long. `test_a_read_counts_though_the_clocks_are_set_in_turn` failed before that.

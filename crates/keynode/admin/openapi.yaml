@@ -384,7 +384,7 @@ paths:
                 again: { type: boolean, default: false, description: Revoke the current version even while a job is open }
                 attach: { type: boolean, default: false, description: "Change nothing, and name each tenant's newest job" }
                 reason: { type: string, maxLength: 256, description: Goes into the audit and the certificate }
-                leaked_at: { type: string, format: date-time, description: Likewise }
+                leaked_at: { type: string, format: date-time, description: "Likewise. Send your clock in the `Date` header, so that a cluster whose clocks are behind calls no later read unread" }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/sweep:
     post:

@@ -13,7 +13,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 # A node sees a shift within a second, and the others hear of it with their next leases.
 SPREADS_S = 5
@@ -102,16 +102,13 @@ def test_a_crash_after_a_clock_went_back_leaves_a_gap(lab: Lab, nodes: list[str]
     expect(log, "the log has neither the read nor a gap")
 
 
-LATE_GAP = open_bug("gap-begins-after-lost-read", strict=False)
-
-
 @pytest.mark.time_limit(240)
 @pytest.mark.parametrize(
     ("restarts", "nodes"),
     [
         pytest.param(False, STORAGE[:1], id="stays-down"),
         pytest.param(True, STORAGE[:1], id="restarts"),
-        pytest.param(True, [*STORAGE, *VOTERS], id="all-clocks", marks=LATE_GAP),
+        pytest.param(True, [*STORAGE, *VOTERS], id="all-clocks"),
     ],
 )
 def test_a_crash_just_after_a_small_correction_has_its_read_in_the_gap(

@@ -12,7 +12,7 @@ from cluster import Tenant
 
 from .lab import Lab, in_parallel
 from .scenes import acme, lines
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def flood(sender: Tenant, headers: raw.Headers) -> None:
@@ -55,9 +55,21 @@ def test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log(
         assert any(gap["only_refusals"] for gap in gaps) == is_told
 
 
-@open_bug("flood-displaces-access-log", strict=False)
 @pytest.mark.time_limit(300)
 def test_one_tenants_requests_do_not_push_anothers_records_out_of_the_log(lab: Lab) -> None:
     acme(lab, 1)
+    noisy = lab.bucket("noisy").tenant
+    lab.order("settings", "set", "access_log_bytes=64KiB")
+    for _ in range(5):
+        flood(noisy, raw.sign(noisy, "GET", "/data/0"))
+    lab.restart_with("storage-1", {})  # That closes the file with all those records.
+    lab.settle()
 
-    expect_a_record_to_outlast(lab, lab.bucket("noisy").tenant, signs=True)
+    def has(tenant: str, operation: str) -> bool:
+        return any(it.get("operation") == operation for it in lines(lab, "access-log", tenant))
+
+    require(within(60, lambda: not has("noisy", "GetObject")), "the log exceeds its limit")
+
+    expect(has("acme", "PutObject"), "the requests have displaced the tenant's record")
+    gaps = [it["gap"] for it in lines(lab, "access-log", "noisy") if "gap" in it]
+    expect(any(not gap["only_refusals"] for gap in gaps), "no gap stands for the flood's records")

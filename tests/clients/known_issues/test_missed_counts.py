@@ -55,12 +55,18 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(
-    "is_corrected", [True, pytest.param(False, marks=open_bug("wrong-clock-hides-reads"))]
+    ("behind_s", "is_corrected"),
+    [
+        (300, True),
+        (120, False),
+        (600, False),
+        pytest.param(20, True, marks=open_bug("wrong-clock-hides-reads", strict=False)),
+    ],
 )
 def test_a_read_counts_though_every_clock_was_behind_since_the_founding(
-    lab: Lab, is_corrected: bool
+    lab: Lab, behind_s: int, is_corrected: bool
 ) -> None:
-    clock, behind_s = WallClock(lab), 300 if is_corrected else 120
+    clock = WallClock(lab)
     lab.plan()
     clock.shift(-behind_s)
     lab.up(clock.env)

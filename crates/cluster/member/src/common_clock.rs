@@ -47,11 +47,6 @@ impl Member {
         }
     }
 
-    /// The most by which this node's own clock can have put a present `date` ahead of the others'.
-    pub fn lead_of(&self, date: Timestamp) -> Duration {
-        self.common_time().map_or(Duration::ZERO, |time| date.since(time).min(MOST_LAG))
-    }
-
     /// The time on which most storage nodes have lately agreed, if any.
     pub(crate) fn common_time(&self) -> Option<Timestamp> {
         let (time, age) = self.shared.common_time.lock().map(|(time, at)| (time, at.elapsed()))?;

@@ -27,6 +27,10 @@ pub const OMITTED: u16 = u16::MAX;
 /// The status of a note that a copy is reading its source. Its one record follows at its end.
 pub const COPYING: u16 = u16::MAX - 1;
 
+/// The status of a note that stands for a tenant's records from its `continues` to its `time`, which
+/// a holder has dropped for lack of space. Readers show it as a gap.
+pub const DISPLACED: u16 = u16::MAX - 2;
+
 /// If its leader's clock is further ahead of the storage nodes', control counts reads from their time
 /// of a revocation. Gateways follow a leader that is up to twice as far ahead, so no read falls between.
 pub const TOLERATED_LEAD: Duration = Duration::from_secs(2);
@@ -142,8 +146,7 @@ pub struct Extent {
     pub to: Timestamp,
     /// The gateway stopped cleanly after it.
     pub is_last: bool,
-    /// How far `to` may be ahead of the other nodes' clocks. If the gateway's clock is then set back,
-    /// it answers further requests before that date.
+    /// Only release 0.3.0 sets this. No reader uses it, but it is part of a closed file's name.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub lead: Duration,
 }
@@ -193,10 +196,10 @@ pub const TOO_MUCH: &str = "the segment has more than was asked for";
 impl AccessFilter {
     /// `owner` is the tenant that the record is kept under.
     pub fn admits(&self, owner: TenantId, record: &AccessRecord) -> bool {
-        if record.status == OMITTED {
+        if matches!(record.status, OMITTED | DISPLACED) {
             let from = record.continues.unwrap_or(record.time);
             return (owner == self.tenant || record.access_key.is_some())
-                && self.window.overlaps(from, record.time);
+                && self.window.searched().overlaps(from, record.time);
         }
         let fits = |(bucket, key): (Option<&String>, Option<&String>)| {
             self.bucket.as_ref().is_none_or(|wanted| bucket == Some(wanted))

@@ -19,8 +19,14 @@ use crate::wire::HasOffered;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A peer that does not answer can send no file either, and each file has another holder.
-const MOST_SILENCES: u32 = 3;
+
+/// Which of the files that it lacked a holder has taken, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Offered {
+    Failed,
+    AllThatRead,
+    All,
+}
 
 /// The holders that wait for a round of this node's upkeep.
 #[derive(Default)]
@@ -31,7 +37,7 @@ pub struct Askers {
 
 struct Asker {
     since: Revision,
-    /// None are left after one that has succeeded.
+    /// The tries that are left for files which this node cannot read. A success leaves none.
     rounds_left: u32,
 }
 
@@ -65,14 +71,17 @@ impl Askers {
         &self,
         view: &ClusterView,
         served: &[NodeId],
-        has_failed: impl Fn(NodeId) -> bool,
+        offered: impl Fn(NodeId) -> Offered,
     ) {
         let mut askers = self.askers.lock();
         for (node, asker) in
             askers.iter_mut().filter(|(id, it)| served.contains(id) && it.since <= view.revision)
         {
-            let has_failed = has_failed(*node) || !view.is_fit(*node);
-            asker.rounds_left = if has_failed { asker.rounds_left.saturating_sub(1) } else { 0 };
+            asker.rounds_left = match offered(*node) {
+                Offered::All if view.is_fit(*node) => 0,
+                Offered::AllThatRead if view.is_fit(*node) => asker.rounds_left.saturating_sub(1),
+                _ => asker.rounds_left,
+            };
         }
     }
 }
@@ -86,40 +95,46 @@ fn members(view: &ClusterView) -> impl Iterator<Item = (NodeId, &str)> {
 /// Waits for the others at each start, and whenever this node becomes a holder for a further gateway.
 pub async fn keep_whole(net: Net, member: Member) {
     let (me, mut views, mut held) = (member.me(), member.watch(), BTreeSet::new());
+    let (mut awaited, mut since) = (Vec::new(), Revision(0));
     loop {
         // Earlier releases lack the call, and nothing is offered to a node that is unfit.
         let is_ready = |it: &Arc<ClusterView>| it.format >= FormatVersion::V6 && it.is_fit(me);
         let Ok(view) = views.wait_for(is_ready).await.map(|it| it.clone()) else { return };
-        let gateways = view.gateways().map(|(id, _)| *id);
-        let due =
-            BTreeSet::from_iter(gateways.filter(|id| holders(&view, *id, |_| true).contains(&me)));
+        let gateways = || view.gateways().map(|(id, _)| *id);
+        let due = BTreeSet::from_iter(
+            gateways().filter(|id| holders(&view, *id, |_| true).contains(&me)),
+        );
         if !due.is_subset(&held) {
-            member.report_lacks_log(true);
-            let peers = view.gateways().map(|(id, _)| *id).filter(|id| *id != me);
-            join_all(Vec::from_iter(peers.map(|id| await_offer(&net, &member, id, view.revision))))
-                .await;
+            (awaited, since) = (gateways().filter(|id| *id != me).collect(), view.revision);
         }
-        member.report_lacks_log(false);
         held = due;
-        let has_moved = |new: &Arc<ClusterView>| !members(new).eq(members(&view));
-        if views.wait_for(has_moved).await.is_err() {
-            return;
+        let has_moved = |new: &ClusterView| !members(new).eq(members(&view));
+        while !has_moved(&member.view()) {
+            let view = member.view();
+            let asked = Vec::from_iter(awaited.iter().copied().filter(|id| can_offer(&view, *id)));
+            member.report_lacks_log(!asked.is_empty());
+            if asked.is_empty() {
+                let has_news = |new: &Arc<ClusterView>| {
+                    has_moved(new) || awaited.iter().any(|id| can_offer(new, *id))
+                };
+                if views.wait_for(has_news).await.is_err() {
+                    return;
+                }
+                continue;
+            }
+            let calls = asked.iter().map(|id| net.call(*id, HasOffered(since), ASK_TIMEOUT));
+            let answers =
+                BTreeMap::from_iter(asked.iter().zip(join_all(Vec::from_iter(calls)).await));
+            awaited.retain(|id| !matches!(answers.get(id), Some(Ok(true))));
+            if awaited.iter().any(|id| asked.contains(id)) {
+                sleep(ASK_EVERY).await;
+            }
         }
     }
 }
 
-async fn await_offer(net: &Net, member: &Member, peer: NodeId, since: Revision) {
-    let mut silences = 0;
-    // A node that is not trusted, or whose disk hangs, must not keep others from settling.
-    while silences < MOST_SILENCES
-        && member.view().is_fit(peer)
-        && !member.view().is_denied_keys(peer)
-    {
-        match net.call(peer, HasOffered(since), ASK_TIMEOUT).await {
-            Ok(true) => return,
-            Ok(false) => silences = 0,
-            Err(_) => silences += 1,
-        }
-        sleep(ASK_EVERY).await;
-    }
+/// A node that is not trusted, is down or has a hanging disk must not keep others from settling. They
+/// ask it once it is back.
+fn can_offer(view: &ClusterView, peer: NodeId) -> bool {
+    view.is_fit(peer) && !view.is_denied_keys(peer)
 }

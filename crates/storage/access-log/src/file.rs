@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use keyfall_crypto::SealingKey;
-use keyfall_disk::{File, Format};
+use keyfall_disk::{BLOCK_BYTES, File, Format};
 use keyfall_proto::access_log::{Extent, LogSegmentId};
 use keyfall_types::{NodeId, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn bytes_taken(&self) -> u64 {
+        self.bytes.next_multiple_of(BLOCK_BYTES as u64)
+    }
+
     pub fn name(&self) -> String {
         let Extent {
             id: LogSegmentId { gateway, start, number },
@@ -132,6 +136,11 @@ pub fn read(
     Ok(contents)
 }
 
+/// The bytes that each tenant's records take in a closed file.
+pub fn section_sizes(file: &dyn File, key: &SealingKey) -> io::Result<Vec<(TenantId, u32)>> {
+    Ok(FrameReader { file, key, size: file.size()?, offset: 0, number: 0 }.head()?.sections)
+}
+
 pub fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "a file of the access log is damaged")
 }
@@ -145,11 +154,15 @@ struct FrameReader<'a> {
 }
 
 impl FrameReader<'_> {
-    fn read(&mut self, wanted: impl Fn(TenantId) -> bool) -> io::Result<(Extent, Sections)> {
+    fn head(&mut self) -> io::Result<Head> {
         let prefix = self.take(PREFIX_BYTES as u32)?;
         let (length, number) = prefix.split_first_chunk().ok_or_else(damaged)?;
         self.number = u64::from_le_bytes(*number.first_chunk().ok_or_else(damaged)?);
-        let head = Head::decode(&self.open(0, u32::from_le_bytes(*length))?)?;
+        Ok(Head::decode(&self.open(0, u32::from_le_bytes(*length))?)?)
+    }
+
+    fn read(&mut self, wanted: impl Fn(TenantId) -> bool) -> io::Result<(Extent, Sections)> {
+        let head = self.head()?;
         let mut sections = Sections::new();
         for (place, (tenant, length)) in (1..).zip(head.sections) {
             if wanted(tenant) {

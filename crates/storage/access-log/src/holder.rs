@@ -5,12 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyfall_disk::{Access, BLOCK_BYTES, Class, Disk, Queue};
+use keyfall_disk::{Access, Class, Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{
-    AccessFilter, AccessRecord, Extent, ListLogSegments, LogSegmentId, NO_TENANT, ReadLogSegment,
-    TOO_MUCH,
+    AccessFilter, AccessRecord, DISPLACED, Extent, ListLogSegments, LogSegmentId, NO_TENANT,
+    ReadLogSegment, TOO_MUCH,
 };
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use crate::wire::{Offer, Sections, StoreBatches, Stored};
 
 /// The log takes no more than one part in this many of its volume.
 pub const VOLUME_SHARE: u64 = 20;
+/// Each takes memory, however few records it has left.
+const MOST_FILES: usize = 1 << 20;
 
 pub struct Holder {
     data_dir: Arc<dyn Disk>,
@@ -100,6 +102,18 @@ impl Holder {
         self.index.lock().entries.values().copied().collect()
     }
 
+    /// Oldest first. Open files count towards no limit, since their gateways would only send them again.
+    pub fn closed_by_age(&self) -> Vec<Entry> {
+        let mut closed = self.entries();
+        closed.retain(|entry| !entry.is_open);
+        closed.sort_by_key(|entry| entry.extent.to);
+        closed
+    }
+
+    pub fn is_damaged(&self, id: LogSegmentId) -> bool {
+        self.index.lock().damaged.contains(&id)
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.index.lock().is_loaded
     }
@@ -109,7 +123,7 @@ impl Holder {
     }
 
     fn sound_entry(&self, id: LogSegmentId) -> Option<Entry> {
-        self.entry(id).filter(|_| !self.index.lock().damaged.contains(&id))
+        self.entry(id).filter(|_| !self.is_damaged(id))
     }
 
     fn wanted_of(&self, offered: &[Extent]) -> Vec<LogSegmentId> {
@@ -296,6 +310,21 @@ impl Holder {
         self.write(extent, sections, false)
     }
 
+    pub fn section_sizes(&self, id: LogSegmentId) -> io::Result<Vec<(TenantId, u32)>> {
+        let entry = self.sound_entry(id).ok_or_else(file::damaged)?;
+        let file = self.folder()?.open(&entry.name(), Access::Cached)?;
+        file::section_sizes(&*file, self.member.sealing_key())
+    }
+
+    /// Puts a note in place of the tenant's records, which its readers show as a gap.
+    pub fn drop_records(&self, id: LogSegmentId, tenant: TenantId) -> io::Result<()> {
+        let (extent, mut sections) = self.read(id, |other| other != tenant, true)?;
+        let (time, continues) = (extent.to, Some(extent.from));
+        let note = AccessRecord { time, status: DISPLACED, continues, ..AccessRecord::default() };
+        note.append_to(sections.entry(tenant).or_default());
+        self.write(extent, sections, false)
+    }
+
     pub fn remove(&self, id: LogSegmentId) -> io::Result<()> {
         let Some(entry) = self.entry(id) else { return Ok(()) };
         self.folder()?.remove(&entry.name())?;
@@ -311,28 +340,25 @@ impl Holder {
         if is_same { self.remove(extent.id) } else { Ok(()) }
     }
 
-    /// Removes what is too old, and then the oldest of what takes too much space.
-    pub fn expire(&self) -> io::Result<()> {
-        let settings = self.member.view().settings.clone();
+    pub fn most_bytes(&self) -> io::Result<u64> {
+        let share = self.folder()?.space()?.total_bytes / VOLUME_SHARE;
+        Ok(self.member.view().settings.access_log_bytes.0.min(share))
+    }
+
+    /// Removes the files that are too old, and then the oldest of those past `most_bytes`.
+    pub fn expire(&self, most_bytes: u64) -> io::Result<()> {
         // No clock that is ahead may remove evidence.
         let Some(steady) = self.member.steady_clock() else { return Ok(()) };
         let now = steady.plus(self.member.known_downtime()).min(self.member.retention_clock());
-        let mut kept_after =
-            Timestamp(0).plus(now.since(Timestamp(0).plus(settings.access_log_keep.0)));
-        let mut entries = self.entries();
-        if !entries.is_empty() {
-            let share = self.folder()?.space()?.total_bytes / VOLUME_SHARE;
-            let mut left = Some(settings.access_log_bytes.0.min(share));
-            entries.sort_by_key(|entry| std::cmp::Reverse(entry.extent.to));
-            // An open file's gateway would only send it again.
-            let first_too_many = entries.iter().find(|entry| {
-                left = left.and_then(|it| {
-                    it.checked_sub(entry.bytes.next_multiple_of(BLOCK_BYTES as u64))
-                });
-                left.is_none() && !entry.is_open
+        let mut taken = 0;
+        let first_too_many =
+            self.closed_by_age().into_iter().rev().enumerate().find(|(newer, it)| {
+                taken += it.bytes_taken();
+                taken > most_bytes || *newer >= MOST_FILES
             });
-            kept_after = first_too_many.map_or(kept_after, |entry| entry.extent.to.max(kept_after));
-        }
+        let too_old = now.minus(self.member.view().settings.access_log_keep.0);
+        let kept_after = first_too_many.map_or(too_old, |(_, it)| it.extent.to.max(too_old));
+        let entries = self.entries();
         let expired = Vec::from_iter(entries.iter().filter(|it| it.extent.to <= kept_after));
         let newest = expired.iter().map(|entry| entry.extent.to).max();
         let mut index = self.index.lock();

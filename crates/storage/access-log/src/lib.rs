@@ -4,6 +4,7 @@
 //! - `allowance` bounds those of its refusals;
 //! - `holder` keeps this node's copies of any gateway's segments, in the files that `file` describes;
 //! - `upkeep` closes, expires and mends those copies, as `placement` says;
+//! - `shares` decides whose records go when the log is too large;
 //! - `fetching` keeps the node from settling until it has its copies.
 //!
 //! Key nodes read the log, through the calls in `keyfall_proto::access_log`.
@@ -17,6 +18,7 @@ mod file;
 mod holder;
 mod placement;
 mod recorder;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod upkeep;

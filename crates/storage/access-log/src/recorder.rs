@@ -332,9 +332,6 @@ impl Recorder {
         // A batch for each reader would cost three syncs, and slow every later reader.
         if pending.records > 0 || ends_stream || is_due {
             segment.extend(&pending, now);
-            let lead = self.member.lead_of(segment.extent.to);
-            let is_told = lead > CLOCK_JITTER && self.member.view().format >= FormatVersion::V6;
-            segment.extent.lead = if is_told { lead } else { Duration::ZERO };
             // A request that still runs may yet be answered.
             segment.extent.is_last = ends_stream && is_idle && pending.overflowed_at.is_none();
         }

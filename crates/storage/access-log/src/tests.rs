@@ -162,6 +162,41 @@ impl Rig {
         drained
     }
 
+    async fn with_a_closed_file() -> Self {
+        let mut rig = Self::new().await;
+        rig.change(|view| view.format = FormatVersion::NEWEST);
+        rig.record(ACME, "kept");
+        rig.nodes[&GATEWAY].0.recorder.flush(true).await;
+        sleep(LONG).await;
+        rig
+    }
+
+    fn lacks_log(&self, node: NodeId) -> bool {
+        self.nodes[&node].1.standing().lacks_log
+    }
+
+    async fn expect_to_fetch(&self, node: NodeId) {
+        sleep(LONG).await;
+        assert!(!self.lacks_log(node));
+        assert_eq!(self.keys(node, ACME).await, ["kept"]);
+    }
+
+    /// Fills a segment with records that do not compress, in equal parts for these tenants.
+    async fn fill_a_segment(&self, tenants: &[TenantId]) {
+        let mut noise = [0; 500];
+        for tenant in tenants.iter().cycle().take(4200) {
+            rand::fill(&mut noise);
+            let text = noise.iter().flat_map(|it| [b'@' + (it >> 4), b'`' + (it & 15)]);
+            self.record(*tenant, &String::from_utf8(text.collect()).unwrap());
+        }
+        sleep(LONG).await;
+    }
+
+    fn bytes_of_closed_files(&self, node: NodeId) -> usize {
+        let files = self.disks[&node].files();
+        files.iter().filter(|it| !it.0.ends_with(crate::file::OPEN)).map(|it| it.1.len()).sum()
+    }
+
     fn has_handed_over(&self, node: NodeId) -> bool {
         self.nodes[&node].1.standing().log_handed_over_at > Some(Revision(0))
     }
@@ -323,20 +358,59 @@ async fn a_holder_says_that_it_has_offered_its_files_only_once_the_asker_has_the
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: drain-drops-last-log-copies"]
 async fn a_new_disk_lacks_its_files_until_a_silent_holder_has_offered_them() {
-    let mut rig = Rig::new().await;
-    rig.change(|view| view.format = FormatVersion::V6);
-    rig.record(ACME, "kept");
-    rig.nodes[&GATEWAY].0.recorder.flush(true).await;
-    sleep(LONG).await;
+    let mut rig = Rig::with_a_closed_file().await;
     let holders = rig.holders();
     let node = holders[1];
     [holders[0], holders[2]].into_iter().for_each(|other| rig.network.cut(node, other));
     rig.start(node, MemoryDisk::new(1 << 30)).await;
-    sleep(LONG).await;
+    sleep(LONG * 10).await;
     assert!(rig.keys(node, ACME).await.is_empty(), "not set up");
-    assert!(rig.nodes[&node].1.standing().lacks_log, "open bug: drain-drops-last-log-copies");
+    assert!(rig.lacks_log(node));
+
+    rig.network.heal();
+    rig.expect_to_fetch(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_lacks_its_files_for_as_long_as_it_cannot_store_them() {
+    let mut rig = Rig::with_a_closed_file().await;
+    let node = rig.holders()[1];
+    rig.start(node, MemoryDisk::new(0)).await;
+    sleep(LONG * 10).await;
+    assert!(rig.lacks_log(node));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_asks_the_holders_that_were_down_once_they_are_back() {
+    let mut rig = Rig::with_a_closed_file().await;
+    let [first, node, last] = rig.holders().try_into().unwrap();
+    for other in [first, last] {
+        rig.network.cut(node, other);
+        rig.change(|view| view.nodes[&other].up = false);
+    }
+    rig.start(node, MemoryDisk::new(1 << 30)).await;
+    sleep(LONG).await;
+    assert!(!rig.lacks_log(node), "a node that is down holds up no other");
+
+    rig.change(|view| view.nodes[&last].up = true);
+    sleep(LONG).await;
+    assert!(rig.lacks_log(node));
+    rig.network.heal();
+    rig.expect_to_fetch(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_does_not_wait_for_a_copy_that_its_holder_cannot_read() {
+    let mut rig = Rig::with_a_closed_file().await;
+    let node = rig.holders()[1];
+    for disk in rig.holders().iter().map(|node| &rig.disks[node]) {
+        let (name, bytes) = disk.files().into_iter().find(|it| it.0.contains("/1-")).unwrap();
+        disk.flip_bit(&name, bytes.len() - 20, 0);
+    }
+    rig.start(node, MemoryDisk::new(1 << 30)).await;
+    sleep(LONG * 2).await;
+    assert!(!rig.lacks_log(node));
 }
 
 #[tokio::test(start_paused = true)]
@@ -377,6 +451,47 @@ async fn the_oldest_segments_go_at_the_size_limit_and_are_not_sent_again() {
         let extents = rig.extents(node).await;
         assert_eq!(Vec::from_iter(extents.iter().map(|it| it.id.number)), [2, 3, 4]);
         assert!(extents.windows(2).all(|pair| pair[1].from <= pair[0].to));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenants_flood_displaces_only_its_own_oldest_records() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.format = FormatVersion::NEWEST);
+    rig.change(|view| view.settings.access_log_bytes.0 = 10 << 20);
+    rig.record(ACME, "kept");
+    let modest = TenantId(9);
+    rig.fill_a_segment(&[GLOBEX, modest]).await;
+    for _ in 0..2 {
+        rig.fill_a_segment(&[GLOBEX]).await;
+    }
+    sleep(Duration::from_mins(11)).await;
+    for node in rig.holders() {
+        assert!(rig.bytes_of_closed_files(node) <= 10 << 20);
+        assert_eq!(rig.keys(node, ACME).await, ["kept"]);
+        assert_eq!(rig.keys(node, modest).await.len(), 2100);
+        let records = rig.records(node, filter(GLOBEX, ALWAYS)).await;
+        let (notes, kept) = records.split_at(records.len() - 4200);
+        let dropped = rig.extents(node).await.into_iter().take(2);
+        assert_eq!(
+            Vec::from_iter(notes.iter().map(|it| (it.status, it.continues, it.time))),
+            Vec::from_iter(dropped.map(|it| (DISPLACED, Some(it.from), it.to)))
+        );
+        assert!(kept.iter().all(|it| it.key.is_some()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_files_go_if_no_tenant_takes_much_of_the_log() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.format = FormatVersion::NEWEST);
+    rig.change(|view| view.settings.access_log_bytes.0 = 6 << 20);
+    for _ in 0..2 {
+        rig.fill_a_segment(&Vec::from_iter((1..=40).map(TenantId))).await;
+    }
+    for node in rig.holders() {
+        assert_eq!(rig.extents(node).await[0].id.number, 1);
+        assert_eq!(rig.keys(node, ACME).await.len(), 105);
     }
 }
 

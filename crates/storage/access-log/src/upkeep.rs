@@ -10,15 +10,16 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, HEARTBEAT, LogSegmentId};
 use keyfall_proto::view::{ClusterView, Membership};
-use keyfall_types::{NodeId, Revision, Start, TenantId};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MAJORITY;
-use crate::fetching::Askers;
+use crate::fetching::{Askers, Offered};
 use crate::file::Entry;
 use crate::holder::Holder;
 use crate::placement::holders;
+use crate::shares::Shares;
 use crate::wire::{Offer, StoreBatches};
 
 const TICK: Duration = Duration::from_secs(5);
@@ -26,9 +27,9 @@ const OFFER_EVERY: Duration = Duration::from_mins(10);
 const EXTENTS_PER_OFFER: usize = 4096;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Follows each file that is copied or rewritten, which holds that work to some tens of MB a second.
-const PAUSE: Duration = Duration::from_millis(50);
-/// After so many rounds, a damaged file or a full holder no longer keeps a node from leaving or settling.
-/// A drain still waits until two holders have each file that reads.
+pub const PAUSE: Duration = Duration::from_millis(50);
+/// After so many rounds, a damaged file no longer keeps a node from leaving or settling, and a full
+/// holder holds up no eviction. A drain still waits until two holders have each file that reads.
 pub const MOST_FAILED_ROUNDS: u32 = 6;
 /// Between two readings of all files, which take one file in each round.
 const SCRUB_PAUSE: Duration = Duration::from_hours(1);
@@ -49,20 +50,22 @@ impl Format for Purged {
 /// When a holder had all of this node's closed copies of a gateway's segments, and those two nodes' starts.
 type Level = (Instant, [Option<Start>; 2]);
 
-/// Which of the files that it lacked a holder has taken.
-#[derive(Debug)]
-enum Offered {
-    All,
-    AllThatRead,
-}
-
 /// What a round has left undone.
 #[derive(Default)]
 struct Shortfall {
-    /// The holders that are fit, and have not taken all files.
-    unserved: BTreeSet<NodeId>,
+    /// The holders that are fit and have not taken all files, each with the worst outcome of its offers.
+    unserved: BTreeMap<NodeId, Offered>,
     /// This node is no holder of some file that reads, and too few holders have taken that.
     has_last_copies: bool,
+}
+
+impl Shortfall {
+    fn note(&mut self, holder: NodeId, offered: Offered) {
+        if offered != Offered::All {
+            let worst = self.unserved.entry(holder).or_insert(offered);
+            *worst = offered.min(*worst);
+        }
+    }
 }
 
 pub struct Upkeep {
@@ -70,6 +73,7 @@ pub struct Upkeep {
     net: Net,
     member: Member,
     purged: Purged,
+    shares: Shares,
     /// Since when each open copy has had its number of batches.
     unchanged: BTreeMap<(LogSegmentId, u32), Instant>,
     /// By gateway and other holder.
@@ -89,9 +93,9 @@ fn leaving(view: &ClusterView) -> Vec<NodeId> {
 impl Upkeep {
     pub fn new(holder: Arc<Holder>, net: Net, member: Member, askers: Arc<Askers>) -> Self {
         member.report_log_handed_over(Revision(0));
-        let (purged, unchanged, level, leaving) = Default::default();
+        let (purged, shares, unchanged, level, leaving) = Default::default();
         let scrub = (None, Instant::now() + SCRUB_PAUSE);
-        Self { holder, net, member, purged, unchanged, level, leaving, askers, scrub }
+        Self { holder, net, member, purged, shares, unchanged, level, leaving, askers, scrub }
     }
 
     pub async fn run(mut self) {
@@ -138,9 +142,10 @@ impl Upkeep {
 
     async fn tick(&mut self, view: &ClusterView) -> io::Result<()> {
         let (entries, askers) = (self.holder.entries(), self.askers.waiting());
+        let at_best = if self.holder.is_loaded() { Offered::All } else { Offered::AllThatRead };
         if entries.is_empty() {
             self.end_round(view, true);
-            self.askers.end_round(view, &askers, |_| !self.holder.is_loaded());
+            self.askers.end_round(view, &askers, |_| at_best);
             return Ok(());
         } else if self.member.is_evicted() {
             // The other holders have replaced this node since it began to leave.
@@ -149,24 +154,31 @@ impl Upkeep {
             };
             return self.holder.in_turn(erase).await;
         }
-        let expired = self.holder.in_turn(Holder::expire).await;
+        let expired = self.expire(view).await;
         let closed = self.close_finished(view, &entries).await;
         let purged = self.purge(view).await;
         let mut shortfall = Shortfall::default();
         let handed_over = self.hand_over(view, &mut shortfall).await;
-        let Shortfall { mut unserved, has_last_copies } = shortfall;
-        if !(has_last_copies && view.condition(self.member.me()).draining) {
-            self.end_round(view, handed_over.is_ok() && unserved.is_empty() && closed.is_ok());
+        if !(shortfall.has_last_copies && view.condition(self.member.me()).draining) {
+            let has_served_all = shortfall.unserved.is_empty();
+            self.end_round(view, handed_over.is_ok() && has_served_all && closed.is_ok());
         }
         for asker in askers.iter().copied().filter(|it| view.is_fit(*it)) {
-            if !matches!(self.offer_open_copies(view, asker).await, Ok(Offered::All)) {
-                unserved.insert(asker);
-            }
+            shortfall.note(asker, self.offer_open_copies(view, asker).await);
         }
-        self.askers
-            .end_round(view, &askers, |node| handed_over.is_err() || unserved.contains(&node));
+        let offered = |node| shortfall.unserved.get(&node).copied().unwrap_or(at_best);
+        self.askers.end_round(view, &askers, offered);
         self.scrub_a_file(&entries).await;
         handed_over.and(expired).and(closed).and(purged)
+    }
+
+    async fn expire(&mut self, view: &ClusterView) -> io::Result<()> {
+        let most_bytes = self.holder.in_turn(Holder::most_bytes).await?;
+        // A reader of format 6 would take the note in a thinned file for a record, and show no gap.
+        let is_thinning =
+            view.format >= FormatVersion::V7 && self.shares.thin(&self.holder, most_bytes).await;
+        let most_bytes = if is_thinning { u64::MAX } else { most_bytes };
+        self.holder.in_turn(move |holder| holder.expire(most_bytes)).await
     }
 
     /// A file that does not read counts as lacking, so another holder sends it again.
@@ -275,13 +287,11 @@ impl Upkeep {
                     continue;
                 }
                 let offered = self.offer(peer, extents).await;
-                reached += usize::from(offered.is_ok());
-                if matches!(offered, Ok(Offered::All)) {
+                shortfall.note(peer, offered);
+                reached += usize::from(offered != Offered::Failed);
+                if offered == Offered::All {
                     self.level.insert((gateway, peer), (Instant::now(), starts));
                     level += 1;
-                } else {
-                    tracing::debug!(%peer, ?offered, "cannot hand the access log over");
-                    shortfall.unserved.insert(peer);
                 }
             }
             shortfall.has_last_copies |= !stays && reached < MAJORITY.min(wanted.len());
@@ -297,13 +307,20 @@ impl Upkeep {
     }
 
     /// A gateway sends its open segment anew only with its next batch, which an idle one is slow to make.
-    async fn offer_open_copies(&self, view: &ClusterView, peer: NodeId) -> io::Result<Offered> {
+    async fn offer_open_copies(&self, view: &ClusterView, peer: NodeId) -> Offered {
         let open = self.holder.entries().into_iter().filter(|it| it.is_open).map(|it| it.extent);
         let is_due = |it: &Extent| holders(view, it.id.gateway, |_| true).contains(&peer);
         self.offer(peer, &Vec::from_iter(open.filter(is_due))).await
     }
 
-    async fn offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<Offered> {
+    async fn offer(&self, peer: NodeId, extents: &[Extent]) -> Offered {
+        self.try_offer(peer, extents).await.unwrap_or_else(|error| {
+            tracing::debug!(%peer, %error, "cannot hand the access log over");
+            Offered::Failed
+        })
+    }
+
+    async fn try_offer(&self, peer: NodeId, extents: &[Extent]) -> io::Result<Offered> {
         let mut offered = Offered::All;
         for extents in extents.chunks(EXTENTS_PER_OFFER) {
             let lacking = self.net.call(peer, Offer(extents.to_vec()), CALL_TIMEOUT).await;

@@ -56,7 +56,7 @@ async fn start_for(
     again: bool,
     incident: &Incident,
 ) -> Result<Vec<KeyChange>> {
-    let Incident { reason, leaked_at } = incident.clone();
+    let Incident { reason, leaked_at, .. } = incident.clone();
     api.post("/reprotect", &Reprotect { tenants, again, attach: false, reason, leaked_at }).await
 }
 
@@ -97,7 +97,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
 /// Asks whatever the options leave open, and then starts or finds each tenant's job.
 async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     let tenants = &args.tenants;
-    let incident = Incident { reason: args.reason.clone(), leaked_at: args.leaked_at };
+    let incident =
+        Incident { reason: args.reason.clone(), leaked_at: args.leaked_at, cluster_behind: None };
     let start = |api, which, again| start_for(api, which, again, &incident);
     if args.attach {
         return attach(api, tenants.which()).await;

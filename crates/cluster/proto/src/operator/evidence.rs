@@ -1,6 +1,7 @@
 //! Certificates of destruction.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use keyfall_net::pki::Signature;
 use keyfall_net::requests;
@@ -8,9 +9,11 @@ use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Tenants;
+use crate::access_log::TOLERATED_LEAD;
 use crate::audit::ChainHead;
 use crate::certificate::Certificate;
 use crate::control::ControlResult;
+use crate::view::LEAST_CORRECTION;
 
 /// Every node stores it with its view, for each version that was revoked.
 const MAX_REASON_BYTES: usize = 256;
@@ -19,9 +22,25 @@ const MAX_REASON_BYTES: usize = 256;
 pub struct Incident {
     pub reason: Option<String>,
     pub leaked_at: Option<Timestamp>,
+    /// How far the cluster's clock was behind the operator's, by which the leak is dated.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub cluster_behind: Option<Duration>,
 }
 
 impl Incident {
+    /// The leak has happened, so the operator's time is no earlier than that either.
+    pub fn compare_clocks(&mut self, of_operator: Option<Timestamp>, of_cluster: Timestamp) {
+        let behind = |leak: Timestamp| leak.max(of_operator.unwrap_or(leak)).since(of_cluster);
+        self.cluster_behind = self.leaked_at.map(behind).filter(|it| *it > TOLERATED_LEAD);
+    }
+
+    /// The earliest date that the cluster may have given to a read after the leak. The margin covers
+    /// the order's delay, and the clocks' drift since the leak.
+    pub fn earliest_date(&self) -> Option<Timestamp> {
+        let early = self.cluster_behind.map_or(Duration::ZERO, |it| it + LEAST_CORRECTION);
+        Some(self.leaked_at?.minus(early))
+    }
+
     pub fn check(&self, now: Timestamp) -> Result<(), String> {
         let is_unfit =
             |text: &String| text.len() > MAX_REASON_BYTES || text.chars().any(char::is_control);
@@ -29,7 +48,7 @@ impl Incident {
             return Err(format!("a reason has at most {MAX_REASON_BYTES} bytes, on one line"));
         }
         // The operator's clock may be a little ahead.
-        if self.leaked_at > Some(now.plus(std::time::Duration::from_mins(5))) {
+        if self.leaked_at > Some(now.plus(Duration::from_mins(5))) {
             return Err("the time of the leak is in the future".into());
         }
         Ok(())

@@ -83,7 +83,7 @@ pub async fn versions_read(
 ) -> Answer<ReadIds> {
     let tenant = live_tenant(&caller, name).await?;
     let since = search.since.unwrap_or_default();
-    search.since = Some(caller.member()?.view().clocks.earliest_date_of(since));
+    search.since = Some(earliest_date_of(&caller.member()?.view(), tenant, since));
     let read = |record: AccessRecord| Some((record.time, record.version_read()?));
     let Page { items, gaps, next, .. } = page(&caller, tenant, search, DIGESTS, read).await?;
     let ids = items.iter().filter(|(time, _)| *time >= since).flat_map(|(_, id)| *id).collect();
@@ -91,6 +91,15 @@ pub async fn versions_read(
     let has_doubtful_read = items.iter().any(|(time, _)| *time < since);
     let has_gaps = has_doubtful_read || gaps.iter().any(|gap| !gap.only_refusals);
     Ok(Json(ReadIds { ids: Base64(ids), has_gaps, next }))
+}
+
+/// The earliest date that the cluster may have given to a read after `since`, by an operator's clock.
+fn earliest_date_of(view: &ClusterView, tenant: TenantId, since: Timestamp) -> Timestamp {
+    let history = view.tenants[&tenant].history.values();
+    let incidents = history.filter_map(|it| it.revoked.as_ref()?.incident.as_deref());
+    let dates =
+        incidents.filter(|it| it.leaked_at >= Some(since)).filter_map(|it| it.earliest_date());
+    view.clocks.earliest_date_of(dates.fold(since, Timestamp::min))
 }
 
 async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
@@ -148,6 +157,8 @@ struct Found<T> {
     items: Vec<T>,
     /// Where refusals have no records.
     omissions: Vec<Gap>,
+    /// The holder has dropped the tenant's records.
+    displaced: Option<Gap>,
     bytes: usize,
 }
 
@@ -188,7 +199,7 @@ async fn page<T: Send + 'static>(
         AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes: None };
     let segments = next_segments(net, &view, &cursor, window.searched()).await;
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
-    let mut omissions = Vec::new();
+    let (mut omissions, mut displaced) = (Vec::new(), Vec::new());
     let (mut taken, mut bytes, mut fullest, mut largest) = (0, 0, SEGMENT_RECORDS, 1);
     let has_room = |items: &[T], bytes| items.len() < size.items && bytes < size.bytes;
     while taken < segments.len()
@@ -202,7 +213,8 @@ async fn page<T: Send + 'static>(
         filter.most_bytes = (at_once > 1).then_some(share as u64);
         let reads = segments[taken..].iter().take(at_once);
         let reads = reads.map(|it| if cursor.is_past_goal(it[0].0.id) { &[][..] } else { it });
-        let found = join_all(Vec::from_iter(reads.map(|it| decode(net, it, &filter, pick)))).await;
+        let found =
+            join_all(Vec::from_iter(reads.map(|it| read_best(net, it, &filter, pick)))).await;
         fullest = found.iter().flatten().map(|it| it.items.len()).fold(1, usize::max);
         largest = found.iter().flatten().map(|it| it.bytes).fold(largest, usize::max);
         for segment in found {
@@ -210,6 +222,7 @@ async fn page<T: Send + 'static>(
                 Ok(found) => {
                     items.extend(found.items);
                     omissions.extend(found.omissions);
+                    displaced.extend(found.displaced);
                     bytes += found.bytes;
                     gaps.extend(cursor.cover(found.extent));
                 }
@@ -228,6 +241,8 @@ async fn page<T: Send + 'static>(
     }
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
+    gaps.iter_mut().for_each(|Gap(_, from, to)| *from = view.clocks.start_of_gap(*from, *to));
+    gaps.extend(Gap::joined(displaced));
     let refusals = cursor.refusals().filter(|_| is_last).chain(Gap::joined(omissions));
     let refusals = refusals.map(|gap| (gap, true));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
@@ -269,6 +284,8 @@ async fn next_segments(
     window: Window,
 ) -> Vec<Vec<(Extent, NodeId)>> {
     let &Cursor { after, in_sequence, .. } = cursor;
+    // A segment that is not listed passes for a gap, which must not reach back into the window.
+    let window = Window { until: view.clocks.last_batch_of_gap_by(window.until), ..window };
     let list = ListLogSegments { after, window, limit: SEGMENTS_PER_PAGE as u32, in_sequence };
     let up = view.gateways().filter(|(id, it)| it.up && !view.is_evicted(**id));
     let nodes = Vec::from_iter(up.map(|(id, _)| *id));
@@ -284,44 +301,54 @@ async fn next_segments(
     segments.into_values().take(SEGMENTS_PER_PAGE).collect()
 }
 
-async fn decode<T: Send + 'static>(
+/// Holders drop a tenant's records each by its own limit, so another copy may still have them.
+async fn read_best<T: Send + 'static>(
     net: &Net,
     copies: &[(Extent, NodeId)],
     filter: &AccessFilter,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Found<T>, Unread> {
-    let (extent, bytes) = read(net, copies, filter).await?;
-    let picking = tokio::task::spawn_blocking(move || {
-        let (mut items, mut omissions) = (Vec::new(), Vec::new());
-        for decoded in AccessRecord::all_in(&bytes) {
-            match decoded.ok()?.0 {
-                AccessRecord { status: OMITTED, continues, time, .. } => {
-                    omissions.push(Gap(extent.id.gateway, continues?, time));
-                }
-                record => items.extend(pick(record)),
-            }
+    let mut thinned = None;
+    for &(extent, node) in copies {
+        match read(net, extent, node, filter, pick).await {
+            Ok(found) if found.displaced.is_some() => thinned = thinned.or(Some(found)),
+            Err(Unread::Missing) => {}
+            outcome => return outcome,
         }
-        Some(Found { extent, items, omissions, bytes: bytes.len() })
-    });
-    picking.await.ok().flatten().ok_or(Unread::Missing)
+    }
+    thinned.ok_or(Unread::Missing)
 }
 
-async fn read(
+async fn read<T: Send + 'static>(
     net: &Net,
-    copies: &[(Extent, NodeId)],
+    extent: Extent,
+    node: NodeId,
     filter: &AccessFilter,
-) -> Result<(Extent, Bytes), Unread> {
-    for &(extent, node) in copies {
-        if !filter.window.searched().overlaps(extent.from, extent.to) {
-            return Ok((extent, Bytes::new()));
-        }
+    pick: fn(AccessRecord) -> Option<T>,
+) -> Result<Found<T>, Unread> {
+    let (extent, bytes) = if filter.window.searched().overlaps(extent.from, extent.to) {
         match net.call(node, ReadLogSegment(extent.id, filter.clone()), READ_TIMEOUT).await {
-            Ok(Ok(found)) => return Ok(found),
+            Ok(Ok(found)) => found,
             Ok(Err(why)) if why == TOO_MUCH && filter.most_bytes.is_some() => {
                 return Err(Unread::TooLarge);
             }
-            _ => {}
+            _ => return Err(Unread::Missing),
         }
-    }
-    Err(Unread::Missing)
+    } else {
+        (extent, Bytes::new())
+    };
+    let picking = tokio::task::spawn_blocking(move || {
+        let (mut items, mut omissions, mut displaced) = (Vec::new(), Vec::new(), None);
+        for decoded in AccessRecord::all_in(&bytes) {
+            let record = decoded.ok()?.0;
+            let gap = record.continues.map(|from| Gap(extent.id.gateway, from, record.time));
+            match record.status {
+                OMITTED => omissions.push(gap?),
+                DISPLACED => displaced = Some(gap?),
+                _ => items.extend(pick(record)),
+            }
+        }
+        Some(Found { extent, items, omissions, displaced, bytes: bytes.len() })
+    });
+    picking.await.ok().flatten().ok_or(Unread::Missing)
 }

@@ -50,13 +50,15 @@ pub async fn prune(
 
 pub async fn reprotect(
     mut caller: Caller,
+    headers: HeaderMap,
     Json(bodies::Reprotect { tenants, again, attach, reason, leaked_at }): Json<bodies::Reprotect>,
 ) -> Answer<Vec<KeyChange>> {
-    let incident = Incident { reason, leaked_at };
+    let mut incident = Incident { reason, leaked_at, cluster_behind: None };
     if incident != Incident::default() {
+        let (member, date) = (caller.member()?, callers_clock(&headers));
         let checked = match attach {
             true => Err("`attach` records no reason, and no time of a leak".into()),
-            false => incident.check(Timestamp::now()),
+            false => incident.check(Timestamp::now().max(date.unwrap_or_default())),
         };
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
@@ -64,6 +66,9 @@ pub async fn reprotect(
         if caller.refuse_before(FormatVersion::V5).is_err() {
             let why = "nothing was revoked; until the upgrade has ended, give no reason and no time of a leak";
             return Err(ApiError::new(ErrorCode::Invalid, why));
+        }
+        if member.view().format >= FormatVersion::V7 {
+            incident.compare_clocks(date, member.common_clock());
         }
         caller.order.incident = Some(incident.into());
     }
@@ -143,12 +148,9 @@ pub async fn destroy(
     Json(body): Json<bodies::Destroy>,
 ) -> Answer<Vec<KeyInfo>> {
     // A key node's clock may be ahead, so only the caller's can say how long the wait is.
-    let date = headers.get(header::DATE).and_then(|date| date.to_str().ok());
-    let date = date.and_then(|date| httpdate::parse_http_date(date).ok());
     let member = caller.member()?;
     // That may be ahead too, so a date is taken as a wait only if this makes it no earlier.
-    let from = date.map(Timestamp::from);
-    let from = from.filter(|from| delay || Some(*from) <= member.least_time());
+    let from = callers_clock(&headers).filter(|from| delay || Some(*from) <= member.least_time());
     let when = match body.when {
         When::Now => Destruction::Now,
         When::Never => Destruction::Cancel,
@@ -159,6 +161,11 @@ pub async fn destroy(
     caller
         .control(DestroyKeys { order: caller.order(), tenant, versions: body.versions, when })
         .await
+}
+
+fn callers_clock(headers: &HeaderMap) -> Option<Timestamp> {
+    let date = headers.get(header::DATE)?.to_str().ok()?;
+    httpdate::parse_http_date(date).ok().map(Timestamp::from)
 }
 
 pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Done> {

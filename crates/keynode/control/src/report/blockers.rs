@@ -125,7 +125,15 @@ impl Reporter {
                 return self.trouble(node).into_iter().collect();
             }
             Gap::LogToFetch(node) => {
-                (node, "copying", "It is fetching its files of the access log.")
+                let advice = "It is fetching its files of the access log. If that lasts, see that it \
+                              has space, and reaches every storage node.";
+                (node, "copying", advice)
+            }
+            Gap::LogToHandOver(node) if !self.state.is_up(node) => {
+                let advice = "It may have the last copies of some of the access log. Start it. \
+                              `keyfall node evict` goes on without them, and so does the cluster \
+                              after `evict_after`.";
+                (node, "node-down", advice)
             }
             Gap::LogToHandOver(node) if self.state.view.condition(node).draining => {
                 let advice = "It is copying its files of the access log to their new holders. If \

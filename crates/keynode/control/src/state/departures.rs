@@ -9,7 +9,7 @@ use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, Start, SurveyId};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, State, SurveyPurpose, Without, invalid};
+use super::{About, CLUSTER_ACTOR, Gap, State, SurveyPurpose, Without, invalid};
 use crate::rebuilds::lost_majority;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub struct Departure {
     /// From this revision on, it was given no group.
     #[serde(default, with = "keyfall_types::since_v2")]
     since: Revision,
+    /// Whether the node has yet said that its files of the access log are handed over. `None` if it
+    /// has said nothing of them since it began to leave.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    has_handed_log_over: Option<bool>,
 }
 
 impl State {
@@ -124,8 +128,28 @@ impl State {
         record.departure.as_ref().is_some_and(|it| told_earlier || empty_at >= Some(it.since))
     }
 
+    /// Call this whenever a departure begins or a node's standing changes. A standing ends with its
+    /// lease, but a drain must go on waiting while its node restarts.
+    pub(super) fn note_log_hand_over(&mut self, id: NodeId) {
+        let done_at = self.nodes[&id].standing.as_ref().and_then(|it| it.log_handed_over_at);
+        if let Some(done_at) =
+            done_at.filter(|_| self.is_up(id) && self.format() >= FormatVersion::V7)
+            && let Some(departure) = &mut self.nodes[&id].departure
+        {
+            departure.has_handed_log_over =
+                departure.has_handed_log_over.max(Some(done_at >= departure.since));
+        }
+    }
+
+    /// Whether this draining node may have the last copies of some of the access log.
+    fn keeps_log(&self, id: NodeId) -> bool {
+        let departure = self.nodes[&id].departure.as_ref();
+        departure
+            .is_some_and(|it| it.reason == Reason::Drain && it.has_handed_log_over == Some(false))
+    }
+
     /// The nodes that may still be copying the access log because this one is leaving. If it is down,
-    /// its files are lost already, and a wait would only hold up jobs.
+    /// the others count its files as lost, since a wait would only hold up jobs.
     pub(super) fn handing_log_over(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
         let has_files = self.is_up(id) && !id.is_further_disk();
         let since = self.nodes[&id].departure.as_ref().filter(|_| has_files).map(|it| it.since);
@@ -136,19 +160,20 @@ impl State {
             !self.view.is_denied_keys(*other)
                 && (*other == id || !self.view.condition(*other).draining)
         };
-        fit.filter(is_awaited).filter(move |id| {
+        let copying = fit.filter(is_awaited).filter(move |id| {
             let done = self.nodes[id].standing.as_ref().and_then(|it| it.log_handed_over_at);
             done.is_some() && done < since
-        })
+        });
+        copying.chain(self.keeps_log(id).then_some(id))
     }
 
-    /// Whether the cluster needs nothing more from this drained node, which is too sick to empty its
-    /// disk. Jobs wait for it as long as it is a member.
+    /// Whether the cluster can get nothing more from this drained node, which is too sick to empty its
+    /// disk, or is down with files of the access log. Jobs wait for it as long as it is a member.
     pub fn is_drain_stuck(&self, id: NodeId) -> bool {
         self.view.condition(id).draining
             && !self.view.is_fit(id)
-            && !self.has_emptied_disk(id)
-            && self.is_safe(Without::Disk(id))
+            && (!self.has_emptied_disk(id) || self.keeps_log(id) && !self.is_up(id))
+            && self.gaps(Without::Disk(id)).iter().all(|gap| *gap == Gap::LogToHandOver(id))
     }
 
     pub(super) fn evict_silent(&mut self, id: NodeId) {
@@ -170,9 +195,12 @@ impl State {
         let record = &mut self.nodes[&id];
         record.departure = Some(match record.departure.take() {
             Some(earlier) => Departure { reason, actor, ..earlier },
-            None => Departure { reason, stage, actor, former_groups, since },
+            None => {
+                Departure { reason, stage, actor, former_groups, since, has_handed_log_over: None }
+            }
         });
         self.note_rights(id);
+        self.note_log_hand_over(id);
         self.view.nodes[&id].membership = Membership::Leaving;
         self.publish_exit(id);
         self.abort_moves_to(id);

@@ -8,7 +8,7 @@ use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
 use keyfall_proto::lease::StopCleanly;
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::Membership;
+use keyfall_proto::view::{ClockStep, Membership};
 use keyfall_types::{KeyVersion, NodeId, Revision, TenantId, Timestamp};
 
 use crate::world::{TENANT, World, order};
@@ -184,4 +184,48 @@ fn a_draining_node_that_keeps_its_files_of_the_access_log_holds_up_only_its_drai
     assert_eq!(world.membership(12), Membership::Evicted);
     let node = NodeId(11);
     assert_eq!(world.state.gaps(Without::Disk(node)), [Gap::LogToHandOver(node)]);
+}
+
+/// Node 11 stops when its drain waits only for its files of the access log.
+fn stopped_with_its_log() -> World {
+    let mut world = World::new(4);
+    world.stand(11, Standing { log_handed_over_at: Some(Revision(0)), ..Standing::default() });
+    world.change_node(11, NodeChange::Drain).unwrap();
+    world.finish_departures();
+    world.kill(11);
+    assert_eq!(world.membership(11), Membership::Leaving);
+    world
+}
+
+#[test]
+fn a_drain_goes_on_waiting_for_the_access_log_while_its_node_restarts() {
+    let mut world = stopped_with_its_log();
+    world.start(11);
+    let log_handed_over_at = Some(world.state.view.revision);
+    world.stand(11, Standing { log_handed_over_at, ..Standing::default() });
+    world.stand(11, Standing { log_handed_over_at: Some(Revision(0)), ..Standing::default() });
+    world.kill(11);
+    assert_eq!(world.membership(11), Membership::Evicted, "it has handed its files over once");
+}
+
+#[test]
+fn a_draining_node_that_stays_down_with_its_log_can_be_evicted() {
+    let mut world = stopped_with_its_log();
+    assert!(world.state.is_drain_stuck(NodeId(11)), "the cluster would never give it up");
+    world.change_node(11, NodeChange::Evict).unwrap();
+    assert_eq!(world.membership(11), Membership::Evicted);
+}
+
+#[test]
+fn a_gap_that_begins_as_the_clocks_go_back_covers_their_earlier_dates() {
+    let mut world = World::new(3);
+    let at = |second: u64| Timestamp(second * 1000);
+    for (from, to) in [(5000, 5600), (5700, 5100)] {
+        world.apply(Command::ClockStep(ClockStep::between(at(from), at(to)).unwrap())).unwrap();
+    }
+    let starts = [4990, 5500, 5610, 5670, 5710]
+        .map(|it| world.state.view.clocks.start_of_gap(at(it), at(it + 20)));
+    assert_eq!(starts, [4990, 5500, 5070, 5070, 5710].map(at));
+    let batches = [5060, 5070, 5800].map(|it| world.state.view.clocks.last_batch_of_gap_by(at(it)));
+    assert_eq!(batches, [5090, 5730, 5830].map(at));
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keyfall_proto::access_log::{Extent, GatewayLife, HEARTBEAT, LogSegmentId};
+use keyfall_proto::view::LEAST_CORRECTION;
 use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,8 @@ struct Progress {
     /// The start and the number of the last segment that was read.
     place: (Start, u32),
     covered_to: Timestamp,
-    /// As in that segment's [`Extent`].
+    /// How far `covered_to` may be ahead of the dates of later requests, since nobody notes that the
+    /// clocks were set back by so little.
     lead: Duration,
     /// It served nothing from then until its next start.
     has_stopped: bool,
@@ -98,7 +100,7 @@ impl Cursor {
     }
 
     /// Takes the next segment that was read. Returns the gap before it.
-    pub fn cover(&mut self, Extent { id, from, to, is_last, lead, .. }: Extent) -> Option<Gap> {
+    pub fn cover(&mut self, Extent { id, from, to, is_last, .. }: Extent) -> Option<Gap> {
         let stream = self.streams.get_mut(&id.gateway)?;
         let Progress { place: (start, number), covered_to, has_stopped, .. } = *stream;
         let follows = match id.start == start {
@@ -107,8 +109,8 @@ impl Cursor {
         };
         stream.place = (id.start, id.number);
         (stream.covered_to, stream.has_stopped) = (to, is_last);
-        let earlier_lead = std::mem::replace(&mut stream.lead, lead);
-        (!follows).then(|| Gap::between(id.gateway, covered_to, earlier_lead, from))
+        let lead = std::mem::replace(&mut stream.lead, LEAST_CORRECTION);
+        (!follows).then(|| Gap::between(id.gateway, covered_to, lead, from))
     }
 
     /// The gaps after each gateway's last segment.
@@ -146,7 +148,7 @@ mod tests {
     use super::*;
 
     const ID: NodeId = NodeId(1);
-    /// A start, a number, two times, and whether the gateway then stopped cleanly.
+    /// A start, a number, two times in minutes, and whether the gateway then stopped cleanly.
     type Segment = (u64, u32, u64, u64, bool);
     const WHOLE: [Segment; 5] = [
         (1, 0, 10, 20, false),
@@ -156,34 +158,34 @@ mod tests {
         (3, 1, 70, 80, false),
     ];
 
+    fn at(minute: u64) -> Timestamp {
+        Timestamp(minute * 60_000)
+    }
+
     fn extent((start, number, from, to, is_last): Segment) -> Extent {
         let id = LogSegmentId { gateway: ID, start: Start(start), number };
-        Extent {
-            id,
-            batches: 1,
-            from: Timestamp(from),
-            to: Timestamp(to),
-            is_last,
-            lead: Duration::ZERO,
-        }
+        Extent { id, batches: 1, from: at(from), to: at(to), is_last, lead: Duration::ZERO }
     }
 
     fn gaps(segments: &[Segment], down_since: Option<u64>) -> Vec<(u64, u64)> {
-        let (mut cursor, down_since) = (Cursor::new(true), down_since.map(Timestamp));
+        let (mut cursor, down_since) = (Cursor::new(true), down_since.map(at));
         let life = GatewayLife {
             id: ID,
-            joined: Some((Start(1), Timestamp(5))),
+            joined: Some((Start(1), at(5))),
             latest_start: Start(3),
             down_since,
             refusing: None,
         };
-        cursor.add(life, down_since.is_none().then(|| extent(WHOLE[4])), Timestamp(1000));
+        cursor.add(life, down_since.is_none().then(|| extent(WHOLE[4])), at(1000));
         let mut gaps = Vec::new();
         for segment in segments {
             gaps.extend(cursor.cover(extent(*segment)));
             cursor = Cursor::decode(&cursor.encode()).unwrap();
         }
-        gaps.into_iter().chain(cursor.finish()).map(|Gap(_, from, to)| (from.0, to.0)).collect()
+        gaps.into_iter()
+            .chain(cursor.finish())
+            .map(|Gap(_, from, to)| (from.0.div_ceil(60_000), to.0 / 60_000))
+            .collect()
     }
 
     #[test]
@@ -203,33 +205,32 @@ mod tests {
 
     #[test]
     fn a_clock_that_went_back_hides_no_gap_and_makes_none() {
-        let ahead = [(1, 0, 10, 900, false), (1, 1, 20, 25, false), (1, 2, 25, 30, true)];
+        let ahead = [(1, 0, 10, 900, false), (1, 1, 24, 25, false), (1, 2, 25, 30, true)];
         assert_eq!(gaps(&[&ahead, &WHOLE[2..]].concat(), None), []);
         let lacking_one = gaps(&[&[ahead[0], ahead[2]], &WHOLE[2..]].concat(), None);
-        assert!(matches!(lacking_one[..], [(..=20, 25..)]), "{lacking_one:?}");
+        assert!(matches!(lacking_one[..], [(..=24, 25..)]), "{lacking_one:?}");
         let crashed_at_45 = gaps(&[&[(1, 0, 10, 45, false)], &WHOLE[2..]].concat(), None);
-        assert!(matches!(crashed_at_45[..], [(..=45, 60_045..)]), "{crashed_at_45:?}");
+        assert!(matches!(crashed_at_45[..], [(..=45, 46..)]), "{crashed_at_45:?}");
         let died_before_75 = gaps(&WHOLE, Some(75));
-        assert!(matches!(died_before_75[..], [(..=70, 80..)]), "{died_before_75:?}");
+        assert!(matches!(died_before_75[..], [(..=74, 80..)]), "{died_before_75:?}");
     }
 
     #[test]
-    fn a_crashs_gap_begins_earlier_by_the_lead_of_the_gateways_clock() {
+    fn a_crashs_gap_begins_as_early_as_clocks_can_have_gone_back_unnoted() {
         let life = GatewayLife {
             id: ID,
-            joined: Some((Start(1), Timestamp(5))),
+            joined: Some((Start(1), at(5))),
             latest_start: Start(2),
-            down_since: Some(Timestamp(900)),
+            down_since: Some(at(900)),
             refusing: None,
         };
         let mut cursor = Cursor::new(true);
-        cursor.add(life, None, Timestamp(1000));
-        let ahead = |segment, ms| Extent { lead: Duration::from_millis(ms), ..extent(segment) };
-        assert_eq!(cursor.cover(ahead((1, 0, 10, 100, false), 25)), None);
+        cursor.add(life, None, at(1000));
+        assert_eq!(cursor.cover(extent((1, 0, 10, 100, false))), None);
         cursor = Cursor::decode(&cursor.encode()).unwrap();
-        let gap = |from, to| Some(Gap(ID, Timestamp(from), Timestamp(to)));
-        assert_eq!(cursor.cover(ahead((2, 0, 200, 300, false), 10)), gap(75, 200));
-        assert_eq!(cursor.finish().next(), gap(290, 900));
+        let gap = |from, to| Some(Gap(ID, at(from).minus(Duration::from_secs(30)), at(to)));
+        assert_eq!(cursor.cover(extent((2, 0, 200, 300, false))), gap(100, 200));
+        assert_eq!(cursor.finish().next(), gap(300, 900));
     }
 
     #[test]
@@ -242,19 +243,16 @@ mod tests {
         ] {
             let life = GatewayLife {
                 id: ID,
-                joined: Some((Start(1), Timestamp(5))),
+                joined: Some((Start(1), at(5))),
                 latest_start: Start(1),
-                down_since: Some(Timestamp(85)),
-                refusing: Some(Refusing {
-                    latest_start: Start(start),
-                    until: until.map(Timestamp),
-                }),
+                down_since: Some(at(85)),
+                refusing: Some(Refusing { latest_start: Start(start), until: until.map(at) }),
             };
             let mut cursor = Cursor::new(true);
-            cursor.add(life, None, Timestamp(1000));
+            cursor.add(life, None, at(1000));
             cursor.cover(extent((1, 0, 10, 80, is_last)));
             assert_eq!(cursor.finish().count(), usize::from(!is_last));
-            let expected = expected.map(|to| Gap(ID, Timestamp(85), Timestamp(to)));
+            let expected = expected.map(|to| Gap(ID, at(85), at(to)));
             assert_eq!(cursor.refusals().next(), expected);
         }
     }
