@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use keyfall_disk::{Disk, RealDisk};
 use keyfall_member::{SUPERBLOCK_FILE, claim_file};
 use keyfall_store::{Holding, segments_dir};
 
@@ -26,9 +27,12 @@ pub fn holdings(data_dir: &Path) -> Result<Vec<Holding>> {
 }
 
 /// A bare mount point must not pass for an erased disk. From format 5, each volume has a superblock.
+/// Earlier formats left other files there, such as the fences.
 fn is_in_place(data_dir: &Path) -> Result<bool> {
     let is_older = claim_file(data_dir)?.is_some_and(|claim| !claim.ends_with(SUPERBLOCK_FILE));
-    Ok(is_older || claim_file(&segments_dir(data_dir))?.is_some())
+    let has_files =
+        || RealDisk::read_only(&segments_dir(data_dir))?.list().map(|it| !it.is_empty());
+    Ok(is_older && has_files()? || claim_file(&segments_dir(data_dir))?.is_some())
 }
 
 pub fn run(data_dir: &Path, out: Output) -> Result<()> {

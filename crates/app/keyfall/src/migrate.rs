@@ -71,7 +71,7 @@ fn lock(NodeConfig { name, data_dir, .. }: &NodeConfig) -> Result<File> {
 }
 
 fn migrate(NodeConfig { name, data_dir, .. }: &NodeConfig) -> Result<Report> {
-    let migrated = keyfall_migrate::migrate(&RealDisk::new(data_dir)?, name)
+    let migrated = keyfall_member::migrate(&RealDisk::new(data_dir)?, name)
         .with_context(|| format!("cannot migrate {}", data_dir.display()))?;
     Ok(Report { node: name.clone(), migrated })
 }

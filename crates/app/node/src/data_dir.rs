@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keyfall_disk::{Access, Disk, Pin, RealDisk};
-use keyfall_member::{Volumes, check_volumes, claim_file};
+use keyfall_member::{Volumes, check_volumes, claim_file, needs_migration};
 use keyfall_proto::view::NodeKind;
 
 use crate::NodeConfig;
@@ -19,8 +19,16 @@ const CHECK_PINS_EVERY: Duration = Duration::from_secs(1);
 /// Keeps other processes out of the directory for as long as the returned handle is open.
 pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     let dir = &config.data_dir;
+    let is_further_disk = config.disks.values().any(|disk| disk == dir);
     let claimed = lock(dir).and_then(|lock| {
-        keyfall_migrate::refuse_if_needed(&RealDisk::read_only(dir)?)?;
+        // A further disk follows its node, whose own directory has the mark of the migration.
+        if !is_further_disk && needs_migration(&RealDisk::read_only(dir)?)? {
+            bail!(
+                "its format is too old for this release, and nothing was changed. Stop every node, and \
+                 run `keyfall migrate --node FILE` with each node's keyfall.toml, or `keyfall migrate \
+                 --dir D` for a cluster on one machine"
+            );
+        }
         if config.kind == NodeKind::Storage {
             let check = || check_volumes(&RealDisk::read_only(dir)?, &config.name, config.kind);
             crate::btrfs::turn_copy_on_write_off(dir, || check().is_ok());
@@ -34,7 +42,7 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
         }
         Ok((lock, volumes))
     });
-    let what = if config.disks.values().any(|disk| disk == dir) { "a disk" } else { "`data_dir`" };
+    let what = if is_further_disk { "a disk" } else { "`data_dir`" };
     claimed.with_context(|| format!("cannot use {} as {what}", dir.display()))
 }
 

@@ -16,12 +16,8 @@ use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
 /// The better first.
-pub(crate) const ALPN: [(&[u8], FormatVersion); 4] = [
-    (b"keyfall/7", FormatVersion::V7),
-    (b"keyfall/6", FormatVersion::V6),
-    (b"keyfall/5", FormatVersion::V5),
-    (b"keyfall/4", FormatVersion::V4),
-];
+pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
+    [(b"keyfall/7", FormatVersion::V7), (b"keyfall/6", FormatVersion::V6)];
 pub(crate) const HEADER_BYTES: usize = 12;
 
 /// The largest encoded request or reply.

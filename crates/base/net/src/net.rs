@@ -356,12 +356,6 @@ impl Net {
         let disks = Ends { from: self.me().disk(), to: to.disk() };
         #[cfg_attr(not(feature = "memory"), expect(unused_mut))]
         let mut encode = |version: FormatVersion| {
-            // That release would take the disk for its node.
-            if version < FormatVersion::V5 && disks != Ends::default() {
-                let why =
-                    format!("node {to} runs a release that knows no further disks; upgrade it");
-                return Err(RpcError::Malformed(why));
-            }
             let left = timeout.saturating_sub(began.elapsed()).as_millis();
             let sent_ms = self.host.started.elapsed().as_millis() as u64;
             let deadline = Deadline { sent_ms, left_ms: left.try_into().unwrap_or(u64::MAX) };

@@ -86,9 +86,6 @@ impl Host {
         let me = net.me();
         let host = Self::open_with(net, config, factory, |wal| resume_starts(me, now, wal)).await?;
         let (inner, context) = (Arc::downgrade(&host.0), host.0.context.clone());
-        if !context.stores_starts() {
-            tokio::spawn(store_starts_once_allowed(context.clone()));
-        }
         tokio::spawn(outranked::recover_when_outranked(inner, context));
         Ok(host)
     }
@@ -420,16 +417,6 @@ fn resume_starts(me: NodeId, now: Timestamp, wal: &Wal) -> Starts {
         proof.change(|lineage| lineage.floors.clear());
     }
     starts
-}
-
-/// The recoveries from before the format rose have stored nothing in the log.
-async fn store_starts_once_allowed(context: Arc<Context>) {
-    while !context.stores_starts() {
-        let pause = tokio::time::sleep(context.config.timing.ticks(2));
-        let Some(()) = context.stopped.run_until_cancelled(pause).await else { return };
-    }
-    // The log reports its own failure.
-    _ = context.store_starts().await;
 }
 
 /// A suspect log vouches for nobody, so the suspicion must end once every replica has caught up.

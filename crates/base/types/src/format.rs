@@ -60,7 +60,7 @@ impl FormatVersion {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
     /// The earliest that this release runs. Data from before needs `keyfall migrate`.
-    pub const OLDEST: Self = Self::V4;
+    pub const OLDEST: Self = Self::V6;
     /// The latest that this release reads.
     pub const NEWEST: Self = Self::V7;
 

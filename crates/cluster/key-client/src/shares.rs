@@ -8,7 +8,7 @@ use keyfall_net::{Ask, Lane, Miss};
 use keyfall_proto::keys::{
     CountCombinedKeys, DataKey, Envelope, KeyError, Purpose, ShareKeys, Unwrap, UnwrapPath,
 };
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 use tokio::time::sleep;
 
 use crate::router::{Route, Router};
@@ -49,11 +49,9 @@ impl Router {
         let (voters, majority) = self.sharers()?;
         let unwrap =
             Unwrap { envelopes: envelopes.to_vec(), revision: self.member.view().revision };
-        let counts_later = self.member.view().format >= FormatVersion::V6;
-        let mut asked = ShareKeys { unwrap, nonce: rand::random(), is_first: !counts_later };
+        let asked = ShareKeys { unwrap, nonce: rand::random(), is_first: false };
         let attempt = |voter, _| {
             let call = self.call(voter, asked.clone());
-            asked.is_first = false;
             call.map(move |it| it.map(|reply| (voter, reply)).map_err(Miss::Refused))
         };
         let at_once = voters.len().min(majority + EXTRA_VOTERS);
@@ -66,9 +64,7 @@ impl Router {
             combine_shares(&Vec::from_iter(shares.flat_map(Result::as_ref)))
         };
         let keys: Vec<_> = (0..envelopes.len()).map(combine).collect();
-        if counts_later {
-            self.count_at(replies[0].0, keys.iter().flatten().count() as u64);
-        }
+        self.count_at(replies[0].0, keys.iter().flatten().count() as u64);
         Some(keys)
     }
 

@@ -213,9 +213,6 @@ impl Applicant {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
         self.store_mark(registered.disk).await?;
-        if self.suspects_folder && self.volumes().is_format_4() {
-            self.volumes().run(move |it| it.disown_if_it_forgoes_a_volume(found)).await?;
-        }
         if !self.finder.net().me().is_further_disk() {
             self.volumes().run(Volumes::label_volumes).await;
         }
@@ -239,7 +236,12 @@ impl Applicant {
         member.spawn(|shared| async move { shared.follow_view(revision, &addresses).await });
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
-        member.follow_format(self.volumes().clone()).await?;
+        // A leader of an earlier release may register a node in a format that this one does not run.
+        if member.view().format < FormatVersion::OLDEST {
+            tracing::warn!("waiting for the cluster's format to rise; migrate the key voters");
+            _ = member.watch().wait_for(|view| view.format >= FormatVersion::OLDEST).await;
+        }
+        member.follow_format(self.volumes().clone()).await;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
         if self.config.kind == NodeKind::Storage {
             *member.shared.view_keeper.lock() =

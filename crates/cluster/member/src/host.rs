@@ -7,7 +7,6 @@ use keyfall_net::pki::{HostProof, Identity, Signature};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::{PinHost, REGISTERS, TokenUse, host_challenge};
 use keyfall_proto::view::ClusterView;
-use keyfall_types::FormatVersion;
 use tokio::time::sleep;
 
 use crate::member::{CALL_PATIENCE, Shared};
@@ -53,6 +52,6 @@ impl Shared {
             pin.host_key == shown.host_key
                 && shown.join_by.is_none_or(|deadline| pin.used_tokens.contains(&deadline))
         });
-        view.format >= FormatVersion::V5 && shown.host_key.is_some() && !is_pinned
+        shown.host_key.is_some() && !is_pinned
     }
 }

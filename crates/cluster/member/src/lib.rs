@@ -49,6 +49,7 @@ pub use square::{Square, SquareCache};
 pub use steady::SteadyClock;
 pub use volumes::{
     KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
-    claim_file, is_about_a_stranger, is_unlabelled, read_disk_mark, refuse_unlabelled,
+    claim_file, is_about_a_stranger, is_unlabelled, migrate, needs_migration, read_disk_mark,
+    refuse_unlabelled,
 };
 pub use voter_roll::{GetVoterRoll, RolledNode, VoterRoll, witnesses};

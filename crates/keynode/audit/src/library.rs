@@ -12,7 +12,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, FormatVersion, NodeId, Revision};
+use keyfall_types::{Backoff, NodeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -62,7 +62,7 @@ pub(crate) struct Library {
     proof: Arc<Mutex<Proof>>,
     /// Locked while the proof is stored there.
     data_dir: Arc<Mutex<Arc<dyn Disk>>>,
-    /// False before format 5, which has no stored proof, and after a failed write.
+    /// False after a failed write.
     is_proof_stored: AtomicBool,
     is_wait_skipped: AtomicBool,
     /// Kept for each revision, since a large view takes long to search.
@@ -133,12 +133,10 @@ impl Library {
             let record = proof.lock().to_store();
             record.map_or(Ok(()), |record| data_dir.save(proof::FILE, &record))
         };
-        if self.member.view().format >= FormatVersion::V5 {
-            let stored = self.disk.run(Queue::Writes, store).await;
-            self.is_proof_stored.store(stored.is_ok(), Ordering::Relaxed);
-            if let Err(error) = stored {
-                tracing::warn!(%error, "cannot store how the audit's chains end");
-            }
+        let stored = self.disk.run(Queue::Writes, store).await;
+        self.is_proof_stored.store(stored.is_ok(), Ordering::Relaxed);
+        if let Err(error) = stored {
+            tracing::warn!(%error, "cannot store how the audit's chains end");
         }
     }
 
@@ -296,9 +294,7 @@ impl Library {
                     .collect()
             };
             let is_news = |new: &Arc<ClusterView>| {
-                voters(new) != voters(&view)
-                    || new.archived_chains != view.archived_chains
-                    || new.format != view.format
+                voters(new) != voters(&view) || new.archived_chains != view.archived_chains
             };
             tokio::select! {
                 biased;

@@ -69,8 +69,9 @@ pub fn too_few_voters() -> ControlError {
     ControlError::Blocked(vec![Blocker::new("no-quorum", advice)])
 }
 
+/// Before format 5, no storage node kept the list of voters that an abandonment relies on.
 pub fn check_format(state: &State) -> ControlResult<()> {
-    let advice = "Some nodes run a release that cannot abandon a node. Start those that are down, \
+    let advice = "No node can be abandoned until the migration has ended. Start those that are down, \
                   even on empty disks, or run `keyfall node skip-recovery` for each node that waits.";
     if state.format() < FormatVersion::V5 {
         return Err(ControlError::Blocked(vec![Blocker::new("upgrading", advice)]));

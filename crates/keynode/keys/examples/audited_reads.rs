@@ -2,7 +2,6 @@
 //!
 //! `cargo run --release -p keyfall-keys --example audited_reads [READS_A_SECOND...]` measures CPU and
 //! audit bytes, with real TLS on loopback and real syncs. With `stalls` it measures waits in simulated time.
-//! Each compares shares with one key node that commits the entry, by turns.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
@@ -37,8 +36,6 @@ const KEYS: usize = 10_000;
 const BATCH: usize = 512;
 const RUN: Duration = Duration::from_secs(4);
 const SIMULATED_RUN: Duration = Duration::from_secs(20);
-const WAYS: [(&str, FormatVersion); 2] =
-    [("one key node", FormatVersion::V4), ("shares", FormatVersion::V5)];
 
 /// Does nothing, so it shows what the messages alone cost.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -122,7 +119,6 @@ impl Rig {
     async fn start(place: Place<'_>, callers: u32) -> Self {
         let view = FakeKeyService::view(&Vec::from_iter((1..=VOTERS).map(NodeId)), TENANT, 0);
         let (mut rig, mut addresses) = (Self { view, ..Self::default() }, Vec::new());
-        rig.view.format = FormatVersion::V5;
         for id in (1..=VOTERS + callers).map(NodeId) {
             let role = if id.0 <= VOTERS { Role::Key } else { Role::Storage };
             let (net, address, threads) = place.node(id, role).await;
@@ -162,11 +158,7 @@ impl Rig {
         tenant.live_keys.values_mut().for_each(|key| key.revoked = true);
         tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
         tenant.active = version;
-        self.publish(self.view.format).await;
-    }
-
-    async fn publish(&mut self, format: FormatVersion) {
-        (self.view.format, self.view.revision) = (format, self.view.revision.next());
+        self.view.revision = self.view.revision.next();
         for (_, handle) in &self.members {
             handle.set_view(self.view.clone()).await.unwrap();
         }
@@ -308,11 +300,9 @@ fn stalling_network() -> Network {
     network
 }
 
-async fn compare_waits() {
-    let mut rig = Rig::start(Place::Simulated(stalling_network()), 10).await;
-    for (way, format) in WAYS.repeat(3) {
-        rig.publish(format).await;
-        print!("{way}: ");
+async fn measure_waits() {
+    let rig = Rig::start(Place::Simulated(stalling_network()), 10).await;
+    for _ in 0..3 {
         rig.read(2000, SIMULATED_RUN).await;
         println!();
     }
@@ -326,16 +316,12 @@ async fn compare_costs(rates: &[u32]) {
     rig.call_only(CALLERS * 2).await;
     for rate in rates {
         for _ in 0..3 {
-            for (way, format) in WAYS {
-                rig.publish(format).await;
-                rig.measure(&format!("{rate} reads/s, {way}"), rig.read(*rate, RUN)).await;
-            }
+            rig.measure(&format!("{rate} reads/s, shares"), rig.read(*rate, RUN)).await;
             rig.measure(&format!("{rate} reads/s, empty calls"), rig.call_only(*rate)).await;
         }
     }
-    for (way, format) in WAYS.repeat(3) {
-        rig.measure(&format!("batches, {way}"), rig.read_batches(format == FormatVersion::V5))
-            .await;
+    for (way, as_reads) in [("one key node", false), ("shares", true)].repeat(3) {
+        rig.measure(&format!("batches, {way}"), rig.read_batches(as_reads)).await;
     }
 }
 
@@ -343,7 +329,7 @@ fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     if arguments == ["stalls"] {
         let runtime = Builder::new_current_thread().enable_all().start_paused(true).build();
-        return runtime.unwrap().block_on(compare_waits());
+        return runtime.unwrap().block_on(measure_waits());
     }
     let rate = |text: &String| text.parse().expect("give `stalls`, or reads a second");
     let rates = Vec::from_iter(arguments.iter().map(rate));

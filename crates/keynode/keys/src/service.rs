@@ -25,7 +25,7 @@ use keyfall_proto::keys::{
 use keyfall_proto::operator::WebhookSecret;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{FormatVersion, KeyVersion, Revision, TenantId};
+use keyfall_types::{KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
@@ -226,7 +226,7 @@ impl KeyService {
 
     /// A majority's shares make a key, so the key leaves only once a majority has audited its read.
     async fn share(&self, caller: Peer, asked: ShareKeys) -> SharesReply {
-        let ShareKeys { unwrap, nonce, is_first } = asked;
+        let ShareKeys { unwrap, nonce, .. } = asked;
         let (path, custodian) = (UnwrapPath::Custodian(Purpose::Read), caller.node);
         let (view, envelopes) = (self.view_for(&unwrap, path).await?, unwrap.envelopes);
         let sharers = self.sharers(&view);
@@ -248,11 +248,7 @@ impl KeyService {
         if self.sharers(&self.0.member.view()) != sharers {
             return Err(KeyError::unavailable("the voters have just changed"));
         }
-        let given = self.hand_out(caller, path, &envelopes, shares, &self.0.metrics.shared)?;
-        if is_first {
-            self.0.metrics.released.inc_by(given.keys.iter().flatten().count() as u64);
-        }
-        Ok(given)
+        self.hand_out(caller, path, &envelopes, shares, &self.0.metrics.shared)
     }
 
     /// Finding them takes a walk over all nodes.
@@ -362,10 +358,9 @@ impl KeyService {
 
     /// Tells a key that is lost from one that another key node, or a later try, may have.
     async fn tenant_key(&self, name: KeyName) -> Result<Arc<HeldKey>, KeyError> {
-        self.key(name).await.map_err(|error| {
-            let can_tell = self.0.member.view().format >= FormatVersion::V5;
-            if can_tell && self.0.ring.is_lost(&name) { KeyError::Lost(()) } else { error }
-        })
+        self.key(name)
+            .await
+            .map_err(|error| if self.0.ring.is_lost(&name) { KeyError::Lost(()) } else { error })
     }
 
     fn cannot(&self, why: &str) -> KeyError {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use keyfall_member::Member;
 use keyfall_net::{Net, Peer};
 use keyfall_proto::view::{ClusterView, Membership};
-use keyfall_types::{FormatVersion, NodeId, Revision};
+use keyfall_types::{NodeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -97,8 +97,8 @@ pub async fn keep_whole(net: Net, member: Member) {
     let (me, mut views, mut held) = (member.me(), member.watch(), BTreeSet::new());
     let (mut awaited, mut since) = (Vec::new(), Revision(0));
     loop {
-        // Earlier releases lack the call, and nothing is offered to a node that is unfit.
-        let is_ready = |it: &Arc<ClusterView>| it.format >= FormatVersion::V6 && it.is_fit(me);
+        // Nothing is offered to a node that is unfit.
+        let is_ready = |it: &Arc<ClusterView>| it.is_fit(me);
         let Ok(view) = views.wait_for(is_ready).await.map(|it| it.clone()) else { return };
         let gateways = || view.gateways().map(|(id, _)| *id);
         let due = BTreeSet::from_iter(

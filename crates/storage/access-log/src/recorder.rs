@@ -13,7 +13,7 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::{
     AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
 };
-use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::Notify;
@@ -198,9 +198,6 @@ impl Recorder {
 
     /// Sets the record's time.
     pub fn record(&self, tenant: TenantId, mut record: AccessRecord) {
-        if !record.objects.is_empty() && self.member.view().format < FormatVersion::V6 {
-            record.objects.iter_mut().for_each(|object| object.status = None);
-        }
         self.end_request(&mut self.pending.lock(), tenant, &mut record);
     }
 
@@ -212,7 +209,7 @@ impl Recorder {
         // Nor may they take the memory that other records need while the holders are slow.
         let fits = allowances.admit(kind, self.started.elapsed(), log_bytes, keep)
             && pending.bytes < MAX_PENDING_BYTES / 2;
-        if fits || view.format < FormatVersion::V6 {
+        if fits {
             let before = pending.bytes;
             self.end_request(pending, tenant, &mut record);
             allowances.charge(kind, pending.bytes - before);
@@ -266,7 +263,7 @@ impl Recorder {
         now: Timestamp,
         age: Duration,
     ) {
-        if now.since(last.time) >= age && self.member.view().format >= FormatVersion::V6 {
+        if now.since(last.time) >= age {
             (last.continues, last.time) = (Some(last.time), now);
             self.add(pending, tenant, last);
         }
@@ -308,11 +305,6 @@ impl Recorder {
             (std::mem::replace(&mut *pending, next), now, is_idle)
         };
         let segment = stream.as_mut()?;
-        if self.member.view().format < FormatVersion::V5 {
-            // Nothing may be stored yet. A stream that lacks its first segment shows that as a gap.
-            *segment = Segment::new(LogSegmentId { number: 1, ..segment.extent.id }, now);
-            return None;
-        }
         if (segment.extent.id.number, segment.extent.batches) == (0, 0) {
             // Only the first lease tells whether this node's own clock is right.
             if !has_lease && pending.records == 0 && !ends_stream {

@@ -54,7 +54,7 @@ impl Rig {
             up: true,
         };
         let nodes = (1..=6).map(|id| (NodeId(id), node(id))).collect();
-        let view = ClusterView { nodes, format: FormatVersion::V5, ..ClusterView::default() };
+        let view = ClusterView { nodes, ..ClusterView::default() };
         let network = Network::new(1);
         let reader = network.join(NodeId(9), Role::Key);
         let mut rig = Self {
@@ -503,7 +503,6 @@ async fn a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_
         (Refusal::OverRate, GLOBEX, [false, true, false]),
     ] {
         let mut rig = Rig::new().await;
-        rig.change(|view| view.format = FormatVersion::V6);
         rig.change(|view| view.settings.access_log_bytes.0 = 1 << 20);
         rig.record_and_flush(ACME, "kept").await;
         let recorder = &rig.nodes[&GATEWAY].0.recorder;
@@ -532,21 +531,6 @@ async fn a_stream_does_not_end_cleanly_while_a_request_runs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_is_stored_before_the_format_allows_it() {
-    let mut rig = Rig::new().await;
-    rig.change(|view| view.format = FormatVersion::V4);
-    for id in 1..=6 {
-        rig.start(NodeId(id), MemoryDisk::new(1 << 30)).await;
-    }
-    rig.record(ACME, "early");
-    sleep(LONG).await;
-    assert!(rig.disks.values().all(|disk| disk.files().is_empty()));
-    rig.change(|view| view.format = FormatVersion::V5);
-    assert_eq!(rig.record_and_flush(ACME, "late").await.id.number, 1, "that shows the gap");
-    assert_eq!(rig.keys(GATEWAY, ACME).await, ["late"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn readers_add_nothing_to_the_log_of_an_idle_gateway() {
     let rig = Rig::new().await;
     let extent = rig.record_and_flush(ACME, "only").await;
@@ -557,7 +541,6 @@ async fn readers_add_nothing_to_the_log_of_an_idle_gateway() {
 #[tokio::test(start_paused = true)]
 async fn a_download_is_listed_once_since_any_time_before_its_end() {
     let mut rig = Rig::new().await;
-    rig.change(|view| view.format = FormatVersion::V6);
     let recorder = &rig.nodes[&GATEWAY].0.recorder;
     recorder.begin_request();
     let download = recorder.record_download(ACME, AccessRecord::default());
@@ -570,21 +553,6 @@ async fn a_download_is_listed_once_since_any_time_before_its_end() {
     }
     let moment = filter(ACME, Window { since: late, until: late });
     assert_eq!(rig.records(GATEWAY, moment).await.len(), 1, "it ran through that window");
-}
-
-#[tokio::test(start_paused = true)]
-async fn format_5_gets_no_field_that_its_release_cannot_read() {
-    let rig = Rig::new().await;
-    let recorder = &rig.nodes[&GATEWAY].0.recorder;
-    let (bucket, key, version_id) = Default::default();
-    let objects = vec![LoggedObject { bucket, key, version_id, status: Some(403) }];
-    (0..2).for_each(|_| recorder.begin_request());
-    recorder.record(ACME, AccessRecord { objects, ..AccessRecord::default() });
-    let download = recorder.record_download(ACME, AccessRecord::default());
-    a_while_later();
-    drop(download);
-    let records = rig.listed_since(Timestamp(0)).await;
-    assert_eq!((records.len(), records[0].objects[0].status), (2, None));
 }
 
 #[tokio::test(start_paused = true)]

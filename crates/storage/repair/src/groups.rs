@@ -8,7 +8,7 @@ use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::{ClusterView, Group, Membership, Move};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
-use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId};
+use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
@@ -18,7 +18,7 @@ use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
     Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill, may_drop,
 };
-use crate::last_copies::{LastCopies, awaits_end_of_write_off, is_sought, last_copies};
+use crate::last_copies::{LastCopies, is_sought, last_copies};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -277,9 +277,6 @@ impl Repair {
         peers: &[NodeId],
     ) -> Vec<(NodeId, RepairError)> {
         let (view, bulk) = (self.member.view(), &BulkCopy::new(self, id));
-        if view.format < FormatVersion::V5 {
-            return Vec::new();
-        }
         let quick = peers.iter().copied().filter(|peer| view.is_quick_source(*peer));
         let copies =
             quick.map(|peer| async move { Some((peer, bulk.take_from(peer, epoch).await.err()?)) });
@@ -375,7 +372,8 @@ impl Repair {
                     LastCopies::WrittenOff => is_sought(&view, key, copy.chunk),
                     LastCopies::Any => true,
                 };
-            if key.is_some_and(|key| awaits_end_of_write_off(&view, key, copy.chunk)) {
+            // Until control has ended a write-off, no survey would notice that the chunk is lost again.
+            if key.is_some_and(|key| is_sought(&view, key, copy.chunk)) {
                 kept.insert(copy.chunk);
             } else if !view.is_evicted(me) || key.is_none_or(may_be_last) {
                 doubtful.push(*copy);

@@ -3,7 +3,7 @@
 use keyfall_proto::catalog::Span;
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_store::SegmentKey;
-use keyfall_types::{ChunkId, FormatVersion, NodeId};
+use keyfall_types::{ChunkId, NodeId};
 
 /// Which of an evicted node's copies under one key may be their chunks' last.
 ///
@@ -47,10 +47,4 @@ pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopie
 pub fn is_sought(view: &ClusterView, key: SegmentKey, chunk: ChunkId) -> bool {
     let tenant = view.tenants.get(&key.tenant);
     tenant.is_some_and(|it| it.is_written_off(chunk) && it.live_keys.contains_key(&key.version))
-}
-
-/// Whether a former member keeps a copy that the members have taken. Until control has ended the
-/// write-off, no survey would notice that they have lost the chunk again.
-pub fn awaits_end_of_write_off(view: &ClusterView, key: SegmentKey, chunk: ChunkId) -> bool {
-    view.format >= FormatVersion::V6 && is_sought(view, key, chunk)
 }

@@ -63,8 +63,6 @@ pub struct Context<'a> {
     pub absent_disks: Mutex<BTreeMap<PathBuf, String>>,
     /// While set, nodes that are down stay down.
     pub is_restoring: AtomicBool,
-    /// When an upgrade was seen to have raised the cluster's format.
-    pub upgraded_us: Mutex<Option<u64>>,
     pub timeline: File,
 }
 

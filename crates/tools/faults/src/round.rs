@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::nemesis::upgrade::is_one_step;
 pub use crate::nemesis::{Family, Kind, Overlap};
 
 use crate::check::Check;
@@ -48,7 +49,7 @@ pub struct Options {
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(5..=100))]
     pub nodes: u16,
     /// Disks of each storage node. With several, faults also befall single disks
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=12), conflicts_with = "upgrade")]
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=12))]
     pub disks: u8,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..=5))]
     pub key_nodes: u16,
@@ -56,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=8))]
     pub key_learners: u16,
     /// Deal the nodes out to this many zones, of three storage nodes or more [default: a zone for each node]
-    #[arg(long, value_parser = value_parser!(u16).range(3..), conflicts_with = "upgrade")]
+    #[arg(long, value_parser = value_parser!(u16).range(3..))]
     pub zones: Option<u16>,
     /// Every second job is `reprotect --all`. That leaves no tenant for the checks of schedules and garbage
     #[arg(long)]
@@ -164,7 +165,7 @@ impl Round {
         if self.options.single {
             report.demand_flawless_service();
         } else {
-            report.demand_no_errors(is_one_sickness);
+            report.demand_no_errors(|faults| is_one_sickness(faults) || is_one_step(faults));
         }
         self.tidy(&cluster, &report).await?;
         Ok(report)
@@ -184,12 +185,10 @@ impl Round {
         interrupt: &CancellationToken,
     ) -> Result<(Report, Vec<Fault>)> {
         let Options { nodes, disks, key_nodes, key_learners, zones, .. } = self.options;
-        // The released binary knows neither option.
-        let disks = if disks > 1 { format!(" --disks {disks}") } else { String::new() };
         let zones = zones.map(|zones| format!(" --zones {zones}")).unwrap_or_default();
         cluster
             .up(&format!(
-                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}{zones}{disks}",
+                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}{zones} --disks {disks}",
                 self.port
             ))
             .await?;
@@ -221,7 +220,6 @@ impl Round {
             revoked: Mutex::default(),
             destroyed: Mutex::default(),
             absent_disks: Mutex::default(),
-            upgraded_us: Mutex::default(),
             is_restoring: false.into(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };

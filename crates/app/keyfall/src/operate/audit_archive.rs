@@ -9,9 +9,8 @@ use keyfall_admin::bodies::{ArchiveAudit, ArchivedChain, ClosedAudit, Done};
 use keyfall_audit::{ARCHIVE_NAMES_FILE, Archive, update_chains};
 use keyfall_node::backup::place;
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
-use keyfall_proto::operator::{ClusterStatus, Names};
+use keyfall_proto::operator::Names;
 use keyfall_proto::view::disk_name;
-use keyfall_types::FormatVersion;
 use serde_json::json;
 
 use super::Session;
@@ -71,11 +70,9 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         api.post::<Done>("/audit/archived", &ArchiveAudit { place, heads, exports }).await
     };
     // They stay in the cluster for `pki attest`.
-    if api.get::<ClusterStatus>("/status").await?.format >= FormatVersion::V6 {
-        let exports = Vec::from_iter(archive.exports(&[&recorded[..], &heads].concat())?);
-        for exports in exports.chunks(HASHES_PER_CALL) {
-            order(&[], exports).await?;
-        }
+    let exports = Vec::from_iter(archive.exports(&[&recorded[..], &heads].concat())?);
+    for exports in exports.chunks(HASHES_PER_CALL) {
+        order(&[], exports).await?;
     }
     for heads in heads.chunks(HASHES_PER_CALL) {
         order(heads, &[]).await?;

@@ -275,7 +275,6 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     if offline {
         refuse_strangers_audit(&config, &backup)?;
     }
-    let format = backup.0.format();
     let updated = folder.update(backup, keys, key, AuditPass::Whole).await?;
     if updated.is_copy_on_write {
         eprintln!(
@@ -285,7 +284,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         );
     }
     if is_registered && updated.revision.is_some() {
-        let copy_on_write = updated.is_copy_on_write && format >= FormatVersion::V6;
+        let copy_on_write = updated.is_copy_on_write;
         let finish = EndBackup { place, finished_at_revision: updated.revision, copy_on_write };
         session.api()?.post::<Done>("/backups", &finish).await?;
     }

@@ -4,7 +4,7 @@
 //! Its keys protect nothing. Never change one that was released; add one for each new format:
 //!
 //! ```sh
-//! KEYFALL_SAVE_FIXTURE=format-2 cargo test -p keyfall --test old_formats this_release
+//! KEYFALL_SAVE_FIXTURE=format-7 cargo test -p keyfall --test old_formats this_release
 //! ```
 
 mod aging;
@@ -403,22 +403,6 @@ async fn this_release_makes_a_fixture_that_it_reads_back() {
     assert_opens(&archive).await;
     if let Some(name) = name {
         fs::copy(archive, fixtures_dir().join(format!("{name}.tar.xz"))).unwrap();
-    }
-}
-
-#[test]
-fn restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
-    let (cluster, _) = unpack(&fixtures_dir().join("format-4.tar.xz"));
-    let keys = cluster.key_nodes()[0].data_dir.join("keys");
-    fs::remove_dir_all(&keys).unwrap();
-    cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
-    // The earlier release does not open a superblock.
-    let mut files = keyfall_testing::files_under(&keys);
-    files.retain(|file| !file.ends_with("superblock"));
-    assert!(!files.is_empty());
-    for file in files {
-        let version = u16::from_le_bytes(fs::read(&file).unwrap()[4..6].try_into().unwrap());
-        assert!(version <= 4, "{} has version {version}", file.display());
     }
 }
 

@@ -10,7 +10,7 @@ use keyfall_testing::files_under;
 use keyfall_types::FormatVersion;
 
 use crate::common::{Cluster, Node, eventually};
-use crate::{fixtures_dir, unpack, unpack_as_is};
+use crate::{BUCKET, body, fixtures_dir, read_objects, unpack, unpack_as_is};
 
 fn contents(node: &Node) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = files_under(&node.data_dir).into_iter();
@@ -33,8 +33,9 @@ pub fn migrate_with_kills(cluster: &Cluster) {
 
 #[test]
 fn a_node_of_an_old_format_asks_for_migration_and_changes_nothing() {
-    for archive in ["format-1.tar.gz", "format-2.tar.xz", "format-3.tar.xz"] {
-        let cluster = unpack_as_is(&fixtures_dir().join(archive));
+    for number in 1..FormatVersion::OLDEST.0 {
+        let archive = format!("format-{number}.tar.{}", if number == 1 { "gz" } else { "xz" });
+        let cluster = unpack_as_is(&fixtures_dir().join(&archive));
         for node in [&cluster.key_nodes()[0], &cluster.storage_nodes()[0]] {
             let (before, config) = (contents(node), node.config_path());
             let (code, said) = cluster.try_run(&format!("server --config {}", config.display()));
@@ -67,9 +68,39 @@ fn hosts_migrate_one_at_a_time_and_a_running_node_is_refused() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migrated_cluster_waits_for_no_absent_node_and_takes_it_back_once_it_is_migrated() {
+    const ABSENT: [&str; 2] = ["key-4", "storage-3"];
+    let cluster = unpack_as_is(&fixtures_dir().join("format-5.tar.xz"));
+    let migrate = |name: &str| cluster.run(&format!("migrate --node nodes/{name}/keyfall.toml"));
+    for node in cluster.nodes().iter().filter(|node| !ABSENT.contains(&&*node.name)) {
+        migrate(&node.name);
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+    ["storage-1", "storage-2"].iter().for_each(|name| _ = cluster.dev(&format!("start {name}")));
+    assert_eq!(cluster.json("status")["format"], FormatVersion::NEWEST.0);
+    let client = cluster.tenant("finished").remove(0);
+    cluster.run("key revoke finished --yes");
+    client.put_held(BUCKET, "between", body("while two are away")).await.unwrap();
+    let objects = read_objects(&cluster).await;
+
+    for name in ABSENT {
+        let (code, said) = cluster.try_run(&format!("server --config nodes/{name}/keyfall.toml"));
+        assert!(code == 1 && said.contains("keyfall migrate"), "{name}, {code}: {said}");
+        migrate(name);
+    }
+    cluster.dev("up");
+    cluster.run("key destroy finished --wait --yes");
+    assert_eq!(read_objects(&cluster).await, objects);
+    cluster.run("audit verify");
+    for node in cluster.json("node list").as_array().unwrap() {
+        assert_eq!(node["incarnation"], 1, "{node}");
+    }
+}
+
 #[test]
 fn the_previous_format_needs_no_migration() {
-    let cluster = unpack_as_is(&fixtures_dir().join("format-4.tar.xz"));
+    let cluster = unpack_as_is(&fixtures_dir().join("format-6.tar.xz"));
     let before: Vec<_> = cluster.nodes().iter().map(contents).collect();
     let reports = cluster.json("migrate --dir .");
     assert!(reports.as_array().unwrap().iter().all(|it| it["migrated"] == false), "{reports}");

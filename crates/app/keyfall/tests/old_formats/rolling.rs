@@ -1,4 +1,4 @@
-//! An upgrade from format 5, node by node.
+//! Format 6 stays, and nothing is stored that its release cannot read, until the last node has come.
 
 use std::fs;
 
@@ -7,18 +7,18 @@ use crate::{BUCKET, body, fixtures_dir, read_objects, unpack};
 
 const LAST: &str = "storage-3";
 
-/// The small files whose heads name format 6.
-fn files_of_format_6(cluster: &Cluster) -> Vec<std::path::PathBuf> {
+/// The small files whose heads name format 7.
+fn files_of_format_7(cluster: &Cluster) -> Vec<std::path::PathBuf> {
     let mut files = keyfall_testing::files_under(&cluster.dir().join("nodes"));
     files.retain(|file| {
-        fs::read(file).is_ok_and(|bytes| matches!(bytes[..], [b'K', b'F', _, _, 6, 0, ..]))
+        fs::read(file).is_ok_and(|bytes| matches!(bytes[..], [b'K', b'F', _, _, 7, 0, ..]))
     });
     files
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn format_5_serves_and_revokes_until_the_last_node_has_come_and_then_rises() {
-    let (cluster, _) = unpack(&fixtures_dir().join("format-5.tar.xz"));
+async fn format_6_serves_and_revokes_until_the_last_node_has_come_and_then_rises() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-6.tar.xz"));
     // The one that stays down last ran the previous release.
     for node in cluster.nodes().iter().filter(|node| node.name != LAST) {
         cluster.dev(&format!("start {} --no-wait", node.name));
@@ -28,9 +28,9 @@ async fn format_5_serves_and_revokes_until_the_last_node_has_come_and_then_rises
     cluster.run("key revoke finished --yes");
     client.put_held(BUCKET, "between", body("in mid-upgrade")).await.unwrap();
     let objects = read_objects(&cluster).await;
-    assert_eq!(cluster.json("status")["format"], 5);
+    assert_eq!(cluster.json("status")["format"], 6);
     cluster.dev("down");
-    assert_eq!(files_of_format_6(&cluster), [""; 0].map(std::path::PathBuf::from));
+    assert_eq!(files_of_format_7(&cluster), [""; 0].map(std::path::PathBuf::from));
 
     cluster.dev("up");
     eventually("the format to rise", || (cluster.json("status")["format"] == 7).then_some(()));

@@ -1,18 +1,17 @@
-//! A node is upgraded from format 4, whose volumes have no superblock, with a volume not its own.
+//! A node is migrated from format 4, whose volumes have no superblock, with a volume not its own.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use keyfall_testing::files_under;
-use keyfall_types::FormatVersion;
 
-use crate::common::volumes::{assert_refused, begin_second_incarnation, exchange, unmount};
+use crate::common::volumes::{assert_refused, exchange};
 use crate::common::{Cluster, Node, eventually, root_key};
-use crate::{fixtures_dir, unpack_as_is};
+use crate::{fixtures_dir, unpack};
 
 /// The stamps of its key nodes' `keys/` are 169, 168, 166 and 5. A lower one counts as swapped anyway.
 fn stopped_cluster() -> (Cluster, Vec<Node>) {
-    let cluster = unpack_as_is(&fixtures_dir().join("format-4.tar.xz"));
+    let cluster = unpack(&fixtures_dir().join("format-4.tar.xz")).0;
     let nodes = cluster.key_nodes();
     (cluster, nodes)
 }
@@ -29,11 +28,9 @@ fn is_key_file(file: &Path) -> bool {
     file.extension().is_some_and(|it| it == "key")
 }
 
-/// Finishes the upgrade and the fixture's job. Returns the nodes whose disks the certificate lists.
+/// Finishes the fixture's job. Returns the nodes whose disks the certificate lists.
 fn outstanding_after_a_job(cluster: &Cluster) -> Vec<String> {
     cluster.dev("up");
-    let is_newest = || cluster.json("status")["format"] == FormatVersion::NEWEST.0;
-    eventually("the format to rise", || is_newest().then_some(()));
     cluster.run("sweep resume paused");
     cluster.run("key destroy paused --wait --yes");
     eventually("the certificate", || {
@@ -104,23 +101,4 @@ fn another_clusters_audit_is_refused_and_a_peers_costs_nothing() {
     assert_refused(&cluster, &nodes[0], "audit", &without_tenants, "no tenant of this cluster");
     assert_eq!(outstanding_after_a_job(&cluster), [""; 0]);
     cluster.run("audit verify");
-}
-
-#[test]
-fn a_volume_that_a_new_incarnation_lacks_before_the_format_rises_stays_outstanding() {
-    let (cluster, _) = stopped_cluster();
-    let node = cluster.storage_nodes().remove(0);
-    // The node that stays down keeps the cluster in format 4.
-    for other in cluster.nodes().iter().filter(|it| it.name != "storage-3" && it.name != node.name)
-    {
-        cluster.dev(&format!("start {} --no-wait", other.name));
-    }
-    begin_second_incarnation(&cluster, &node);
-    unmount(&node, "segments");
-    cluster.dev("start storage-1 --no-wait");
-    eventually("a stamp", || {
-        node.data_dir.join("segments/stamp").try_exists().unwrap().then_some(())
-    });
-    assert!(node.data_dir.join("member").try_exists().unwrap(), "the format has risen");
-    assert_eq!(outstanding_after_a_job(&cluster), ["storage-1"]);
 }

@@ -16,7 +16,6 @@ use keyfall_net::Net;
 use keyfall_proto::operator::{
     BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, ListBackups, Order, RecordBackup,
 };
-use keyfall_types::FormatVersion;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -68,7 +67,6 @@ pub(crate) async fn keep_current(
 
 /// Has no sweep wait for a backup of this voter, which has no `[backup]` table or is failing.
 async fn release_backups(member: Member, name: String) {
-    _ = member.watch().wait_for(|view| view.format >= FormatVersion::V6).await;
     let release = async || {
         for backup in member.call_control(ListBackups).await? {
             if backup.automatic && backup.place.starts_with(&format!("{name}:")) {
@@ -102,8 +100,6 @@ struct Keeper {
 
 impl Keeper {
     async fn run(self, changes: impl Fn() -> Changes) {
-        // An upgrade can be undone until then, and the earlier release could not read this backup.
-        _ = self.member.watch().wait_for(|view| view.format >= FormatVersion::V5).await;
         self.report(BackupHealth::Working);
         let mut schedule = Schedule::new(Instant::now());
         loop {
@@ -144,19 +140,15 @@ impl Keeper {
     }
 
     async fn have_sweeps_wait(&self) -> Result<()> {
-        if self.member.view().format >= FormatVersion::V6 {
-            let known = self.member.call_control(ListBackups).await?;
-            if !known.iter().any(|it| it.place == self.place && it.automatic) {
-                self.record(BackupStep::Keep(true)).await?;
-            }
+        let known = self.member.call_control(ListBackups).await?;
+        if !known.iter().any(|it| it.place == self.place && it.automatic) {
+            self.record(BackupStep::Keep(true)).await?;
         }
         Ok(())
     }
 
     async fn release(&self) {
-        if self.member.view().format >= FormatVersion::V6 {
-            release_backups(self.member.clone(), self.node.name.clone()).await;
-        }
+        release_backups(self.member.clone(), self.node.name.clone()).await;
     }
 
     async fn report_failure(&self, error: &anyhow::Error, failures: u32) {
@@ -190,8 +182,7 @@ impl Keeper {
         };
         let (updated, _locked) = self.apart(update).await?;
         if let Some(revision) = updated.revision {
-            let format = self.member.view().format;
-            self.record(BackupStep::finish(revision, updated.is_copy_on_write, format)).await?;
+            self.record(BackupStep::finish(revision, updated.is_copy_on_write)).await?;
         }
         let (keys, erased_keys) = (updated.live_keys.len(), updated.erased_keys);
         let took_ms = began.elapsed().as_millis() as u64;

@@ -1,4 +1,4 @@
-//! What each end sends after the TLS handshake: one byte, and from format 5 the proof of its host's key.
+//! What each end sends after the TLS handshake: one byte, and the proof of its host's key.
 //!
 //! ```text
 //! greeting = first byte | length: u8 | proof        the proof is empty if the host has no key
@@ -53,23 +53,18 @@ impl Greeting {
         first: u8,
         identity: &Identity,
     ) -> io::Result<()> {
-        let mut bytes = vec![first];
-        if self.version >= FormatVersion::V5 {
-            let HostProof(proof) = identity.prove_host(&self.own_challenge);
-            bytes.push(proof.len().try_into().expect("a proof has 96 bytes"));
-            bytes.extend(proof);
-        }
+        let HostProof(proof) = identity.prove_host(&self.own_challenge);
+        let mut bytes = vec![first, proof.len().try_into().expect("a proof has 96 bytes")];
+        bytes.extend(proof);
         stream.write_all(&bytes).await?;
         stream.flush().await
     }
 
     /// Returns the first byte too.
     pub async fn receive(&self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, Shown)> {
-        let (first, mut proof) = (stream.read_u8().await?, Vec::new());
-        if self.version >= FormatVersion::V5 {
-            proof.resize(stream.read_u8().await?.into(), 0);
-            stream.read_exact(&mut proof).await?;
-        }
+        let first = stream.read_u8().await?;
+        let mut proof = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut proof).await?;
         let host_key = HostProof(proof).signer_of(&self.their_challenge);
         Ok((first, Shown { join_by: self.terms.join_by, host_key }))
     }

@@ -45,11 +45,6 @@ pub struct Context {
 }
 
 impl Context {
-    /// A log that has starts is of format 5, though its machine may not have applied that again yet.
-    pub fn stores_starts(&self) -> bool {
-        !self.wal.synced_starts().is_empty() || (self.config.may_store_starts)()
-    }
-
     /// Syncs the starts that a key voter knows. Control keeps those of storage nodes.
     pub async fn store_starts(&self) -> std::io::Result<()> {
         if self.stopped.is_cancelled() {
@@ -57,10 +52,7 @@ impl Context {
             return Err(std::io::Error::other("the host has stopped"));
         }
         let starts = self.queues.starts.for_recovery().into_iter().collect();
-        match self.stores_starts() {
-            true => self.wal.store_starts(starts).await,
-            false => self.wal.store_starts_aside(starts).await,
-        }
+        self.wal.store_starts(starts).await
     }
 }
 

@@ -58,8 +58,7 @@ pub struct Wal {
     is_rotten: AtomicBool,
     does_copy_wait: AtomicBool,
     synced_starts: Arc<Mutex<BTreeMap<NodeId, Start>>>,
-    /// Locked while it is written.
-    starts_aside: Mutex<starts::StartsAside>,
+    starts_aside: starts::StartsAside,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -144,7 +143,7 @@ impl Wal {
             is_rotten: AtomicBool::new(false),
             does_copy_wait: AtomicBool::new(false),
             synced_starts: Arc::new(Mutex::new(replayed.starts.clone())),
-            starts_aside: Mutex::new(starts_aside),
+            starts_aside,
             groups: Mutex::new(Groups {
                 live: live.collect(),
                 destroyed: replayed.destroyed,

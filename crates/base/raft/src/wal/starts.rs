@@ -8,12 +8,12 @@ use keyfall_disk::{Disk, Format};
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
-use super::{Record, WRITES, Wal, waiter};
+use super::{Record, Wal, waiter};
 use crate::core::starts::raise;
 
 const ASIDE: &str = "starts";
 
-/// The release of format 4 cannot read a log with starts, but passes over a file beside it.
+/// Releases that ran format 4 beside its own release kept the starts in a file beside the log.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StartsAside(BTreeMap<NodeId, Start>);
 
@@ -33,30 +33,8 @@ impl Wal {
     /// Those in the log, or beside it.
     pub fn stored_starts(&self) -> BTreeMap<NodeId, Start> {
         let mut starts = self.synced_starts();
-        raise(&mut starts, &self.starts_aside.lock().0);
+        raise(&mut starts, &self.starts_aside.0);
         starts
-    }
-
-    /// As [`Self::store_starts`], for format 4. A full disk must not stop a recovery there.
-    pub async fn store_starts_aside(
-        self: &Arc<Self>,
-        starts: BTreeMap<NodeId, Start>,
-    ) -> io::Result<()> {
-        let wal = self.clone();
-        let store = move || {
-            let mut stored = wal.starts_aside.lock();
-            let mut raised = StartsAside(stored.0.clone());
-            raise(&mut raised.0, &starts);
-            if raised.0 != stored.0 {
-                wal.disk.save(ASIDE, &raised)?;
-                *stored = raised;
-            }
-            Ok(())
-        };
-        match self.disk.run(WRITES, store).await {
-            Err::<_, io::Error>(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
-            stored => stored,
-        }
     }
 
     pub fn synced_starts(&self) -> BTreeMap<NodeId, Start> {

@@ -35,7 +35,6 @@ pub struct Cluster {
     pub starts_are_known: bool,
     /// What a key node's clock says as it starts.
     pub date: Timestamp,
-    pub may_store_starts: Arc<AtomicBool>,
     absences: Arc<Mutex<BTreeMap<u32, Absence>>>,
     /// For the latest process of each node.
     is_cut_off: BTreeMap<u32, Arc<AtomicBool>>,
@@ -65,7 +64,6 @@ impl Cluster {
             log_key: None,
             starts_are_known: true,
             date: Timestamp(0),
-            may_store_starts: Arc::new(true.into()),
             absences: Arc::default(),
             is_cut_off: BTreeMap::new(),
             vote_gates: BTreeMap::new(),
@@ -126,9 +124,7 @@ impl Cluster {
         self.is_cut_off.insert(node, is_cut_off.clone());
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let known = Vec::from_iter(self.starts.keys().copied());
-        let may_store_starts = self.may_store_starts.clone();
         let config = HostConfig {
-            may_store_starts: Arc::new(move || may_store_starts.load(Ordering::SeqCst)),
             starts: self.starts.clone(),
             absence: Arc::new(move |node| match is_cut_off.load(Ordering::SeqCst) {
                 true => Absence::Abandoned,

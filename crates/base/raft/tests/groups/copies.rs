@@ -145,10 +145,6 @@ enum Meanwhile {
     Nothing,
     ItsDiskGoesBack,
     LogsMoveToNewFiles,
-    FormatRises,
-    FormatStaysAt4,
-    /// The release of format 4 stores no numbers of starts.
-    EarlierReleaseRuns,
 }
 
 /// All but node 2's original lose power, and the copy's clock goes back. The copy and node 1 then
@@ -156,10 +152,6 @@ enum Meanwhile {
 async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     let mut cluster = Cluster::of_key_nodes(0);
     cluster.date = Timestamp(1000);
-    let is_earlier_release = meanwhile == Meanwhile::EarlierReleaseRuns;
-    let is_format_4 = is_earlier_release
-        || matches!(meanwhile, Meanwhile::FormatRises | Meanwhile::FormatStaysAt4);
-    cluster.may_store_starts.store(!is_format_4, Ordering::SeqCst);
     let mut cluster = cluster.found(3).await;
     let old_disk = cluster.copy_disk(2).await;
     // Neither that disk nor the others' own recoveries know of the original's start.
@@ -175,20 +167,8 @@ async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     while meanwhile == Meanwhile::LogsMoveToNewFiles && (1..=3).any(has_first_file) {
         cluster.commit(vec![0; 64 << 10]).await;
     }
-    if meanwhile == Meanwhile::FormatRises {
-        seconds(1).await;
-        let before = cluster.copy_disk(3).await;
-        cluster.may_store_starts.store(true, Ordering::SeqCst);
-        seconds(1).await;
-        assert!(cluster.copy_disk(3).await != before, "the starts are stored only now");
-    }
     for node in 1..=3 {
         cluster.crash(node).await;
-        if is_earlier_release {
-            let mut files = cluster.copy_disk(node).await;
-            files.remove("starts").unwrap();
-            cluster.replace_disk(node, &files);
-        }
     }
     if meanwhile == Meanwhile::ItsDiskGoesBack {
         cluster.replace_disk(2, &old_disk);
@@ -213,7 +193,6 @@ async fn cut_power_beside_an_original(meanwhile: Meanwhile) {
     };
     if let Some(leader) = leader(&cluster) {
         let commits = leader.propose("c".into()).await.is_ok();
-        assert!(!(commits && is_earlier_release), "open bug: key-voters-start-numbers-can-fall");
         assert!(!commits, "it commits in the place of b");
     }
     cluster.start(1).await;
@@ -238,11 +217,6 @@ async fn the_numbers_of_starts_outlast_the_file_that_first_held_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_numbers_of_earlier_starts_are_stored_once_the_format_allows_it() {
-    cut_power_beside_an_original(Meanwhile::FormatRises).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
     let mut cluster = led_by_the_first(3).await;
     let original = cluster.start_copy(2, &[]).await;
@@ -255,17 +229,6 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
     let suffices =
         |vouch| source.is_current(&[vouch, &third].map(|it| (it, Default::default())), u64::MAX);
     assert!(suffices(&copy) && !suffices(&original));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_key_voters_copy_outranks_its_original_in_format_4() {
-    cut_power_beside_an_original(Meanwhile::FormatStaysAt4).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: key-voters-start-numbers-can-fall"]
-async fn a_key_voters_copy_outranks_its_original_under_the_release_of_format_4() {
-    cut_power_beside_an_original(Meanwhile::EarlierReleaseRuns).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -226,13 +226,7 @@ async fn a_voter_that_is_killed_before_it_has_reached_its_floor_has_no_proof() {
 /// before it was restored from a snapshot.
 #[tokio::test(start_paused = true)]
 async fn rule_11_a_proof_is_void_once_another_start_has_run() {
-    // These have the others' starts in their proofs alone.
-    let key_nodes_at_format_4: fn(u64) -> Cluster = |seed| {
-        let cluster = Cluster::of_key_nodes(seed);
-        cluster.may_store_starts.store(false, std::sync::atomic::Ordering::SeqCst);
-        cluster
-    };
-    for kind in KINDS.into_iter().chain([key_nodes_at_format_4]) {
+    for kind in KINDS {
         for other_has_the_proof in [false, true] {
             let mut cluster = kind(0).found(3).await;
             cluster.kill(2).await;

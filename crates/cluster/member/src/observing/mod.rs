@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use keyfall_net::RpcError;
 use keyfall_proto::limping::{Observations, Probe};
 use keyfall_proto::view::{ClusterView, one_of_each_node};
-use keyfall_types::{FormatVersion, NodeId, jittered};
+use keyfall_types::{NodeId, jittered};
 use tokio::time::{Instant, sleep};
 
 use self::waits::{PROBE_TIMEOUT, ROUNDS_PER_SECOND, Round, Waits, Watched};
@@ -67,9 +67,7 @@ impl Shared {
     /// Only storage nodes probe, since theirs are the calls that clients wait for.
     pub async fn keep_probing(&self) {
         self.finder().net().handle(|_, Probe(padding)| std::future::ready(padding));
-        let may_probe =
-            |view: &ClusterView| view.format >= FormatVersion::V5 && self.is_storage(view);
-        _ = self.views.subscribe().wait_for(|view| may_probe(view)).await;
+        _ = self.views.subscribe().wait_for(|view| self.is_storage(view)).await;
         // The pauses differ, or a peer that stalls in the same rhythm could go unseen.
         let pause = || sleep(jittered(SECOND / ROUNDS_PER_SECOND as u32 * 4 / 3));
         let turns = stream::iter((0..ROUNDS_PER_SECOND).cycle()).then(|nth| async move {

@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_net::{Net, RpcError, requests};
+use keyfall_net::{Net, requests};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::NodeId;
@@ -63,11 +63,7 @@ pub(crate) async fn check_cluster(
     }
     let Some(mine) = volumes.cluster() else { return Ok(()) };
     let others: Vec<_> = voters.iter().copied().filter(|id| *id != net.me()).collect();
-    let ask = async |voter| match net.call(voter, WhichCluster, ASK_TIMEOUT).await {
-        // The last release answers only key nodes.
-        Err(RpcError::Forbidden) if !is_voter => Some(None),
-        reply => reply.ok(),
-    };
+    let ask = async |voter| net.call(voter, WhichCluster, ASK_TIMEOUT).await.ok();
     let mut warned = Instant::now();
     loop {
         let asks: Vec<_> = others.iter().copied().map(ask).collect();

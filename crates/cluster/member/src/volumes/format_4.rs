@@ -1,8 +1,7 @@
-//! The files in which format 4 kept what superblocks now hold. The next format can delete this module.
+//! The files in which formats 1 to 4 kept what superblocks hold.
 //!
-//! While the cluster has format 4 they are the record, so that its upgrade can be undone. The volumes
-//! in the data directory get superblocks meanwhile, which the earlier release passes over.
-//! The directory has format 4 for as long as it has a sound file `member`.
+//! A migrated node goes by them until it has registered, and has given each volume a superblock. It
+//! then converts them, for good. The directory has format 4 for as long as it has a sound file `member`.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::root::{RootFile, gone_back};
 use super::stamps::Reading;
 use super::superblock::Note;
-use super::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, ownership};
+use super::{Owner, Stamp, Superblock, VolumeKind, Volumes, ownership};
 use crate::boot::Clocks;
 
 const OWNER_FILE: &str = "owner";
@@ -71,7 +70,7 @@ formats! {
 }
 
 impl Volumes {
-    /// Whether the earlier release may have been the last to run on this data directory.
+    /// Whether this migrated data directory has yet to get its superblock.
     pub fn is_format_4(&self) -> bool {
         self.0.is_format_4.load(Ordering::SeqCst)
     }
@@ -326,21 +325,13 @@ pub(super) fn shut_out_if_unclaimed(data_dir: &dyn Disk, name: &str) -> io::Resu
     }
 }
 
-/// Moves the record to where the format of a registered `root` has it. False if that must wait.
-pub(super) fn follow(disk: &dyn Disk, root: &Superblock, file: &mut RootFile) -> io::Result<bool> {
-    let name = &root.owner.name;
-    if root.disk.format <= FormatVersion::V4 {
-        let owners = [OWNER_FILE, SECOND_OWNER_FILE];
-        owners.iter().try_for_each(|file| write_owner(disk, file, name, FormatVersion::V4))?;
-        if !file.is_format_4() {
-            let member = MemberFile::create(disk, MemberSlot::of(root)?)?;
-            *file = RootFile::Format4(RootFiles { member, notes: Default::default() });
-            file.write(disk, root)?;
-        }
-        disk.remove(SUPERBLOCK_FILE)?;
-        return Ok(true);
-    }
-    write_owner(disk, OWNER_FILE, name, FormatVersion::V5)?;
+/// Shuts the earlier releases out of a directory that has no superblock.
+pub(super) fn mark_migrated(data_dir: &dyn Disk, name: &str) -> io::Result<()> {
+    write_owner(data_dir, OWNER_FILE, name, FormatVersion::NEWEST)
+}
+
+/// Gives the directory of a registered `root` its superblock. False if that must wait.
+pub(super) fn convert(disk: &dyn Disk, root: &Superblock, file: &mut RootFile) -> io::Result<bool> {
     if file.is_format_4() {
         // A note must not be ahead of its volume's superblock, which this start may not have written.
         if root.disk.notes.values().any(|note| note.volume.is_none()) {
@@ -351,7 +342,27 @@ pub(super) fn follow(disk: &dyn Disk, root: &Superblock, file: &mut RootFile) ->
         disk.remove(MEMBER_FILE).and_then(|()| disk.sync_dir())?;
         *file = created;
     }
-    Ok(true)
+    write_owner(disk, OWNER_FILE, &root.owner.name, FormatVersion::V5).map(|()| true)
+}
+
+#[cfg(test)]
+impl Volumes {
+    /// Notes `format` as its own release did, which for format 4 moves the record to these files.
+    pub(super) fn run_in(&self, format: FormatVersion) -> io::Result<bool> {
+        if format != FormatVersion::V4 {
+            return self.note_format(format);
+        }
+        let (disk, root) = (&*self.0.data_dir, self.update(|root| root.disk.format = format)?);
+        for file in [OWNER_FILE, SECOND_OWNER_FILE] {
+            write_owner(disk, file, &root.owner.name, format)?;
+        }
+        let member = MemberFile::create(disk, MemberSlot::of(&root)?)?;
+        let mut files = RootFiles { member, notes: Default::default() };
+        files.write(disk, &root)?;
+        *self.0.root_file.lock() = RootFile::Format4(files);
+        self.0.is_format_4.store(true, std::sync::atomic::Ordering::SeqCst);
+        disk.remove(super::SUPERBLOCK_FILE).map(|()| true)
+    }
 }
 
 pub(super) fn remove_leftovers(data_dir: &dyn Disk, incarnation: Incarnation) -> io::Result<()> {

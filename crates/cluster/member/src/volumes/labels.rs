@@ -160,7 +160,7 @@ mod tests {
         let mark = DiskMark { cluster: ClusterId(7), incarnation, counter, trusted: true, era };
         volumes.register(NodeId(node), mark)?;
         volumes.label_volumes();
-        volumes.note_format(format)?;
+        volumes.run_in(format)?;
         Ok(volumes)
     }
 

@@ -6,6 +6,7 @@
 mod cluster_check;
 mod format_4;
 mod labels;
+mod migration;
 mod ownership;
 mod root;
 mod stamping;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::cluster_check::check_cluster;
 pub use self::labels::{is_unlabelled, refuse_unlabelled};
+pub use self::migration::{migrate, needs_migration};
 pub use self::ownership::is_about_a_stranger;
 use self::root::RootFile;
 pub(crate) use self::stamping::StampedVolume;

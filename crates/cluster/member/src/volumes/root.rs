@@ -10,9 +10,6 @@ use keyfall_types::{DiskCounter, FormatVersion, NodeId, Timestamp};
 use super::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, format_4};
 use crate::boot::Clocks;
 
-/// What [`Volumes::disown`] leaves.
-const DISOWNED_COUNTER: DiskCounter = DiskCounter(2);
-
 pub(super) enum RootFile {
     Slots { file: SlotFile<Superblock>, synced_serial: u64 },
     Format4(format_4::RootFiles),
@@ -169,18 +166,6 @@ impl Volumes {
         self.update(forget).and_then(|_| self.distrust())
     }
 
-    /// Control of format 4 keeps no record of volumes, but does keep one of a disowned disk. `found`
-    /// is the mark that this start registered with. Fails with [`io::ErrorKind::Interrupted`] if the
-    /// node must register again.
-    pub(crate) fn disown_if_it_forgoes_a_volume(&self, found: Option<DiskMark>) -> io::Result<()> {
-        let was_disowned = found.is_some_and(|it| !it.trusted && it.counter <= DISOWNED_COUNTER);
-        if was_disowned || !self.forgoes_a_volume() {
-            return Ok(());
-        }
-        self.disown()?;
-        Err(io::Error::new(io::ErrorKind::Interrupted, "one of its volumes is empty or old"))
-    }
-
     /// Earlier releases refuse the directory from then on. Returns false if it must be tried again.
     pub(crate) fn note_format(&self, format: FormatVersion) -> io::Result<bool> {
         let is_noted = self.0.root.lock().disk.format >= format;
@@ -190,14 +175,14 @@ impl Volumes {
         let mut file = self.0.root_file.lock();
         let root = self.0.root.lock().clone();
         let was_format_4 = file.is_format_4();
-        let followed = format_4::follow(&*self.0.data_dir, &root, &mut file);
+        let followed = format_4::convert(&*self.0.data_dir, &root, &mut file);
         self.0.is_format_4.store(file.is_format_4(), Ordering::SeqCst);
         drop(file);
         if was_format_4 && !self.is_format_4() {
             self.label_audit_after_format_4();
         }
         let is_done = followed?;
-        if is_done && root.disk.format > FormatVersion::V4 {
+        if is_done {
             format_4::remove_leftovers(&*self.0.data_dir, root.stamp.incarnation)?;
         }
         Ok(is_done)

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keyfall_disk::{Disk, Queue};
-use keyfall_types::FormatVersion;
 use tokio::time::{sleep, timeout};
 
 use super::ownership::is_about_a_stranger;
@@ -90,16 +89,10 @@ impl Member {
     }
 
     /// Notes the cluster's format in the data directory, now and whenever it rises.
-    pub(crate) async fn follow_format(&self, volumes: Volumes) -> io::Result<()> {
+    pub(crate) async fn follow_format(&self, volumes: Volumes) {
         let format = self.view().format;
         let noted = volumes.run(move |volumes| volumes.note_format(format)).await;
-        // Without its files, a release that the operator goes back to would find an empty disk.
-        let is_noted = match noted {
-            Err(error) if format < FormatVersion::V5 && !volumes.is_format_4() => {
-                return Err(error);
-            }
-            noted => noted.unwrap_or(false),
-        };
+        let is_noted = noted.unwrap_or(false);
         self.spawn(|shared| async move {
             let (mut views, mut noted) = (shared.views.subscribe(), is_noted.then_some(format));
             let mut has_warned = false;
@@ -116,7 +109,6 @@ impl Member {
                 sleep(NOTE_FORMAT_EVERY).await;
             }
         });
-        Ok(())
     }
 }
 

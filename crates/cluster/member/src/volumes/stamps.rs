@@ -205,11 +205,7 @@ impl Stamper {
         if !is_named {
             folder.sync_dir()?;
         }
-        // The release of format 5 would refill a storage node whose volume was moved by copying.
-        let notes_file = self.kind == VolumeKind::Keys
-            || volumes.0.root.lock().disk.format >= keyfall_types::FormatVersion::V6;
-        let file = folder.file_id(SUPERBLOCK_FILE).filter(|_| notes_file);
-        let note = Note { stamp, volume, file };
+        let note = Note { stamp, volume, file: folder.file_id(SUPERBLOCK_FILE) };
         progress.synced = Some(note);
         volumes.store_note(self.kind, note)
     }

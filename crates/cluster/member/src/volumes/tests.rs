@@ -49,7 +49,7 @@ fn started_as(
     let volumes = open_as(&disk, name, kind).unwrap();
     volumes.register(node, DiskMark { cluster, ..FIRST }).unwrap();
     volumes.label_volumes();
-    assert!(volumes.note_format(format).unwrap());
+    assert!(volumes.run_in(format).unwrap());
     let stamped: &[_] = match kind {
         NodeKind::Storage => &[VolumeKind::Segments, VolumeKind::CatalogLog],
         _ => &[VolumeKind::Keys],
@@ -372,7 +372,7 @@ fn a_power_cut_at_any_step_of_the_rise_from_format_4_costs_no_volume() {
 }
 
 #[test]
-fn the_earlier_release_finds_its_files_until_the_format_rises_and_then_a_later_version() {
+fn a_converted_or_unregistered_directory_shuts_the_release_of_format_4_out() {
     let (disk, volumes) = started(FormatVersion::V4);
     let version = |files: BTreeMap<String, Vec<u8>>| files["owner"][4];
     let own = ["catalog.stamp", "member", "owner", "owner.spare", "segments.stamp"];

@@ -1,7 +1,7 @@
 //! A read under a revoked key in one round trip: each voter audits it, and gives a share of the key.
 
 use keyfall_net::requests;
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
+use keyfall_types::{Incarnation, NodeId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyBytes, KeyError, Keys, Unwrap};
@@ -19,7 +19,7 @@ impl Sharers {
     pub fn of(view: &ClusterView) -> Option<Self> {
         let process = |id| (id, view.nodes[&id].incarnation, view.nodes[&id].start);
         let voters = Vec::from_iter(view.key_voters().map(process));
-        let shares = view.format >= FormatVersion::V5 && (2..=MOST_SHARERS).contains(&voters.len());
+        let shares = (2..=MOST_SHARERS).contains(&voters.len());
         shares.then_some(Self(voters))
     }
 
@@ -38,12 +38,12 @@ pub struct ShareKeys {
     pub unwrap: Unwrap,
     /// Drawn for each question, and the same for every voter that is asked.
     pub nonce: [u8; 16],
-    /// Before format 6, the first voter to be asked counts the keys as released.
+    /// Always false. It keeps the layout of format 6.
     pub is_first: bool,
 }
 
 /// How many keys a custodian has combined from shares since it last said. It tells one voter that
-/// has answered, so the voters' metrics add up. Needs format 6.
+/// has answered, so the voters' metrics add up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountCombinedKeys(pub u64);
 

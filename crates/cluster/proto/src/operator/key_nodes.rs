@@ -51,12 +51,8 @@ pub enum BackupStep {
 }
 
 impl BackupStep {
-    pub fn finish(
-        revision: Revision,
-        is_copy_on_write: bool,
-        format: keyfall_types::FormatVersion,
-    ) -> Self {
-        match is_copy_on_write && format >= keyfall_types::FormatVersion::V6 {
+    pub fn finish(revision: Revision, is_copy_on_write: bool) -> Self {
+        match is_copy_on_write {
             true => Self::FinishCopyOnWrite(revision),
             false => Self::Finish(revision),
         }

@@ -16,7 +16,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{NodeId, TenantId, Timestamp};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -185,7 +185,6 @@ async fn page<T: Send + 'static>(
     if window.since > window.until {
         return Err(invalid("`since` is after `until`"));
     }
-    caller.refuse_before(FormatVersion::V5)?;
     let turn = PAGES.acquire().await.expect("it is never closed");
     let Json(LogBounds { gateways, former_keys }) = caller.control(GetLogBounds(tenant)).await?;
     let (net, view) = (&caller.node.net, caller.member()?.view());
@@ -267,7 +266,7 @@ async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>, window: W
             if is_up { net.call(life.id, FlushAccessLog, ASK_TIMEOUT).await.ok() } else { None };
         (life, flushed.flatten())
     };
-    let mut cursor = Cursor::new(view.format >= FormatVersion::V6);
+    let mut cursor = Cursor::new();
     let flushes = join_all(Vec::from_iter(gateways.into_iter().map(flush))).await;
     // A silent gateway's gap lasts until now, and this node's clock may be behind with nobody to say so.
     let least = member.least_time().zip(view.clocks.lead()).map(|(time, lead)| time.minus(lead));

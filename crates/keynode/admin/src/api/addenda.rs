@@ -4,7 +4,6 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use futures::future::try_join_all;
 use keyfall_proto::operator::{DestroyedDisk, ListAddenda, RecordDestroyedDisk, SignAddendum};
-use keyfall_types::FormatVersion;
 use serde_json::Value;
 
 use super::bodies::{self, ApiError};
@@ -28,14 +27,12 @@ pub async fn signed(
     serial: Option<u64>,
 ) -> Result<Vec<Value>, ApiError> {
     let mut signed = Vec::new();
-    if caller.member()?.view().format >= FormatVersion::V5 {
-        for some in caller.control(ListAddenda { tenant, serial }).await?.chunks(SIGNED_AT_ONCE) {
-            let signing = some.iter().map(|it| {
-                let request = SignAddendum { serial: it.certificate_serial, addendum: it.addendum };
-                cosigned(caller, it, request)
-            });
-            signed.extend(try_join_all(signing).await?);
-        }
+    for some in caller.control(ListAddenda { tenant, serial }).await?.chunks(SIGNED_AT_ONCE) {
+        let signing = some.iter().map(|it| {
+            let request = SignAddendum { serial: it.certificate_serial, addendum: it.addendum };
+            cosigned(caller, it, request)
+        });
+        signed.extend(try_join_all(signing).await?);
     }
     Ok(signed)
 }
@@ -44,7 +41,6 @@ pub async fn destroyed_disk(
     caller: Caller,
     Json(body): Json<bodies::DestroyedDisk>,
 ) -> Answer<Vec<u64>> {
-    caller.refuse_before(FormatVersion::V5)?;
     let bodies::DestroyedDisk { tenants, serial, node, former, statement, dry_run } = body;
     let word =
         DestroyedDisk { tenants: tenants.into(), serial, node, is_former: former, statement };

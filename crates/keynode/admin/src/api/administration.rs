@@ -5,26 +5,14 @@ use axum::extract::Path;
 use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::grant::check_token_change;
-use keyfall_proto::operator::{Administer, Administration, Blocker, Names};
+use keyfall_proto::operator::{Administer, Administration, Names};
 use keyfall_proto::settings::{Settings, SettingsChange};
-use keyfall_types::FormatVersion;
 
 use super::bodies::{AdminInfo, ApiError, Done, ErrorCode, Grant, NewAdmin, PkiStep};
 use super::caller::Caller;
 use super::error::Answer;
 
 impl Caller {
-    /// For what needs a format that the cluster has not reached yet.
-    pub(super) fn refuse_before(&self, format: FormatVersion) -> Result<(), ApiError> {
-        if self.member()?.view().format < format {
-            let advice =
-                "Some nodes run an older release. Upgrade them, or evict those that are gone.";
-            let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
-            return Err(ApiError { blockers: vec![Blocker::new("upgrading", advice)], ..refusal });
-        }
-        Ok(())
-    }
-
     /// Control judges this too, but does not know the tokens that only this node's file has.
     async fn set_admin(&self, name: String, token_hash: Option<String>) -> Answer<Done> {
         check_token_change(self.admins.entries(), &name, token_hash.as_deref())
@@ -46,12 +34,6 @@ pub async fn change_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
     Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
-    if change.trust_syncs.is_some()
-        || change.access_log_keep.is_some()
-        || change.access_log_bytes.is_some()
-    {
-        caller.refuse_before(FormatVersion::V5)?;
-    }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
     // A repeated order is not obeyed again, so its values may never show.
     let member = caller.member()?;
@@ -86,9 +68,6 @@ pub async fn add_admin(
     };
     let grant = Grant { role: role.unwrap_or_default(), tenant, expires_at };
     grant.check().map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
-    if grant != Grant::default() {
-        caller.refuse_before(FormatVersion::V5)?;
-    }
     if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
         let why = "`sha256` must be the token's SHA-256, in hexadecimal";
         return Err(ApiError::new(ErrorCode::Invalid, why));

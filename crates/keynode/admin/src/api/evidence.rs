@@ -19,7 +19,7 @@ use keyfall_proto::operator::{
     Administer, Administration, AwaitRecorded, CertificateSummary, CertifiedHeads, GetCertificate,
     GetVoterList, ListCertificates, ListKeys, Names, Order, SignCertificate, Tenants,
 };
-use keyfall_types::{FormatVersion, TenantId, Timestamp};
+use keyfall_types::{TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::bodies::{self, ApiError, AuditEntries, Base64, ErrorCode, ReadIds};
@@ -183,7 +183,6 @@ pub async fn chunks_read(
     Query(Since { since, cursor }): Query<Since>,
 ) -> Answer<ReadIds> {
     let cursor = cursor.parse().map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
-    caller.refuse_before(FormatVersion::V5)?;
     let tenant = tenant_id(&caller, name).await?;
     let page = caller.keys(ListReadChunks { tenant, since, cursor }, LIST_TIMEOUT).await?;
     let ids = Base64(page.chunks.iter().flat_map(|chunk| chunk.0).collect());
@@ -230,9 +229,6 @@ impl Page {
 
 /// Control commits an action before the audit has it, and goes on while the audit takes nothing.
 async fn await_recorded(caller: &Caller, tenant: Option<TenantId>) -> Result<(), ApiError> {
-    if caller.member()?.view().format < FormatVersion::V6 {
-        return Ok(());
-    }
     caller.control(AwaitRecorded { tenant }).await.map(drop).map_err(|error| {
         match error.blockers.first() {
             Some(blocker) => ApiError::new(ErrorCode::Unavailable, &blocker.advice),

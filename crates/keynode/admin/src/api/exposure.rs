@@ -13,7 +13,7 @@ use keyfall_proto::exposure::{
     ExposedPage, ExposedVersion, Exposure, FindExposureList, ListExposed,
 };
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{FormatVersion, NodeId, Revision, TenantId};
+use keyfall_types::{NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -46,21 +46,13 @@ pub async fn page(
 ) -> Result<Response, ApiError> {
     let (tenant, member) = (tenant_id(&caller, name).await?, caller.member()?);
     let view = member.view();
-    if serial.is_some() && view.format < FormatVersion::V5 {
-        let why = "until the upgrade has ended, only the newest job's list is kept; give no serial";
-        return Err(ApiError::new(ErrorCode::NotFound, why));
-    }
-    let cursors = |exposure: &_| Cursors::new(tenant, exposure, view.format);
+    let cursors = |exposure: &_| Cursors::new(tenant, exposure);
     let known = match serial {
         Some(serial) => cache.lock().get(&(tenant, serial)).cloned(),
         None => view.exposure_to_note(tenant).cloned(),
     };
     let (mut since, mut parts, mut range_starts) = (None, None, Vec::new());
     let exposure = match known {
-        _ if view.format < FormatVersion::V5 => known.ok_or_else(|| {
-            let why = "no key of this tenant has been revoked, or its job kept no list";
-            ApiError::new(ErrorCode::NotFound, why)
-        })?,
         Some(known) if !cursor.is_empty() && cursors(&known).read(&cursor).is_some() => known,
         _ => {
             let Json((list, starts)) = caller.control(FindExposureList { tenant, serial }).await?;
@@ -166,14 +158,9 @@ struct Cursors {
 }
 
 impl Cursors {
-    fn new(tenant: TenantId, exposure: &Exposure, format: FormatVersion) -> Self {
+    fn new(tenant: TenantId, exposure: &Exposure) -> Self {
         let Exposure { job, through, except, .. } = exposure;
-        let list = match format {
-            // A key node of the previous release may get the cursor.
-            FormatVersion::V4 => job.to_string(),
-            _ => format!("{job}.{through}.{}", except.len()),
-        };
-        Self { tenant, list }
+        Self { tenant, list: format!("{job}.{through}.{}", except.len()) }
     }
 
     fn write(&self, span: &Span) -> String {

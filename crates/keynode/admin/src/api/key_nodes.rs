@@ -88,8 +88,7 @@ pub async fn backups(caller: Caller) -> Answer<Vec<BackupInfo>> {
 }
 
 pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<Done> {
-    let format = caller.member()?.view().format;
-    let finish = |revision| BackupStep::finish(revision, body.copy_on_write, format);
+    let finish = |revision| BackupStep::finish(revision, body.copy_on_write);
     let step = body.finished_at_revision.map_or(BackupStep::Forget, finish);
     let Json(()) =
         caller.control(RecordBackup { order: caller.order(), place: body.place, step }).await?;

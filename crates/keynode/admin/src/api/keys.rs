@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::{KeyState, Tenant};
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -35,7 +35,7 @@ pub async fn schedule_rotation(caller: Caller, Json(body): Json<bodies::Schedule
 }
 
 pub async fn revoke(caller: Caller, Json(body): Json<bodies::Revoke>) -> Answer<Vec<KeyChange>> {
-    let _turn = caller.admit_revocation(&body.tenants).await?;
+    caller.admit_revocation(&body.tenants)?;
     let (order, tenants) = (caller.order(), body.tenants.into());
     caller.control(RevokeKeys { order, tenants, versions: body.versions }).await
 }
@@ -63,10 +63,6 @@ pub async fn reprotect(
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
         })?;
-        if caller.refuse_before(FormatVersion::V5).is_err() {
-            let why = "nothing was revoked; until the upgrade has ended, give no reason and no time of a leak";
-            return Err(ApiError::new(ErrorCode::Invalid, why));
-        }
         if member.view().format >= FormatVersion::V7 {
             incident.compare_clocks(date, member.common_clock());
         }
@@ -78,7 +74,7 @@ pub async fn reprotect(
         }
         (_, true) => newest_jobs(&caller, tenants).await.map(Json),
         (_, false) => {
-            let _turn = caller.admit_revocation(&tenants).await?;
+            caller.admit_revocation(&tenants)?;
             let order = Reprotect { order: caller.order(), tenants: tenants.into(), again };
             let Json(changes) = caller.control(order).await?;
             ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
@@ -117,12 +113,7 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
         it.name == status.tenant && it.job.as_ref().map(|job| job.id) == status.job
     };
     Ok(KeyChange {
-        tenant_id: view
-            .tenants
-            .iter()
-            .find(is_it)
-            .map(|(id, _)| *id)
-            .filter(|_| view.format >= FormatVersion::V6),
+        tenant_id: view.tenants.iter().find(is_it).map(|(id, _)| *id),
         tenant: status.tenant,
         active_version: status.active_version,
         revoked_versions: status.revoked_versions,

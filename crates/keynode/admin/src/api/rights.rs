@@ -1,12 +1,9 @@
 //! Which token may use which route. A route that is not listed here is for admins alone.
 
-use axum::Json;
 use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::request::Parts;
-use keyfall_proto::operator::{ListKeys, Names};
+use keyfall_proto::operator::Names;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, Timestamp};
-use tokio::sync::{Mutex, MutexGuard};
 
 use super::bodies::{ApiError, ErrorCode, Role, Which};
 use super::caller::Caller;
@@ -133,25 +130,8 @@ impl Caller {
         if self.own_tenant()? == name { Ok(answer) } else { Err(self.out_of_reach()) }
     }
 
-    /// Before format 6 control counts no revocations, so this node does. Hold the result until the
-    /// order has ended, so that no other passes the same count.
-    pub(super) async fn admit_revocation(
-        &self,
-        which: &Which,
-    ) -> Result<Option<MutexGuard<'static, ()>>, ApiError> {
-        static TURNS: [Mutex<()>; 64] = [const { Mutex::const_new(()) }; 64];
+    pub(super) fn admit_revocation(&self, which: &Which) -> Result<(), ApiError> {
         self.require(Role::Responder)?;
-        self.check_tenants(which)?;
-        if self.member()?.view().format >= FormatVersion::V6 {
-            return Ok(None);
-        }
-        let Some((id, tenant)) = self.grant.tenant.zip(self.own_tenant()?) else { return Ok(None) };
-        let turn = TURNS[id.0 as usize % TURNS.len()].lock().await;
-        let Json(keys) = self.control(ListKeys { tenant }).await?;
-        let own = keys.iter().filter(|key| key.revoked_by.as_ref() == Some(&self.order.actor));
-        let allowed =
-            self.grant.check_revocation(own.filter_map(|key| key.revoked_at), Timestamp::now());
-        allowed.map_err(|why| ApiError::new(ErrorCode::Forbidden, why))?;
-        Ok(Some(turn))
+        self.check_tenants(which)
     }
 }

@@ -72,10 +72,6 @@ pub async fn add_access_key(
     Path(tenant): Path<String>,
     Json(NewAccessKey { write, release_locks, terms }): Json<NewAccessKey>,
 ) -> Answer<TenantCredentials> {
-    // An older format would drop the terms, and leave a key that may do everything.
-    if terms.is_some() {
-        caller.refuse_before(keyfall_types::FormatVersion::V5)?;
-    }
     let rights = Rights { write, release_locks, terms: terms.map(Into::into) };
     let add = AddAccessKey { order: caller.order(), tenant: tenant.clone(), rights };
     let Json(AccessKeyInfo { access_key, revision, .. }) = caller.control(add).await?;
@@ -110,16 +106,9 @@ pub async fn set_quota(
     Path(tenant): Path<String>,
     Json(quota): Json<Quota>,
 ) -> Answer<Done> {
-    if quota.limits_rates() {
-        caller.refuse_before(keyfall_types::FormatVersion::V5)?;
-    }
     caller.administer(Administration::SetQuota { tenant, quota }).await
 }
 
-/// Empty during an upgrade from format 4, whose control keeps none.
 pub async fn timeline(caller: Caller, Path(tenant): Path<String>) -> Answer<JobTimeline> {
-    if caller.member()?.view().format < keyfall_types::FormatVersion::V5 {
-        return Ok(Json(JobTimeline::default()));
-    }
     caller.control(GetTimeline { tenant }).await
 }

@@ -5,7 +5,6 @@ use keyfall_proto::operator::{
     Administer, Administration, GetWebhook, Order, Webhook, WebhookChange, WebhookSecret,
     WebhookState,
 };
-use keyfall_types::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::bodies::{ApiError, Done, ErrorCode};
@@ -36,13 +35,11 @@ pub struct WebhookInfo {
 
 impl Caller {
     async fn change_webhook(&self, change: WebhookChange) -> Answer<Done> {
-        self.refuse_before(FormatVersion::V5)?;
         self.administer(Administration::Webhook(change)).await
     }
 }
 
 pub(super) async fn show(caller: Caller) -> Answer<WebhookInfo> {
-    caller.refuse_before(FormatVersion::V5)?;
     let WebhookState { webhook, waiting, dropped, failure, .. } =
         caller.control(GetWebhook).await?.0;
     Ok(Json(WebhookInfo { url: webhook.map(|it| it.url), waiting, dropped, failure }))
@@ -53,17 +50,14 @@ pub(super) async fn set(
     Json(NewWebhook { url, ca_pem }): Json<NewWebhook>,
 ) -> Answer<WebhookCredentials> {
     let view = caller.member()?.view();
-    let (mut salt, id) = (rand::random::<[u8; 16]>(), caller.order.id.to_le_bytes());
-    if view.format < FormatVersion::V6 {
-        // Format 5 does not store which order set the webhook, so half of the salt says it.
-        salt[..id.len()].copy_from_slice(&id);
-    }
+    let (salt, id) = (rand::random::<[u8; 16]>(), caller.order.id.to_le_bytes());
     let secret = WebhookSecret { credential_version: view.credential_version(), salt };
     let order = Some(caller.order.id);
     let webhook = Webhook { url: url.clone(), ca_pem, secret, order };
     Receiver::new(&webhook).await.map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
     let _done = caller.change_webhook(WebhookChange::Set(webhook)).await?;
     // A repeated order has kept the salt that it first came with.
+    // Format 5 did not store which order set the webhook, so half of the salt says it.
     let is_own = |stored: &Webhook| {
         stored.secret == secret || stored.order == order || stored.secret.salt.starts_with(&id)
     };

@@ -5,7 +5,6 @@ use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
 use keyfall_proto::operator::FindUnstoredOrders;
-use keyfall_types::FormatVersion;
 
 use super::bodies::WARNING_HEADER;
 use super::caller::Caller;
@@ -30,7 +29,7 @@ pub(super) async fn warn_if_unstored(request: Request, next: Next) -> Response {
     let caller = caller.filter(|caller| !caller.node.is_unconfirmed());
     let asker = caller.and_then(|caller| Some((caller.clone(), caller.member().ok()?.clone())));
     let mut response = next.run(request).await;
-    let asker = asker.filter(|(_, it)| it.view().format >= FormatVersion::V5 && !it.is_evicted());
+    let asker = asker.filter(|(_, it)| !it.is_evicted());
     if let Some((caller, _)) = asker.filter(|_| response.status().is_success()) {
         let up_to = Some(caller.order.id);
         let warning = match caller.control(FindUnstoredOrders { up_to }).await {

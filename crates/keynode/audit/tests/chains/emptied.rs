@@ -2,7 +2,6 @@
 
 use keyfall_member::FakeHandle;
 use keyfall_proto::view::Condition;
-use keyfall_types::FormatVersion;
 
 use super::*;
 
@@ -27,12 +26,12 @@ fn id(voter: usize) -> NodeId {
 
 impl Voters {
     /// Only the first majority has three releases. All of it is down, and the others run.
-    async fn after_releases(count: usize, format: FormatVersion) -> Self {
+    async fn after_releases(count: usize) -> Self {
         let view = FakeKeyService::view(&Vec::from_iter((0..count).map(id)), TENANT, 2);
         let voter = |_| Voter { disk: empty_disk(), memory: empty_disk(), process: None };
         let mut voters = Self {
             network: Network::new(1),
-            view: ClusterView { format, ..view },
+            view,
             all: (0..count).map(voter).collect(),
             old_disk: empty_disk(),
         };
@@ -49,7 +48,7 @@ impl Voters {
     }
 
     async fn three() -> Self {
-        Self::after_releases(3, FormatVersion::V5).await
+        Self::after_releases(3).await
     }
 
     fn change_view(&mut self, change: impl FnOnce(&mut ClusterView)) {
@@ -142,10 +141,9 @@ async fn a_voter_that_lost_entries_counts_for_nothing_until_it_has_them_again() 
         |voters| voters.all[1].disk = voters.old_disk.clone(),
         |voters| voters.all[1].disk = empty_disk(),
     ];
-    for (count, format) in [(3, FormatVersion::V5), (3, FormatVersion::V4), (5, FormatVersion::V5)]
-    {
+    for count in [3, 5] {
         for (lose, reboots) in losses.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            let mut voters = Voters::after_releases(count, format).await;
+            let mut voters = Voters::after_releases(count).await;
             lose(&mut voters);
             if reboots {
                 voters.all[1].memory = empty_disk();
@@ -223,7 +221,7 @@ async fn an_order_to_abandon_or_to_skip_ends_the_wait() {
 
 #[tokio::test(start_paused = true)]
 async fn abandoning_one_of_two_dead_holders_does_not_end_the_wait() {
-    let mut voters = Voters::after_releases(5, FormatVersion::V5).await;
+    let mut voters = Voters::after_releases(5).await;
     voters.empty_folder(1);
     voters.abandon(2);
     voters.start([1]).await;
@@ -287,7 +285,7 @@ async fn a_lost_entry_that_was_never_committed_needs_no_order() {
 /// The author hears nothing of the restart, and its entry reaches the third voter only afterwards.
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_acknowledgement_completes_no_majority() {
-    let mut voters = Voters::after_releases(5, FormatVersion::V5).await;
+    let mut voters = Voters::after_releases(5).await;
     voters.start(0..3).await;
     (2..5).for_each(|voter| voters.network.cut(id(0), id(voter)));
     let (_net, author, _control) = voters.all[0].process.take().unwrap();
@@ -321,49 +319,4 @@ async fn a_tenants_listing_shows_a_gap_only_if_a_holder_was_given_up() {
         }
         assert_eq!([voters.shows_gap(1).await, voters.shows_gap(2).await], [is_given_up; 2]);
     }
-}
-
-/// A voter that has no entries, and answers as this release reads the release of format 4.
-mod earlier_release {
-    use keyfall_net::requests;
-    use keyfall_types::Start;
-    use serde::{Deserialize, Serialize};
-
-    use super::*;
-
-    /// That release sends no condition, which is read as this one.
-    const COMPLETE: u8 = 2;
-    type Holdings = (BTreeMap<String, ()>, u8);
-
-    #[derive(Serialize, Deserialize)]
-    struct Tips(bool);
-
-    #[derive(Serialize, Deserialize)]
-    struct AllTips(Tips, Option<(NodeId, Start)>);
-
-    requests! {
-        Tips => Result<Holdings, String>, "audit.tips", Foreground, [Key];
-        AllTips => Option<Holdings>, "audit.all-tips", Foreground, [Key];
-    }
-
-    pub fn serve(net: &Net) {
-        net.handle(async |_, _: Tips| Ok((BTreeMap::new(), COMPLETE)));
-        net.handle(async |_, _: AllTips| Some((BTreeMap::new(), COMPLETE)));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: audit-list-omits-entries"]
-async fn an_emptied_voter_that_runs_the_release_of_format_4_vouches_for_no_listing() {
-    let mut voters = Voters::after_releases(3, FormatVersion::V4).await;
-    assert_eq!(voters.listed(2).await, None);
-    let net = voters.network.join(id(1), Role::Key);
-    earlier_release::serve(&net);
-    voters.change_view(|view| {
-        let node = &mut view.nodes[&id(1)];
-        (node.start, node.up) = (node.start.next(), true);
-    });
-    sleep(A_WHILE * 30).await;
-    let is_silent = voters.listed(2).await == Some(0) && !voters.shows_gap(2).await;
-    assert!(!is_silent, "open bug: audit-list-omits-entries");
 }

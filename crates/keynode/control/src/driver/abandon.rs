@@ -16,9 +16,9 @@ use tokio::time::timeout;
 
 use super::rebuild::{describe, unheard};
 use super::service::Service;
+use crate::losses;
 use crate::rebuilds::{Rebuild, ranges_without_majority};
 use crate::state::{Command, State, node_is_up};
-use crate::{losses, overrides};
 
 /// A lease that is not renewed has run out well within this many of its lengths.
 const LEASES_TO_LAPSE: u32 = 2;
@@ -29,7 +29,6 @@ impl Service {
     pub async fn abandon(self: Arc<Self>, _: Peer, request: Abandon) -> ControlResult<Abandonment> {
         let Abandon { order, nodes, zones, dry_run } = request;
         let state = self.read().await?;
-        overrides::check_format(&state)?;
         let meant = state.nodes_meant(&nodes, &zones)?;
         let lapse = self.await_lapse_or_renewal(&state, &meant);
         tokio::try_join!(self.refuse_if_running(&state, &meant), lapse.map(Ok))?;

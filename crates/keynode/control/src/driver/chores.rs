@@ -100,6 +100,9 @@ impl Service {
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
+        while self.leave_migrated_format().await.is_err() {
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
         let (planning, counts) = (Mutex::default(), super::quotas::Counts::default());
         let judge = Mutex::default();
         *self.pacing.lock() = Default::default();

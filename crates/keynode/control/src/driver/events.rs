@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{AwaitEvents, GetWebhook, ReportDelivery};
-use keyfall_types::FormatVersion;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::job_log::log_notice;
@@ -17,8 +16,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_POLL: Duration = Duration::from_secs(10);
 
 fn has_jobs_to_watch(state: &State) -> bool {
-    let jobs = state.jobs.len() + state.uncertified.len() + state.announced_as_blocked().len();
-    state.format() >= FormatVersion::V5 && jobs > 0
+    state.jobs.len() + state.uncertified.len() + state.announced_as_blocked().len() > 0
 }
 
 impl Service {

@@ -1,6 +1,5 @@
 //! Granting leases, noticing their end, and waiting until a fence holds.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use keyfall_proto::lease::{
     RenewFor, Renewal, StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
-use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp, encoded_bytes};
+use keyfall_types::{NodeId, Revision, Start, Timestamp, encoded_bytes};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -31,24 +30,6 @@ const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
 pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
-
-/// For each node, the last revision at which a renewal found it down. It serves a cluster of
-/// format 4, whose state machine does not judge that itself, and goes with that format.
-#[derive(Default)]
-struct Lapses(BTreeMap<NodeId, Revision>);
-
-impl Lapses {
-    fn discount(&mut self, state: &State, (node, renewal): &mut (NodeId, Renewal)) {
-        if state.format() < FormatVersion::V5 && !state.view.is_up(*node) {
-            self.0.insert(*node, state.view.revision);
-        }
-        if let Some(standing) = &mut renewal.standing
-            && self.0.get(node).is_some_and(|lapse| renewal.fenced < *lapse)
-        {
-            standing.groups_uncompared = standing.groups_uncompared.max(1);
-        }
-    }
-}
 
 fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
     renewals.last(node) + state.longest_lease()
@@ -115,7 +96,7 @@ impl Service {
         }
         let reads = request.reads;
         self.replica.with(|state| state.check_release(reads))?;
-        self.leave_migrated_format().await?;
+        self.await_migration(peer.node, reads).await?;
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
         self.hear(peer.node, &request).await?;
@@ -175,6 +156,10 @@ impl Service {
 
     async fn renew(self: Arc<Self>, node: NodeId, request: Renew) -> ControlResult<Grant> {
         self.check_leader().await?;
+        // A migration raises the format without asking a node that was left running on an old release.
+        if self.replica.with(|state| state.check_release(request.reads)).is_err() {
+            return Ok(Grant::Superseded);
+        }
         self.note_stored_view(node, request.renewal.stored_view);
         self.note_fences(node, request.renewal.start, request.fenced);
         self.note_release(node, request.renewal.start, request.reads);
@@ -207,7 +192,7 @@ impl Service {
 
     /// Commits as one command whatever has queued up during the last.
     pub async fn commit_renewals(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedRenewal>) {
-        let (mut clocks, mut lapses) = (Clocks::default(), Lapses::default());
+        let mut clocks = Clocks::default();
         while let Some(first) = queue.recv().await {
             let mut bytes = encoded_bytes(&first.0);
             let mut batch = vec![first];
@@ -217,9 +202,6 @@ impl Service {
                 bytes += encoded_bytes(&next.0);
                 batch.push(next);
             }
-            self.replica.with(|state| {
-                batch.iter_mut().for_each(|(it, _)| lapses.discount(state, it));
-            });
             let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             for (node, _) in &renewals {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
@@ -254,9 +236,7 @@ impl Service {
                 });
             }
             self.note_clock_lead(&clocks, &serving, &voters).await;
-            if let Some(step) = clocks.step(&serving)
-                && self.replica.with(State::format) >= FormatVersion::V6
-            {
+            if let Some(step) = clocks.step(&serving) {
                 _ = self.propose(Command::ClockStep(step)).await;
             }
         }

@@ -55,7 +55,7 @@ use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::OpenError;
-use keyfall_types::{FormatVersion, Incarnation, Timestamp};
+use keyfall_types::{Incarnation, Timestamp};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -67,7 +67,7 @@ use self::restore::Staged;
 pub use self::restore::{begin_restore, salvage, stage_restore, staged_cluster};
 use self::service::Service;
 use self::voters::IsVoter;
-use crate::state::{State, check_genesis};
+use crate::state::check_genesis;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -244,10 +244,7 @@ impl Control {
     pub async fn stop(&self) {
         let service = self.service.borrow().clone();
         self.shared.stopped.cancel();
-        match service.replica.with(State::format) >= FormatVersion::V5 {
-            true => service.host.stop_on_record().await,
-            false => service.host.stop().await,
-        }
+        service.host.stop_on_record().await;
     }
 }
 

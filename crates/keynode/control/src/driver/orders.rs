@@ -13,7 +13,7 @@ use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
@@ -413,7 +413,7 @@ impl Service {
             if !refused.is_empty() && order.grant().tenant.is_some() {
                 self.admit_entry(Author::Token(order.actor.clone())).await?;
             }
-            if !refused.is_empty() && state.format() >= FormatVersion::V6 {
+            if !refused.is_empty() {
                 self.commit(Command::RefuseReprotection((order.clone(), tenants.clone()))).await?;
             }
             let entry = |id: &TenantId| {

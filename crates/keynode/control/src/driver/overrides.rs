@@ -23,7 +23,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::Absence;
-use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use keyfall_types::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -34,7 +34,7 @@ use super::service::Service;
 use super::voter_roll::RollCall;
 use crate::losses;
 use crate::overrides::{self, Poll, VoterState, skip_record, too_few_voters};
-use crate::state::{CLUSTER_ACTOR, Command, State};
+use crate::state::{CLUSTER_ACTOR, State};
 
 const HELD_ORDERS: &str = "held-orders";
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -94,10 +94,6 @@ impl Format for HeldOrders {
     const VERSION: u16 = 6;
 }
 
-/// A voter of the release before has skipped its recovery.
-#[derive(Serialize, Deserialize)]
-struct RecordOverride(Order);
-
 type Judgement<T> = Result<T, OverrideError>;
 
 requests! {
@@ -105,7 +101,6 @@ requests! {
     JudgeSkip => Judgement<bool>, "control.judge-skip", Consensus, [Key];
     JudgeAbandonment => Judgement<(Option<Hold>, Abandonment)>, "control.judge-abandonment", Consensus, [Key];
     Hold => (), "control.hold-order", Consensus, [Key];
-    RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
 }
 
 pub(super) struct Overrides {
@@ -215,12 +210,6 @@ impl Service {
         self.handle(|service, _, held: Hold| async move { service.hold(held) });
         // The leader has committed this one.
         self.handle(|service, _, _: SkipRecovery| async move { service.skip_recovery().await });
-        self.handle(|service, peer, RecordOverride(order)| async move {
-            let state = service.read().await?;
-            let name = state.view.nodes.get(&peer.node).map(|node| node.name.clone());
-            let record = skip_record(&state, order, name.unwrap_or_default());
-            service.commit(Command::Administer(record)).await
-        });
         self.spawn(self.clone().follow_log_while_waiting());
         for held in self.overrides.held.lock().clone() {
             let service = self.clone();
@@ -274,14 +263,12 @@ impl Service {
             let is_recovering = self.group().is_ok_and(|group| group.status().recovering);
             return founding.or(is_recovering.then_some(NoVote::Restarted));
         }
-        let Ok(State { view, .. }) = self.logged_state().await else {
-            return Some(NoVote::Restarted);
-        };
+        let Ok(state) = self.logged_state().await else { return Some(NoVote::Restarted) };
         let voters = self.voter_state().voters.len();
-        let names = awaited.iter().map(|id| Some(view.nodes.get(id)?.name.clone()));
+        let names = awaited.iter().map(|id| Some(state.view.nodes.get(id)?.name.clone()));
         Some(match names.collect() {
             Some(names) if awaited.len() * 2 < voters => {
-                NoVote::Awaits { names, can_abandon: view.format >= FormatVersion::V5 }
+                NoVote::Awaits { names, can_abandon: overrides::check_format(&state).is_ok() }
             }
             _ => NoVote::Restarted,
         })
@@ -347,12 +334,8 @@ impl Service {
     async fn poll_voters(&self, roll: &VoterRoll) -> Poll {
         let ask = async |id: NodeId| match self.net.call(id, AskVoterState, POLL_TIMEOUT).await {
             Ok(state) => Some((id, state)),
-            // It runs the release before, or has yet to open its replica.
-            Err(RpcError::NotServed) => {
-                let is_voter =
-                    self.logged_state().await.is_ok_and(|it| it.format() < FormatVersion::V5);
-                Some((id, VoterState { is_voter, ..VoterState::default() }))
-            }
+            // It has yet to open its replica.
+            Err(RpcError::NotServed) => Some((id, VoterState::default())),
             Err(_) => None,
         };
         let (mut poll, mut asked) = (Poll(Default::default()), BTreeSet::new());

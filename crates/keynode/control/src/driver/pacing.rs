@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::control::{ControlResult, NodeLoad};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::service::Service;
@@ -78,10 +78,6 @@ impl Service {
     }
 
     pub(super) fn sweep_allowance(&self, node: NodeId) -> Option<u64> {
-        // Before format 5 nodes report no meter, so they would never get past the first rate.
-        if self.replica.with(|state| state.format()) < FormatVersion::V5 {
-            return None;
-        }
         let load = self.loads.lock().get(&node)?.clone();
         self.pacing.lock().line.allowance(node, &load)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_proto::control::{ControlResult, LackingChunk};
 use keyfall_proto::write_off::{Found, SearchForCopies};
-use keyfall_types::{ChunkId, FormatVersion, Incarnation, NodeId};
+use keyfall_types::{ChunkId, Incarnation, NodeId};
 use tokio::time::sleep;
 
 use super::service::Service;
@@ -44,9 +44,6 @@ impl Service {
     pub async fn search_for_written_off_chunks(&self) -> ControlResult<()> {
         sleep(PAUSE).await;
         let view = self.replica.state().view;
-        if view.format < FormatVersion::V6 {
-            return Ok(());
-        }
         for batch in Vec::from_iter(view.written_off_chunks()).chunks(MOST_CHUNKS_PER_SEARCH) {
             let search = self.ask_members(&self.replica.state(), batch).await;
             let found = BTreeMap::from_iter(search.hopes.iter().filter_map(|(chunk, hopes)| {

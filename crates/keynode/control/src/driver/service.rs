@@ -174,9 +174,6 @@ impl Service {
         host_config.absence = Arc::new(move |id| absences.absence(id));
         let holders = overrides.clone();
         host_config.possible_holders = Arc::new(move || holders.possible_holders());
-        let machine = replica.clone();
-        host_config.may_store_starts =
-            Arc::new(move || machine.with(State::format) >= FormatVersion::V5);
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host =
             Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())
@@ -275,7 +272,7 @@ impl Service {
         let format = match command {
             Command::Found { .. } => FormatVersion::NEWEST,
             Command::Restore(_) | Command::RaiseFormat(_) | Command::Nothing => format,
-            // The first registration raises it. Until then the log is only replayed.
+            // A migrated cluster only replays its log until the format has risen.
             _ if format < FormatVersion::OLDEST => return Err(ControlError::NotLeader(None)),
             _ => format,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::RENEWALS_PER_LEASE;
 use keyfall_proto::operator::{JobTimeline, TenantStatus};
-use keyfall_types::{FormatVersion, TenantId, Timestamp};
+use keyfall_types::{TenantId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::service::Service;
@@ -18,7 +18,6 @@ impl Service {
     /// After a failure, the time since each job's last sample stays unmeasured.
     pub(super) async fn sample_jobs(&self) -> ControlResult<()> {
         *self.sampler.lock() = Default::default();
-        self.replica.wait_until(|state| state.format() >= FormatVersion::V5).await;
         // A new leader first has to hear how far each node is.
         sleep(self.replica.with(|state| state.view.settings.lease) / RENEWALS_PER_LEASE).await;
         let began = Instant::now();

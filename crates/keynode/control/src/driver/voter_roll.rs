@@ -3,16 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::{join_all, ready};
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use keyfall_member::{GetVoterRoll, VoterRoll, witnesses};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use keyfall_types::NodeId;
 
 use super::service::Service;
-use crate::state::State;
 
 /// A machine that is off gives no answer at all, and the waiting voters serve only after this.
 const ASK_TIMEOUT: Duration = Duration::from_millis(700);
@@ -29,24 +26,6 @@ pub(super) struct RollCall {
 impl Service {
     async fn roll_of(&self, node: NodeId) -> Option<VoterRoll> {
         self.net.call(node, GetVoterRoll, ASK_TIMEOUT).await.ok()?
-    }
-
-    /// Whether a roll call would miss this new key node, which must then get no vote yet.
-    pub(super) async fn lacks_witness(&self, state: &State, node: NodeId) -> bool {
-        // A voter that returns from a backup must not wait for the storage nodes.
-        if state.awaits_disks() || state.format() < FormatVersion::V5 {
-            return false;
-        } else if state.format() >= FormatVersion::V6 {
-            return !state.has_witness(node);
-        }
-        // Format 5 does not store when a node was added, so one on another disk passes for a former voter.
-        let witnesses = witnesses(&state.view);
-        if state.view.nodes[&node].incarnation != Incarnation::FIRST || witnesses.is_empty() {
-            return false;
-        }
-        let running = witnesses.into_iter().filter(|id| state.is_up(*id));
-        let rolls = FuturesUnordered::from_iter(running.map(|id| self.roll_of(id)));
-        !rolls.any(|roll| ready(roll.is_some_and(|it| it.voters.contains_key(&node)))).await
     }
 
     /// Every storage node that another control has served knows that one's voters.

@@ -229,7 +229,8 @@ impl Service {
             if state.is_up(learner.node)
                 && state.holds_all_but_lost_keys(learner.node, state.newest_key_revision())
                 && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
-                && !self.lacks_witness(&state, learner.node).await
+                // A roll call must not miss a new voter. One from a backup cannot wait for storage nodes.
+                && (state.awaits_disks() || state.has_witness(learner.node))
             {
                 tracing::info!(node = %learner.node, "a key node becomes a voter");
                 let voters = status.voters.iter().chain([learner]).copied().collect();

@@ -20,13 +20,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
-use keyfall_types::{FormatVersion, GroupId, NodeId};
+use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
 pub use common_rate::slow_share;
 pub use finish_line::FinishLine;
 pub use limping::{LimpJudge, silences};
-pub use new_groups::{forgotten_groups, more_groups};
+pub use new_groups::{first_groups, forgotten_groups};
 pub use outages::Outages;
 pub use ranges::place_range;
 pub use zones::{
@@ -52,10 +52,7 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
     steps.extend(retired::replacements(state));
-    steps.extend(match state.format() < FormatVersion::V5 {
-        true => more_groups(state, |node| state.view.has_space(node)),
-        false => splits::splits(state),
-    });
+    steps.extend(splits::splits(state));
     if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
 }
 

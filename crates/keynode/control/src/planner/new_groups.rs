@@ -1,4 +1,4 @@
-//! Dealing out new groups: at the founding, as a cluster of format 4 grows, and after a restore.
+//! Dealing out new groups: at the founding and after a restore.
 //!
 //! The founding is replayed from the log, so what a format deals must never change.
 
@@ -13,20 +13,18 @@ use super::zones::{Zones, shuffle, without};
 use crate::state::{State, Step};
 
 const GROUPS_PER_NODE: usize = 30;
-/// Below this, groups split. Format 4 adds a large cohort, as a small one cannot be spread evenly.
+/// Below this, groups split.
 pub(super) const FEWEST_GROUPS_PER_NODE: usize = 20;
 /// Of so many equally empty nodes, a triple takes the one that is new to most of its members.
 const CANDIDATES: usize = 8;
 
-/// A cohort on the staying nodes that `is_ready` accepts, if they have too few groups.
-pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<Step> {
-    let nodes: Vec<_> =
-        state.staying_disks().map(|(id, _)| id).filter(|id| is_ready(*id)).collect();
-    let existing = state.view.groups.len();
-    if existing * Code::Copies.seats() >= FEWEST_GROUPS_PER_NODE * nodes.len() {
+/// The groups of a new cluster.
+pub fn first_groups(state: &State) -> Option<Step> {
+    let nodes = Vec::from_iter(state.staying_disks().map(|(id, _)| id));
+    if nodes.is_empty() {
         return None;
     }
-    cohort(state, &nodes, GROUPS_PER_NODE * nodes.len() / Code::Copies.seats() - existing)
+    cohort(state, &nodes, GROUPS_PER_NODE * nodes.len() / Code::Copies.seats())
 }
 
 /// A cohort up to `stored`, which a disk has copies of. A restored control may have forgotten it, if

@@ -1,7 +1,7 @@
 //! Choosing the nodes for a range's voters.
 
 use keyfall_proto::view::Membership;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use super::can_wait;
 use super::zones::{FEWEST_VOTERS, Zones, outlast_a_zone, shuffle, voters_wanted, without};
@@ -18,9 +18,8 @@ pub fn place_range(
     let place = |wanted| place_voters(state, current, wanted, &load, &is_ready);
     let voters = place(voters_wanted(state));
     // While the small zones have too few nodes ready, more voters would make the range weaker.
-    let grows_into_a_zone = state.format() >= FormatVersion::V6
-        && voters.len() > current.len().max(FEWEST_VOTERS)
-        && !outlast_a_zone(state, &voters);
+    let grows_into_a_zone =
+        voters.len() > current.len().max(FEWEST_VOTERS) && !outlast_a_zone(state, &voters);
     let fewer = grows_into_a_zone.then(|| place(FEWEST_VOTERS));
     fewer.filter(|fewer| outlast_a_zone(state, fewer)).unwrap_or(voters)
 }

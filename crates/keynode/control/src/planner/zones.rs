@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::view::{Code, Node};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use crate::state::State;
 
@@ -63,9 +63,7 @@ fn most_voters(staying: usize) -> usize {
 pub fn zones_too_small_for_five(state: &State) -> Option<[&str; 2]> {
     let mut sizes = BTreeMap::<_, usize>::new();
     state.staying_nodes().for_each(|(_, node)| *sizes.entry(&*node.zone).or_default() += 1);
-    let applies = state.format() >= FormatVersion::V6
-        && sizes.len() == FEWEST_VOTERS
-        && most_voters(sizes.values().sum()) > FEWEST_VOTERS;
+    let applies = sizes.len() == FEWEST_VOTERS && most_voters(sizes.values().sum()) > FEWEST_VOTERS;
     sizes.retain(|_, size| applies && *size == 1);
     Vec::from_iter(sizes.into_keys()).try_into().ok()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::operator::{Blocker, CheckEviction, quoted};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use super::Reporter;
 
@@ -63,16 +63,11 @@ impl Reporter {
             }
         };
         let name = quoted(self.name(node));
-        let order = match self.state.format() >= FormatVersion::V5 {
-            true => format!(
-                "`keyfall node evict {name} --share-names` lets it see them until its ranges have moved"
-            ),
-            false => format!("`keyfall node resume {name}` takes the eviction back"),
-        };
         let ids = some_of(ranges.iter().map(|range| range.id.to_string()).collect());
         let advice = format!(
             "It gets no new object names, so the catalog range(s) {ids}{tenants} take no writes, and may \
-             not serve reads. {start}{order}."
+             not serve reads. {start}`keyfall node evict {name} --share-names` lets it see them until its \
+             ranges have moved."
         );
         Some(self.on_node(node, "names-withheld", advice))
     }
@@ -108,9 +103,7 @@ impl Reporter {
         let denied = others().filter(|id| view.is_denied_names(*id) && !self.seems_down(*id));
         let question = CheckEviction { node, denied: denied.collect() };
         let asked = others().filter(|id| self.would_lose_names(*id) && !view.is_evicted(*id));
-        let is_due = self.state.format() >= FormatVersion::V5
-            && self.would_lose_names(node)
-            && !question.denied.is_empty();
+        let is_due = self.would_lose_names(node) && !question.denied.is_empty();
         is_due.then(|| (question, asked.collect()))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::LackingChunk;
 use keyfall_proto::operator::{Blocker, abandon_command};
-use keyfall_types::{ChunkId, FormatVersion, NodeId};
+use keyfall_types::{ChunkId, NodeId};
 
 use super::Reporter;
 
@@ -64,17 +64,12 @@ impl Reporter {
             Some(&(node, Hope::NoAnswer)) => {
                 let silent = hopes.iter().filter(|(_, hope)| *hope == Hope::NoAnswer);
                 let names = Vec::from_iter(silent.map(|(id, _)| self.name(*id)));
-                let mut advice = format!(
+                let advice = format!(
                     "Part of this object may be only on nodes that do not answer ({}). Delete \
-                     nothing. Start them, or mend their links.",
-                    names.join(", ")
+                     nothing. Start them, or mend their links. If they are gone for good, run `{}`.",
+                    names.join(", "),
+                    abandon_command(names)
                 );
-                advice += &match self.state.format() >= FormatVersion::V5 {
-                    true => {
-                        format!(" If they are gone for good, run `{}`.", abandon_command(names))
-                    }
-                    false => " Upgrade any that run the earlier release.".into(),
-                };
                 self.on_node(node, "copy-out-of-reach", advice)
             }
             Some(&(node, Hope::Unreadable)) => {

@@ -5,10 +5,9 @@ mod quorums;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, abandon_command, quoted};
 use keyfall_proto::view::{Code, Membership};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use super::Reporter;
 use crate::state::Misplaced;
@@ -41,7 +40,6 @@ impl Reporter {
             .chain(self.waiting_audits())
             .chain(self.needed_full_voters())
             .chain(self.needed_returners())
-            .chain(self.waiting_voters())
             .chain(members.filter_map(|id| self.folder_wait(*id)))
             .chain(self.eviction_problems())
             .chain(stand_ins)
@@ -97,10 +95,7 @@ impl Reporter {
         // Voters can be abandoned only if most remain.
         let lacking = (view.key_voters().count() + 1).saturating_sub(left.count() * 2);
         let blocker = |id| {
-            let order = match state.format() >= FormatVersion::V5 {
-                true => abandon_command(down.clone()),
-                false => format!("keyfall node skip-recovery {}", quoted(self.name(id))),
-            };
+            let order = abandon_command(down.clone());
             let step = match down.is_empty() {
                 true => format!(
                     "If that lasts, check its disk and network, and run `keyfall audit verify`. If \
@@ -108,7 +103,7 @@ impl Reporter {
                      skip-recovery {}` gives them up.",
                     quoted(self.name(id))
                 ),
-                false if lacking > 0 && state.format() >= FormatVersion::V5 => format!(
+                false if lacking > 0 => format!(
                     "Start {}. If that cannot be done, add {lacking} voter(s) with `keyfall node \
                      add --role key`, and then see `keyfall status`.",
                     down.join(", ")
@@ -127,36 +122,6 @@ impl Reporter {
         };
         let is_late = |id: &NodeId| state.time_since_interruption(*id) > AUDIT_COMPARED_IN;
         state.voters_refilling_audit().filter(is_late).map(blocker).collect()
-    }
-
-    /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.
-    /// Only during an upgrade, while nodes cannot say whom they wait for, and none can be abandoned.
-    fn waiting_voters(&self) -> Vec<Blocker> {
-        if self.state.format() >= FormatVersion::V5 {
-            return Vec::new();
-        }
-        let waits = |node: &NodeId| {
-            self.state.nodes[node].standing.as_ref().is_some_and(|it| it.replicas_waiting)
-        };
-        let mut needed = BTreeSet::new();
-        for range in self.state.directory.onward_from(&Position::default()) {
-            let up = range.voters.iter().copied().filter(|node| self.state.is_up(*node));
-            let (waiting, voting): (Vec<_>, Vec<_>) = up.partition(waits);
-            let (up, all) = (waiting.len() + voting.len(), range.voters.len());
-            if voting.len() * 2 <= all && up * 2 > all && up < all {
-                needed.extend(waiting);
-            }
-        }
-        let advice = |node| {
-            format!(
-                "It was restarted, and cannot vote in its ranges until it hears from the nodes that are down, so \
-                 requests fail. Start them, even on an empty disk. If one is lost, and \
-                 this node's disk is not an old copy, run \
-                 `keyfall node skip-recovery {}`.",
-                quoted(self.name(node))
-            )
-        };
-        needed.into_iter().map(|node| self.on_node(node, "no-quorum", advice(node))).collect()
     }
 
     /// One of the node's groups waits for its earlier disk.

@@ -49,7 +49,7 @@ impl State {
         (self.cluster, self.founded_in) = (Some(cluster), self.format());
         self.view.settings = genesis.settings.clone();
         genesis.nodes.iter().for_each(|founder| self.add_node(founder.clone()));
-        if let Some(step) = planner::more_groups(self, |_| true) {
+        if let Some(step) = planner::first_groups(self) {
             self.take_step(step);
         }
         let count =

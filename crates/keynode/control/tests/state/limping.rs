@@ -279,13 +279,3 @@ fn a_busy_node_stays_sound_through_a_long_surge_and_under_waits_that_its_work_ex
         assert_eq!(Watch::in_zones(3).after(seconds, busy), [(BAD, false)]);
     }
 }
-
-/// Only the mark keeps its silence from counting against its partners.
-#[test]
-#[should_panic = "open bug: deaf-zone-evicts-sound-nodes"]
-fn a_node_that_takes_no_calls_is_marked_in_format_4() {
-    let world = World::in_format(NODES, 3, FormatVersion::V4);
-    let marked =
-        Watch { world, ..Watch::in_zones(3) }.after(60, one_waited_for(PeerWaits::UNANSWERED));
-    assert!(!marked.is_empty(), "open bug: deaf-zone-evicts-sound-nodes");
-}

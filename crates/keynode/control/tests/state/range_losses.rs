@@ -148,22 +148,3 @@ fn a_range_is_rebuilt_from_its_best_replica_exactly_if_it_can_elect_no_leader() 
     }
     assert!(rebuilt > 500, "{rebuilt}");
 }
-
-#[test]
-#[should_panic = "open bug: range-lost-in-a-move"]
-fn a_range_that_loses_most_old_voters_in_a_change_is_rebuilt_in_format_5() {
-    let (old, new) = (BTreeSet::from([11, 12, 13]), BTreeSet::from([13, 14, 15]));
-    let (log, ends) = (vec![vec![old.clone()], vec![old, new.clone()]], BTreeMap::new());
-    let history = History { log, committed: 1, ends };
-    let planned_in = |format: FormatVersion| {
-        let mut world = World::in_format(7, u32::MAX, format);
-        world.apply(Command::Ranges(vec![history.descriptor(1)])).unwrap();
-        [11, 12].into_iter().for_each(|node| _ = world.wipe(node));
-        let sent = || postcard::from_bytes(&postcard::to_stdvec(&history.report(1, true))?);
-        let reports = |node| new.contains(&node).then(|| format.coding(sent).unwrap());
-        let replicas = NODES.map(|node| (NodeId(node), Vec::from_iter(reports(node))));
-        rebuilds::plan(&world.state, &replicas.collect()).unwrap().len()
-    };
-    assert_eq!(planned_in(FormatVersion::V6), 1, "not set up");
-    assert_eq!(planned_in(FormatVersion::V5), 1, "open bug: range-lost-in-a-move");
-}

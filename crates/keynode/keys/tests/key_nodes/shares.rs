@@ -14,7 +14,6 @@ const LEG: Duration = Duration::from_millis(2);
 async fn revoked() -> (Rig, MintedKey) {
     let mut rig = Rig::new().await;
     let key = rig.mint(0, 1).await.unwrap().remove(0);
-    rig.view.format = FormatVersion::V5;
     rig.add_version(true).await;
     rig.network.set_delay(LEG, LEG);
     (rig, key)
@@ -175,7 +174,8 @@ async fn only_a_voter_at_format_5_shares_and_only_a_revoked_key_with_a_custodian
     rig.view.nodes[&IDS[2]].kind = NodeKind::KeyLearner;
     rig.publish(|_| {}).await;
     assert!(rig.share(2, &key, 1).await.is_err() && rig.share(0, &key, 1).await.is_ok());
-    rig.view.format = FormatVersion::V4;
+    // A sole voter shares no key.
+    rig.view.nodes[&IDS[1]].kind = NodeKind::KeyLearner;
     rig.publish(|_| {}).await;
     assert!(rig.share(0, &key, 1).await.is_err());
     assert_eq!(read(&rig.custodian(), &key).await, LEG * 4);

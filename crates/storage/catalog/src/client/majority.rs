@@ -15,7 +15,7 @@ use keyfall_proto::catalog::Position;
 use keyfall_proto::exposure::Exposure;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{FormatVersion, NodeId, Revision, TenantId};
+use keyfall_types::{NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 
 use super::Client;
@@ -83,7 +83,7 @@ impl Client {
         queries: &[Bytes],
         merged: u32,
     ) -> Option<Vec<Outcome>> {
-        let view = Some(self.member.view()).filter(|view| view.format >= FormatVersion::V5)?;
+        let view = self.member.view();
         let describe = |query: &Bytes| {
             let position = decode::<Query>(query).ok().filter(|it| !it.is_listing())?.position();
             Some((NameHash::of(&position), self.revocations.fence_for(&view, &position)))

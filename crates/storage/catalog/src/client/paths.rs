@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keyfall_member::Square;
 use keyfall_net::{Ask, Lane, Miss, Overloaded, RpcError, Score};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,8 +65,7 @@ impl Drop for DirectCall<'_> {
 impl Client {
     /// `None` if the cluster has no relays.
     pub(super) fn square(&self) -> Option<Square> {
-        let view = Some(self.member.view()).filter(|view| view.format >= FormatVersion::V5)?;
-        self.square.get(&view, self.net.me())
+        self.square.get(&self.member.view(), self.net.me())
     }
 
     pub(super) fn is_relayed(&self, route: &Route) -> bool {

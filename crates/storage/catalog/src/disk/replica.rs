@@ -17,7 +17,7 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_raft::{
     Applied, Entry, Founding, GroupKey, Machine, NoSpace, ReplicaId, SnapshotStream,
 };
-use keyfall_types::{FormatVersion, NodeId, RangeId};
+use keyfall_types::{NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -293,12 +293,7 @@ impl Replica {
     }
 
     /// Changes the range outside its log, which is right only if no other replica will count again.
-    pub async fn supersede(
-        &self,
-        cut_at: Option<Position>,
-        generation: u64,
-        format: FormatVersion,
-    ) -> io::Result<()> {
+    pub async fn supersede(&self, cut_at: Option<Position>, generation: u64) -> io::Result<()> {
         let replica = self.clone();
         let change = move || {
             let (writing, mut state) = (replica.0.writing.lock(), replica.0.applying.lock());
@@ -311,9 +306,7 @@ impl Replica {
                 let end = header.shape.descriptor.span.end.replace(start.clone());
                 reshaped.orphaned.push(Orphaned { shelf: header.shelf, span: Span { start, end } });
             }
-            if format >= FormatVersion::V6 {
-                header.shape.unreconciled.note_rebuild(&header.shape.descriptor.span);
-            }
+            header.shape.unreconciled.note_rebuild(&header.shape.descriptor.span);
             replica.0.published.lock().header = Some(Arc::new(header));
             state.unwritten_bytes += 1;
             drop(state);

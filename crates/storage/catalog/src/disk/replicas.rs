@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_proto::view::ClusterView;
 use keyfall_raft::{Applied, NoSpace, ReplicaId};
-use keyfall_types::{FormatVersion, Incarnation, RangeId};
+use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
+use tokio::sync::{Semaphore, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -33,7 +32,6 @@ pub struct LocalReplicas {
     pub(super) database: Database,
     /// How a split names this node among its child's founders.
     me: ReplicaId,
-    views: OnceLock<watch::Receiver<Arc<ClusterView>>>,
     all: Mutex<BTreeMap<RangeId, Replica>>,
     /// Held while a replica comes to be, gets its first state or goes, so that a split and a leader
     /// cannot both give it one.
@@ -71,7 +69,6 @@ impl LocalReplicas {
         let home = Arc::new(Self {
             database,
             me,
-            views: OnceLock::new(),
             all: Mutex::default(),
             births: Mutex::default(),
             arrivals,
@@ -87,15 +84,6 @@ impl LocalReplicas {
         let write_back = home.closed.clone().run_until_cancelled_owned(home.clone().write_back());
         home.tasks.spawn_on(write_back, &home.runtime);
         Ok((home, announced))
-    }
-
-    /// Until this is called, snapshots have only what the oldest format allows.
-    pub fn follow(&self, views: watch::Receiver<Arc<ClusterView>>) {
-        _ = self.views.set(views);
-    }
-
-    pub(super) fn format(&self) -> FormatVersion {
-        self.views.get().map_or(FormatVersion::OLDEST, |views| views.borrow().format)
     }
 
     pub(super) async fn commit(self: &Arc<Self>, batch: Batch) -> io::Result<()> {

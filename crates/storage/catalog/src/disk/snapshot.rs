@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::Format;
 use keyfall_objects::Table;
 use keyfall_raft::{Applied, SnapshotStream};
-use keyfall_types::{FormatVersion, RangeId};
+use keyfall_types::RangeId;
 use serde::{Deserialize, Serialize};
 
 use super::database::Batch;
@@ -38,8 +38,7 @@ impl Format for Piece {
 
 pub fn send(reader: Reader) -> SnapshotStream {
     let shape = Piece::Shape(reader.shape().clone().into());
-    let parent = reader.header.birth.as_ref().and_then(|birth| birth.parent);
-    let parent = parent.filter(|_| reader.home.format() >= FormatVersion::V6).map(Piece::Parent);
+    let parent = reader.header.birth.as_ref().and_then(|birth| birth.parent).map(Piece::Parent);
     let prefix = keys::ledger(reader.header.id(), &[]);
     let ledger_keys = prefix.clone()..keys::ledger(reader.header.id(), &[0xFF; 13]);
     let ledger = in_pieces(reader.clone(), ledger_keys, prefix.len()).map_ok(Piece::Ledger);

@@ -217,9 +217,7 @@ async fn each_step_that_raft_or_control_relies_on_outlasts_a_power_cut() {
                 replica.make_durable().await.unwrap();
             }
             Step::Split => split(&replica).await.unwrap(),
-            Step::Supersede => {
-                replica.supersede(None, 100, keyfall_types::FormatVersion::NEWEST).await.unwrap()
-            }
+            Step::Supersede => replica.supersede(None, 100).await.unwrap(),
             Step::Erase => replica.erase().await.unwrap(),
         }
         let before = stored(&home.database);

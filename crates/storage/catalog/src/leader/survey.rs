@@ -21,7 +21,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, ChunkId, FormatVersion, Revision, SurveyId, Timestamp};
+use keyfall_types::{Backoff, ChunkId, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
@@ -327,16 +327,14 @@ impl Surveyor<'_> {
             good_copies: shortfall.good_copies,
         };
         let range = self.hosted.replica.id();
-        let format = self.server.member.view().format;
-        let list = scanned.list.as_ref().filter(|_| format >= FormatVersion::V5);
         let finding = SurveyFinding {
-            exposed: list.map(|(_, it)| it.part()),
-            excused: (format >= FormatVersion::V6).then(|| scanned.excused.clone()),
+            exposed: scanned.list.as_ref().map(|(_, it)| it.part()),
+            excused: Some(scanned.excused.clone()),
             survey: self.id,
             range,
             span: scanned.span.clone(),
             counts: scanned.counts,
-            record_bytes: if format >= FormatVersion::V6 { scanned.record_bytes } else { 0 },
+            record_bytes: scanned.record_bytes,
             lacking: scanned.shortfalls.iter().take(LACKING_REPORTED).map(describe).collect(),
         };
         self.server.leaders.findings.post((self.id, range), finding);

@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_access_log::Recorder;
 use keyfall_objects::{
-    Aging, Author, BucketName, Changed, Clock, Command, Commit, Expiry, ExpirySearch, Growth,
-    Lifecycle, ObjectChange, Query, buckets_with_lifecycle, growth,
+    Author, BucketName, Changed, Clock, Command, Commit, Expiry, ExpirySearch, Growth, Lifecycle,
+    ObjectChange, Query, buckets_with_lifecycle, growth,
 };
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::{Activity, Quota};
@@ -224,20 +224,17 @@ impl Expirer {
     ) -> Result<bool, Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
-        let has_format_6 = member.view().format >= FormatVersion::V6;
         let commit = Commit {
-            author: if has_format_6 { Author::Rule } else { Author::Other },
+            author: Author::Rule,
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
-            keeps_traces: has_format_6,
+            keeps_traces: true,
             knows_reimports: member.view().format >= FormatVersion::V7,
             ..Commit::default()
         };
-        // Before format 6, only the search is as strict.
-        let aging = if has_format_6 { expiry.aging } else { Aging::WholeDays };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);
-        let change = ObjectChange::Expire(Box::new(Expiry { commit, aging, ..expiry }));
+        let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));
         let reply = match self.catalog.write(Command::Object(name, change)).await {
             Err(CatalogError::Full) => {
                 entry.end_for_lack_of_space();
@@ -250,7 +247,7 @@ impl Expirer {
         if let Some(Changed { freed, .. }) = changed {
             self.expired.inc();
             if member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
-                let freed = has_format_6.then_some(freed);
+                let freed = Some(freed);
                 let expired = Activity { has_deleted: true, freed, ..Activity::default() };
                 member.update_load(|load| load.activity.entry(tenant).or_default().add(expired));
             }

@@ -131,7 +131,6 @@ impl Ranges {
         };
         let (own_volumes, (log, replicas, arrivals)) =
             data_dir.run(DiskQueue::Writes, open).await?;
-        replicas.follow(member.watch());
         let home = replicas.clone();
         member.once_quiet(move || home.forget_all());
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);

@@ -11,7 +11,7 @@ use keyfall_disk::{Balance, Ballast, Class, Disk, Queue};
 use keyfall_objects::{Command, Growth, growth};
 use keyfall_proto::standing::Work;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{FormatVersion, NodeId, RangeId};
+use keyfall_types::{NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -83,7 +83,6 @@ async fn report_if_full(server: Arc<Server>, folders: Vec<Arc<dyn Disk>>) {
         let folders = folders.clone();
         let cause =
             server.data_dir.run(Queue::Reads, move || folders.into_iter().find_map(lack)).await;
-        let cause = cause.filter(|_| server.member.view().format >= FormatVersion::V5);
         server.member.report_trouble(Work::CatalogSpace, cause);
         sleep(MEASURE_EVERY).await;
     }

@@ -308,15 +308,3 @@ async fn rule_13_abandoned_voters_do_not_vouch() {
     nodes(4..=5).into_iter().for_each(|node| cluster.handle(node).publish(view.clone()));
     assert!(cluster.catalog.read(query_of(KEY)).await.is_err());
 }
-
-#[tokio::test(start_paused = true)]
-async fn no_voter_is_asked_to_vouch_before_every_node_can() {
-    let (mut cluster, _) = led_by_the_first(3, 3).await;
-    cluster.change_view(|view| view.format = keyfall_types::FormatVersion::V4);
-    cluster.network.watch(|message| {
-        assert_ne!(message.method, <LookUp as keyfall_net::Request>::METHOD);
-        Duration::ZERO
-    });
-    let stored = put(&cluster.catalog, KEY).await;
-    assert_eq!(newest(&cluster.catalog, KEY).await, stored.version);
-}

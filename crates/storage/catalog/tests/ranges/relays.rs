@@ -130,15 +130,13 @@ async fn a_read_joins_no_call_that_its_relay_has_already_sent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_names_go_to_a_relay_that_is_down_or_barred_nor_to_any_before_format_5() {
+async fn no_names_go_to_a_relay_that_is_down_or_barred() {
     let mut crowd = Crowd::start().await;
     let first = crowd.relay().await;
     crowd.change_view(|view| view.nodes[&first].up = false);
     let second = crowd.relay().await;
     crowd.change_view(|view| view.conditions.entry(second).or_default().barred = true);
     assert!(second != first && ![first, second].contains(&crowd.relay().await));
-    crowd.change_view(|view| view.format = FormatVersion::V4);
-    assert_eq!(crowd.relays_asked(|_| Duration::ZERO).await, []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use http::HeaderMap;
 use keyfall_objects::{Commit, Condition, Etag};
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 use s3s::S3Result;
 
 use super::Caller;
@@ -18,15 +18,14 @@ impl Caller {
     pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
         let member = &self.backend.member;
         let sent = retention_start(Timestamp::now(), member.control_clock(), member.steady_clock());
-        let has_format_6 = member.view().format >= FormatVersion::V6;
         Commit {
             nonce: rand::random(),
             sent,
             conditions,
             author: self.author(),
-            keeps_steady_time: self.has_format_5(),
-            keeps_traces: has_format_6,
-            is_at_quota: has_format_6 && self.backend.is_at_quota(self.tenant),
+            keeps_steady_time: true,
+            keeps_traces: true,
+            is_at_quota: self.backend.is_at_quota(self.tenant),
             knows_reimports: self.knows_reimports(),
             ..Commit::default()
         }

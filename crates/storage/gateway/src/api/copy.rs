@@ -9,7 +9,7 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{Action, Resource};
-use keyfall_types::{FormatVersion, VersionId};
+use keyfall_types::VersionId;
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -112,7 +112,7 @@ impl Caller {
         let (staging, is_late) = self.begin_copy(source, name.clone(), algorithm, headers).await?;
         if is_late {
             self.check_target(&name, &commit.conditions[..own_conditions]).await?;
-            commit.chosen_id = self.choose_id(&name).await?;
+            commit.chosen_id = Some(self.choose_id(&name).await?);
         }
         let output = |version: Option<VersionId>, copy_object_result| CopyObjectOutput {
             copy_object_result,
@@ -166,12 +166,12 @@ impl Caller {
     }
 
     /// The version's id is a header, so an early answer needs it before the commit.
-    async fn choose_id(&self, name: &ObjectName) -> S3Result<Option<VersionId>> {
+    async fn choose_id(&self, name: &ObjectName) -> S3Result<VersionId> {
         let home = self.backend.home(&self.bucket(&name.bucket)).await?;
         if home.state.config.versioning == Versioning::Enabled {
-            return Ok(Some(VersionId(rand::random())));
+            return Ok(VersionId(rand::random()));
         }
-        Ok((self.backend.member.view().format >= FormatVersion::V6).then_some(VersionId::NULL))
+        Ok(VersionId::NULL)
     }
 
     pub(super) async fn upload_part_copy(
@@ -221,9 +221,7 @@ impl Caller {
         algorithm: Option<Algorithm>,
         headers: &HeaderMap,
     ) -> S3Result<(BoxFuture<'static, S3Result<Staged>>, bool)> {
-        let may_be_late = source.size() > SMALL_COPY_BYTES
-            && expects_early_answers(headers)
-            && self.has_format_5();
+        let may_be_late = source.size() > SMALL_COPY_BYTES && expects_early_answers(headers);
         let caller = self.clone();
         let mut staging = async move { caller.copy(source, to, algorithm).await }.boxed();
         let staged = match timeout(LONGEST_SILENCE, &mut staging).await {

@@ -22,10 +22,7 @@ impl Caller {
     ) -> Reply<GetBucketCorsOutput> {
         let bucket = self.bucket(&request.input.bucket);
         self.backend.home(&bucket).await?;
-        let rules: Vec<CorsRule> = match self.has_format_5() {
-            true => self.backend.read(Query::Cors(bucket)).await?,
-            false => Vec::new(),
-        };
+        let rules: Vec<CorsRule> = self.backend.read(Query::Cors(bucket)).await?;
         if rules.is_empty() {
             return Err(custom(
                 StatusCode::NOT_FOUND,
@@ -65,7 +62,6 @@ impl Caller {
     }
 
     async fn set_cors(&self, bucket: &str, rules: Vec<CorsRule>) -> S3Result {
-        self.require_format_5("CORS")?;
         let (bucket, change) = (self.bucket(bucket), HomeChange::SetCors(rules));
         self.configure(&bucket, change).await
     }

@@ -61,8 +61,6 @@ impl Caller {
     pub(super) async fn set_moving(&self, bucket: &BucketName, is_moving: bool) -> S3Result {
         if !self.rights.imports() {
             return Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."));
-        } else if self.backend.member.view().format < FormatVersion::V6 {
-            return Ok(());
         }
         let end = is_moving.then(|| Timestamp::now().plus(LONGEST_PAUSE_OF_A_MOVE));
         self.configure(bucket, HomeChange::SetMoveEnd(end)).await
@@ -70,7 +68,6 @@ impl Caller {
 
     pub(super) fn author(&self) -> Author {
         match self.rights.imports() {
-            _ if self.backend.member.view().format < FormatVersion::V6 => Author::Other,
             true => Author::Import,
             false => Author::Client,
         }

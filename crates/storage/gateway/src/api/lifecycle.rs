@@ -83,7 +83,6 @@ impl Caller {
 
     /// A rule can delete a whole bucket long after its access key is revoked, so it is audited first.
     async fn set_lifecycle(&self, bucket: &str, rules: Vec<Rule>) -> S3Result {
-        self.require_format_5("lifecycle rules")?;
         let (bucket, day) = (self.bucket(bucket), self.backend.lifecycles.day);
         let lifecycle = Lifecycle { rules, day, epoch: 0 };
         if lifecycle.bytes() > MAX_BYTES {

@@ -10,7 +10,7 @@ use keyfall_objects::{
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockChange;
 use keyfall_proto::view::{Action, Resource};
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 use s3s::dto::{
     self, GetObjectLegalHoldInput, GetObjectLegalHoldOutput, GetObjectLockConfigurationInput,
     GetObjectLockConfigurationOutput, GetObjectRetentionInput, GetObjectRetentionOutput,
@@ -69,10 +69,7 @@ impl Caller {
         let default =
             config.rule.map(|rule| parse_default(rule.default_retention.unwrap_or_default()));
         let (default, bucket) = (default.transpose()?, self.bucket(&request.input.bucket));
-        // Control of the previous release does not know this call.
-        if self.backend.member.view().format >= FormatVersion::V5 {
-            self.record_lock_change(self.backend.home(&bucket).await?.created, default).await?;
-        }
+        self.record_lock_change(self.backend.home(&bucket).await?.created, default).await?;
         let change = HomeChange::SetObjectLock(default);
         self.configure(&bucket, change).await?;
         Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))

@@ -32,7 +32,7 @@ use keyfall_catalog::Warrant;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{AccessKey, Rights};
-use keyfall_types::{FormatVersion, TenantId, Timestamp};
+use keyfall_types::{TenantId, Timestamp};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
@@ -43,7 +43,7 @@ pub(crate) use self::touched::Touched;
 
 use crate::budget::Share;
 use crate::data::{Backend, Failure};
-use crate::error::{lacking, unknown_key};
+use crate::error::unknown_key;
 use crate::front::{Exchange, LEASE_PATIENCE, await_lease};
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -113,16 +113,6 @@ impl Caller {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
         self.check_expiry()?;
         if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
-    }
-
-    fn has_format_5(&self) -> bool {
-        self.backend.member.view().format >= FormatVersion::V5
-    }
-
-    fn require_format_5(&self, feature: &str) -> S3Result {
-        let too_soon =
-            || lacking(format_args!("{feature} until the cluster's upgrade is finished"));
-        self.has_format_5().then_some(()).ok_or_else(too_soon)
     }
 
     fn warrant(&self) -> Warrant {

@@ -48,12 +48,8 @@ impl Caller {
         if let Some(end) = upload.0.last_chunk_mut().filter(|_| self.rights.imports()) {
             *end = keyfall_proto::import::UPLOAD_ID_END;
         }
-        let change = ObjectChange::StartUpload {
-            upload,
-            checksum,
-            attributes,
-            keeps_steady_time: self.has_format_5(),
-        };
+        let change =
+            ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time: true };
         self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         let output = CreateMultipartUploadOutput {
             bucket: Some(input.bucket),

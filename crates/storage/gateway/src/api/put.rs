@@ -111,9 +111,8 @@ impl Caller {
                 (wanted, sent) => wanted.or(sent),
             };
         // The completion of such an upload may come with the object's default checksum.
-        let needs_second = started.checksum.is_none()
-            && algorithm.is_some_and(|sent| sent != checksum::DEFAULT)
-            && self.has_format_5();
+        let needs_second =
+            started.checksum.is_none() && algorithm.is_some_and(|sent| sent != checksum::DEFAULT);
         let mut second = needs_second.then(|| Hasher::new(checksum::DEFAULT));
         let staged = self.receive(name, offered, algorithm, second.as_mut()).await?;
         let kind = ChecksumKind { algorithm: checksum::DEFAULT, composite: false };

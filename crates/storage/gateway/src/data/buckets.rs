@@ -6,7 +6,7 @@ use keyfall_objects::{
     Refusal,
 };
 use keyfall_proto::catalog::Position;
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::TenantId;
 use s3s::{S3Result, s3_error};
 
 use super::{BUCKET_RETRIES, Backend, Failure, activity};
@@ -143,10 +143,8 @@ impl Backend {
             home = next;
         }
         // A range is ahead of a home that stands still, so that has gone back. The next request finds it mended.
-        if self.member.view().format >= FormatVersion::V6 {
-            let raised = Box::pin(self.raise_home(bucket)).await;
-            raised.map_err(|error| Failure::Unknown(unavailable("catalog", error)))?;
-        }
+        let raised = Box::pin(self.raise_home(bucket)).await;
+        raised.map_err(|error| Failure::Unknown(unavailable("catalog", error)))?;
         Err(Failure::Unknown(refused(Refusal::BucketChanging)))
     }
 

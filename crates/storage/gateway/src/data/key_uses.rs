@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use keyfall_member::Member;
 use keyfall_proto::operator::{NOTE_KEY_USE_EVERY, NoteKeyUses};
-use keyfall_types::FormatVersion;
 use parking_lot::RwLock;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -25,9 +24,7 @@ struct Uses {
 
 impl KeyUses {
     pub fn note(&self, member: &Member, id: &str) {
-        if self.0.read().noted.get(id).is_some_and(is_fresh)
-            || member.view().format < FormatVersion::V5
-        {
+        if self.0.read().noted.get(id).is_some_and(is_fresh) {
             return;
         }
         let mut uses = self.0.write();

@@ -13,7 +13,6 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use keyfall_objects::{BucketName, CorsRule, Query, Refusal};
 use keyfall_proto::view::ClusterView;
-use keyfall_types::FormatVersion;
 use s3s::{HttpResponse, S3Result};
 
 use super::Front;
@@ -52,8 +51,7 @@ impl Front {
     }
 
     fn claimed_bucket(&self, head: &Parts, id: &str, view: &ClusterView) -> Option<BucketName> {
-        let tenant =
-            view.usable_access_key(id).filter(|_| view.format >= FormatVersion::V5)?.tenant;
+        let tenant = view.usable_access_key(id)?.tenant;
         let in_host = self.domain.as_ref().and_then(|domain| domain.bucket_in(text(head, &HOST)?));
         let name = in_host.or_else(|| Some(head.uri.path().split('/').nth(1)?.to_owned()))?;
         s3s::path::check_bucket_name(&name).then_some(BucketName { tenant, name })

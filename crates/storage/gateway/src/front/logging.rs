@@ -11,7 +11,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Frame, SizeHint};
 use keyfall_access_log::{Download, Refusal};
 use keyfall_proto::access_log::{AccessRecord, COPYING, LoggedObject, NO_ANSWER, NO_TENANT};
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::TenantId;
 use percent_encoding::percent_decode_str;
 use s3s::dto::CopySource;
 use s3s::path::{S3Path, parse_virtual_hosted_style};
@@ -98,9 +98,7 @@ impl LogEntry {
     pub fn await_outcome(&mut self) {
         self.record.status = NO_ANSWER;
         self.announced_version = self.record.version_id.take();
-        if self.front.member.view().format >= FormatVersion::V6 {
-            self.copying = self.note_copying();
-        }
+        self.copying = self.note_copying();
     }
 
     /// Has the copy's source count as read from now on.

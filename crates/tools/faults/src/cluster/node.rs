@@ -9,14 +9,12 @@ use serde::Deserialize;
 pub struct Node {
     pub name: String,
     pub role: Role,
-    /// Empty with a released binary.
-    #[serde(default)]
     pub zone: String,
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
     #[serde(skip)]
     pub disk: Option<usize>,
-    /// Of all its disks. Empty for a key node, and with a released binary.
+    /// Of all its disks. Empty for a key node.
     #[serde(default, rename = "disks")]
     folders: Vec<PathBuf>,
     pub s3_url: Option<String>,

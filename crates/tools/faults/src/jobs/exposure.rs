@@ -36,24 +36,17 @@ pub async fn check(context: &Context<'_>, lists: &[List]) -> Result<()> {
         let event = event?;
         events.entry(event.key).or_default().push(event);
     }
-    let upgraded_us = *context.upgraded_us.lock();
     for List { tenant, serial, fence_us } in lists {
-        let mut later = lists.iter().filter(|it| it.tenant == *tenant && it.serial > *serial);
-        if later.clone().count() >= CERTIFICATES_KEPT {
+        let later = lists.iter().filter(|it| it.tenant == *tenant && it.serial > *serial);
+        if later.count() >= CERTIFICATES_KEPT {
             continue;
         }
-        // Before format 5, a tenant's next job replaced the list.
-        let may_be_gone = later.any(|it| Some(*it.fence_us.start()) < upgraded_us);
         // The command itself fails unless the list has its certificate's hashes.
         let command = format!("exposure {tenant} --serial {serial}");
-        let read = async || match context.cluster.cli.json_lines::<Line>(&command).await {
-            Err(error) if may_be_gone && format!("{error:#}").contains("has no list") => Ok(None),
-            listed => listed.map(Some),
-        };
+        let read = async || context.cluster.cli.json_lines::<Line>(&command).await;
         let find = |fault| context.find(Problem::BadEvidence, format!("`{command}`: {fault}"));
         let listed = context.eventually("a list", read).await;
         let Ok(listed) = listed.map_err(|error| find(format!("{error:#}"))) else { break };
-        let Some(listed) = listed else { continue };
         let mut by_name = HashMap::<_, Vec<_>>::new();
         for mut line in listed.into_iter().filter(|line| line.key.starts_with(NAME_MARKER)) {
             // The log and the revocation are dated by different nodes.

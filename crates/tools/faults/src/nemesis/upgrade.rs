@@ -15,12 +15,18 @@ use tokio::time::sleep;
 use super::{Kind, during, recover, refusal};
 use crate::cluster::{Node, Role};
 use crate::context::Context;
-use crate::history::now_us;
 use crate::jobs::{Destroyed, SideJob, await_sweep_of_every_tenant};
 use crate::report::Problem;
 
 /// Longer than a lease, so that control sees the node as down.
 const LAST_NODE_DOWN: Duration = Duration::from_secs(8);
+const UPGRADE: &str = "upgrade";
+const DOWNGRADE: &str = "downgrade";
+
+/// Whether these faults are one node's change of release, which must cost other nodes no request.
+pub fn is_one_step(faults: &str) -> bool {
+    !faults.contains('+') && [UPGRADE, DOWNGRADE].iter().any(|label| faults.starts_with(label))
+}
 
 struct Upgrade<'a> {
     context: &'a Context<'a>,
@@ -66,7 +72,7 @@ impl Upgrade<'_> {
     async fn nearly_and_back(&mut self) -> Result<()> {
         let (context, mut nodes) = (self.context, self.shuffled_nodes());
         let last = nodes.pop().context("there are no nodes")?;
-        self.roll(&nodes, "upgrade", &context.round.keyfall).await?;
+        self.roll(&nodes, UPGRADE, &context.round.keyfall).await?;
         let absence = async {
             context.cluster.kill(&last).await?;
             sleep(LAST_NODE_DOWN).await;
@@ -76,21 +82,20 @@ impl Upgrade<'_> {
         await_sweep_of_every_tenant(context).await;
         self.confirm_released_format().await?;
         nodes.shuffle(&mut self.rng);
-        self.roll(&nodes, "downgrade", self.released).await
+        self.roll(&nodes, DOWNGRADE, self.released).await
     }
 
     /// This time the operator upgrades their own binary first.
     async fn wholly(&mut self) -> Result<()> {
         let (context, nodes) = (self.context, self.shuffled_nodes());
         context.cluster.cli.install(&context.round.keyfall);
-        self.roll(&nodes, "upgrade", &context.round.keyfall).await?;
+        self.roll(&nodes, UPGRADE, &context.round.keyfall).await?;
         let has_risen = async || {
             let format = context.format().await?;
             ensure!(format > self.released_format, "it is {format}");
             Ok(())
         };
         context.eventually("the cluster's format to rise", has_risen).await?;
-        *context.upgraded_us.lock() = Some(now_us());
         context.note("the cluster's format has risen");
         Ok(())
     }

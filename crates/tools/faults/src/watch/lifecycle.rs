@@ -38,9 +38,6 @@ struct Pair {
 
 /// A rule keeps the length of day that it was set with, so one node needs short days.
 pub async fn prepare(context: &Context<'_>) -> Result<()> {
-    if context.round.options.released.is_some() {
-        return Ok(());
-    }
     let (cluster, node) = (context.cluster, &context.cluster.nodes_of(Role::Storage)[0]);
     let config = std::fs::read_to_string(node.config())?;
     context.is_restoring.store(true, Ordering::Relaxed);
@@ -60,7 +57,7 @@ pub async fn prepare(context: &Context<'_>) -> Result<()> {
 
 pub async fn watch(context: &Context<'_>, stop: &CancellationToken) -> Result<()> {
     let (mut racing, mut raced) = (Vec::<Pair>::new(), VecDeque::new());
-    while context.round.options.released.is_none() && super::pause(WRITE_EVERY, stop).await {
+    while super::pause(WRITE_EVERY, stop).await {
         racing.extend(Pair::write(context).await);
         while let Some(nth) = racing.iter().position(|pair| pair.hold_at <= Instant::now()) {
             raced.push_back(racing.swap_remove(nth).race(context).await);

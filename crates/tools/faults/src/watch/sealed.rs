@@ -14,9 +14,8 @@ use crate::report::Problem;
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 
-/// A new cluster never writes them in the clear. An upgraded one has, and is looked at only in the end.
 pub async fn watch(context: &Context<'_>, stop: &CancellationToken) {
-    while !context.round.options.upgrade && super::pause(LOOK_EVERY, stop).await {
+    while super::pause(LOOK_EVERY, stop).await {
         if let Err(error) = confirm(context).await {
             return context.find(Problem::NamesOnDisk, format!("{error:#}"));
         }

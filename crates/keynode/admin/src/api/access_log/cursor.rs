@@ -21,7 +21,7 @@ const PREFIX: &str = "6.";
 #[derive(Serialize, Deserialize)]
 pub struct Cursor {
     pub after: Option<(Timestamp, LogSegmentId)>,
-    /// Holders list by date until format 6. A clock that went back then adds needless gaps.
+    /// False only in a cursor that was begun before format 6, when holders listed by date.
     pub in_sequence: bool,
     streams: BTreeMap<NodeId, Progress>,
 }
@@ -71,8 +71,8 @@ impl Gap {
 }
 
 impl Cursor {
-    pub fn new(in_sequence: bool) -> Self {
-        Self { after: None, in_sequence, streams: BTreeMap::new() }
+    pub fn new() -> Self {
+        Self { after: None, in_sequence: true, streams: BTreeMap::new() }
     }
 
     pub fn add(&mut self, life: GatewayLife, flushed: Option<Extent>, now: Timestamp) {
@@ -168,7 +168,7 @@ mod tests {
     }
 
     fn gaps(segments: &[Segment], down_since: Option<u64>) -> Vec<(u64, u64)> {
-        let (mut cursor, down_since) = (Cursor::new(true), down_since.map(at));
+        let (mut cursor, down_since) = (Cursor::new(), down_since.map(at));
         let life = GatewayLife {
             id: ID,
             joined: Some((Start(1), at(5))),
@@ -224,7 +224,7 @@ mod tests {
             down_since: Some(at(900)),
             refusing: None,
         };
-        let mut cursor = Cursor::new(true);
+        let mut cursor = Cursor::new();
         cursor.add(life, None, at(1000));
         assert_eq!(cursor.cover(extent((1, 0, 10, 100, false))), None);
         cursor = Cursor::decode(&cursor.encode()).unwrap();
@@ -248,7 +248,7 @@ mod tests {
                 down_since: Some(at(85)),
                 refusing: Some(Refusing { latest_start: Start(start), until: until.map(at) }),
             };
-            let mut cursor = Cursor::new(true);
+            let mut cursor = Cursor::new();
             cursor.add(life, None, at(1000));
             cursor.cover(extent((1, 0, 10, 80, is_last)));
             assert_eq!(cursor.finish().count(), usize::from(!is_last));

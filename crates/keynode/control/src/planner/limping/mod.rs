@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use keyfall_types::{NodeId, Timestamp};
 
 pub use self::symptoms::silences;
 use self::symptoms::{Blame, Finding, Reports};
@@ -75,9 +75,6 @@ impl Case {
 impl LimpJudge {
     /// Takes a look, `elapsed` after the last. Returns the steps that would change a mark.
     pub fn steps(&mut self, view: &ClusterView, loads: &Loads, elapsed: Duration) -> Vec<Step> {
-        if view.format < FormatVersion::V5 {
-            return Vec::new();
-        }
         let reports = self.fresh_reports(view, loads, elapsed);
         let limps = self.change_of_limps(view, &reports, elapsed);
         limps.into_iter().chain(self.change_of_grades(view, &reports, elapsed)).collect()

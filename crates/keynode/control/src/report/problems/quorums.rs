@@ -6,7 +6,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::limping::Symptom;
 use keyfall_proto::operator::{Blocker, abandon_command};
 use keyfall_proto::standing::Work;
-use keyfall_types::{FormatVersion, NodeId, Start};
+use keyfall_types::{NodeId, Start};
 
 use super::Reporter;
 
@@ -45,16 +45,13 @@ impl Reporter {
                 &format!(" Mend the network, since calls to {} are lost.", self.listed(&deaf));
             stop = format!("stop {} and ", self.listed(&deaf));
         }
-        if state.format() >= FormatVersion::V5 {
-            let (as_long, lately) = self.down_beside(&missed);
-            missed.extend(deaf.into_iter().chain(as_long));
-            let command =
-                abandon_command(missed.iter().map(|node| self.name_of_what_is_down(*node)));
-            advice += &format!(" If that cannot be done, {stop}run `{command}`.");
-            if !lately.is_empty() {
-                let names = self.listed(&lately);
-                advice += &format!(" That needs every other node, so start or add {names} too.");
-            }
+        let (as_long, lately) = self.down_beside(&missed);
+        missed.extend(deaf.into_iter().chain(as_long));
+        let command = abandon_command(missed.iter().map(|node| self.name_of_what_is_down(*node)));
+        advice += &format!(" If that cannot be done, {stop}run `{command}`.");
+        if !lately.is_empty() {
+            let names = self.listed(&lately);
+            advice += &format!(" That needs every other node, so start or add {names} too.");
         }
         Some(Blocker::new("no-quorum", advice))
     }

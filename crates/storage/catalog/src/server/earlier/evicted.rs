@@ -11,7 +11,7 @@ use std::time::Duration;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::CatalogsErased;
 use keyfall_raft::Group;
-use keyfall_types::{FormatVersion, NodeId, Start};
+use keyfall_types::{NodeId, Start};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -113,7 +113,6 @@ pub(super) async fn erase_the_rest(server: &Server, disowned: Vec<Group>) -> io:
         }
     }
     let (mut backoff, erased) = (RETRY, CatalogsErased { start: server.member.start() });
-    _ = server.member.watch().wait_for(|view| view.format >= FormatVersion::V5).await;
     while server.member.is_evicted() && server.member.call_control(erased.clone()).await.is_err() {
         sleep(backoff.next_pause()).await;
     }
