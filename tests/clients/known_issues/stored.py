@@ -22,16 +22,30 @@ def unpack_format(lab: Lab, number: int) -> None:
 
 def unpack_and_renew(lab: Lab, number: int) -> None:
     unpack_format(lab, number)
+    renew_and_migrate(lab)
+
+
+def unpack_left_by(lab: Lab, release: str, fixture: str) -> None:
+    """Each fixture is a small cluster in which that release did only what its tests describe."""
+    archive = Path(__file__).with_name("fixtures") / f"{fixture}-of-{release}.tar.xz"
+    lab.directory.mkdir()
+    run("tar", "xf", archive, "-C", lab.directory)
+    renew_and_migrate(lab)
+
+
+def renew_and_migrate(lab: Lab) -> None:
     lab.order("pki", "renew", "--dir", lab.directory)
+    lab.order("migrate", "--dir", lab.directory)
 
 
 def run_in_format(lab: Lab, number: int) -> None:
+    """The previous format stays while the fourth voter has not run this release."""
     unpack_and_renew(lab, number)
-    start_in_format(lab, number)
+    start_without_fourth_voter(lab)
+    require(lab.admin("status")["format"] == number, "the format has risen")
 
 
-def start_in_format(lab: Lab, number: int) -> None:
-    """The format stays while the fourth voter has not run this release."""
+def start_without_fourth_voter(lab: Lab) -> None:
     for name in (*VOTERS, *STORAGE):
         lab.dev("start", name, "--no-wait")
 
@@ -42,4 +56,3 @@ def start_in_format(lab: Lab, number: int) -> None:
 
     require(within(60, goes_on_without_it), "control has no leader")
     require(within(60, lambda: all(map(lab.is_ready, STORAGE))), "the storage nodes did not start")
-    require(lab.admin("status")["format"] == number, "the format has risen")

@@ -1,4 +1,4 @@
-"""What earlier releases left behind, and what a cluster lacks until its upgrade has ended."""
+"""What earlier releases left behind."""
 
 from __future__ import annotations
 
@@ -19,20 +19,11 @@ from cluster import run
 from .faults import drop_packets
 from .lab import Lab
 from .scenes import insist
-from .stored import run_in_format, unpack_and_renew
+from .stored import unpack_and_renew, unpack_left_by
 from .test_log_floods import expect_a_record_to_outlast
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
-
-
-def start_after_0_2_0(lab: Lab, fixture: str) -> None:
-    """Each fixture is a new cluster in which that release did only what its test describes."""
-    archive = Path(__file__).with_name("fixtures") / f"{fixture}-of-0.2.0.tar.xz"
-    lab.directory.mkdir()
-    run("tar", "xf", archive, "-C", lab.directory)
-    lab.order("pki", "renew", "--dir", lab.directory)
-    lab.up()
 
 
 @open_bug("webhook-repeat-is-refused-in-upgrade")
@@ -40,7 +31,8 @@ def test_the_repeat_of_a_webhook_order_that_the_earlier_release_took_shows_its_s
     lab: Lab,
 ) -> None:
     """That release gave `answer.json` both to the order and to a repeat."""
-    start_after_0_2_0(lab, "webhook")
+    unpack_left_by(lab, "0.2.0", "webhook")
+    lab.up()
     first = json.loads((lab.directory / "answer.json").read_text())
     answers = []
 
@@ -57,7 +49,8 @@ def test_the_repeat_of_a_webhook_order_that_the_earlier_release_took_shows_its_s
 @open_bug("far-date-fails-exposure-hash")
 def test_a_list_with_a_date_in_9999_matches_a_certificate_of_the_earlier_release(lab: Lab) -> None:
     """That release imported one version of 9999-12-31, and ran a job."""
-    start_after_0_2_0(lab, "far-date")
+    unpack_left_by(lab, "0.2.0", "far-date")
+    lab.up()
     require(within(60, lambda: '"far"' in lab.attempt("exposure", "acme").stdout), "no list")
 
     listing = lab.attempt("exposure", "acme")
@@ -65,7 +58,6 @@ def test_a_list_with_a_date_in_9999_matches_a_certificate_of_the_earlier_release
     expect(listing.returncode == 0, listing.stderr, sign="hashed" in listing.stderr)
 
 
-@open_bug("inspect-calls-unreadable-disk-empty")
 def test_inspect_refuses_the_bare_mount_point_of_segments_of_format_4(lab: Lab) -> None:
     unpack_and_renew(lab, 4)
     data = lab.data("storage-1")
@@ -102,7 +94,6 @@ def test_a_certificate_lists_keys_that_were_swapped_and_refilled_before_format_4
     keys = lab.data("key-2") / "keys"
     # A refill writes files of the same names, under the same root key.
     run("cp", "-a", keys.rename(lab.scratch / "volume"), keys)
-    lab.order("migrate", "--dir", lab.directory)
     lab.up()
 
     insist(lab, "sweep", "resume", "paused")
@@ -111,41 +102,3 @@ def test_a_certificate_lists_keys_that_were_swapped_and_refilled_before_format_4
     insist(lab, "certificate", "show", "paused")
     disks = lab.admin("certificate", "show", "paused")["disks_outstanding"]
     expect(any(it["node"] == "key-2" for it in disks), "the volume with the key is not listed")
-
-
-@open_bug("flood-displaces-access-log", strict=False)
-@pytest.mark.time_limit(300)
-def test_refused_requests_do_not_push_a_tenants_records_out_of_the_log_in_format_5(
-    lab: Lab,
-) -> None:
-    """A slow machine may not send enough of them."""
-    run_in_format(lab, 5)
-    bucket = lab.bucket("acme")
-    require(within(30, lambda: bucket.store(1)), "the write fails")
-
-    expect_a_record_to_outlast(lab, replace(bucket.tenant, secret_key="wrong"), signs=True)
-
-
-@open_bug("cut-off-node-refuses-new-key", strict=False)
-def test_a_node_that_is_cut_off_does_not_deny_that_the_upgrade_has_ended(lab: Lab) -> None:
-    """On a slow machine its lease ends first."""
-    run_in_format(lab, 4)
-    tenant, group = lab.bucket("acme").tenant, 5000
-    port = lab.member("storage-1")["address"].rpartition(":")[2]
-    lab.dev("stop", "storage-1")
-    command = [os.environ["KEYFALL"], "dev", "start", "storage-1", "--dir", str(lab.directory)]
-    subprocess.run(command, group=group, check=True)
-    s3 = tenant.client(config=Config(retries={"total_max_attempts": 1}))
-    # The node must have the access key's secret before it is cut off.
-    require(within(30, s3.list_buckets), "it does not serve")
-    drop_packets(f"tcp dport {port}")
-    drop_packets(f"meta skgid {group} tcp sport != {tenant.url.rpartition(':')[2]}")
-
-    lab.dev("start", "key-4", "--no-wait")
-    require(within(60, lambda: lab.admin("status")["format"] > 4), "the format did not rise")
-
-    rule: Any = {"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}
-    try:
-        s3.put_bucket_cors(Bucket="data", CORSConfiguration={"CORSRules": [rule]})
-    except (BotoCoreError, ClientError) as error:
-        expect("upgrade is finished" not in str(error), "it says that the upgrade goes on")

@@ -10,7 +10,7 @@ from cluster import run
 
 from .faults import failing
 from .lab import Lab
-from .stored import unpack_format
+from .stored import unpack_and_renew
 from .verdicts import expect, require, within
 
 
@@ -109,8 +109,7 @@ def test_an_evicted_key_node_erases_its_keys_though_it_died_once_its_root_key_wa
 
 def upgrade_and_put_back(lab: Lab, source: str, folders: list[str]) -> None:
     """Leaves key-3 down, with the folders that `source` had before the upgrade."""
-    unpack_format(lab, 4)
-    lab.order("pki", "renew", "--dir", lab.directory)
+    unpack_and_renew(lab, 4)
     image = lab.scratch / "image"
     run("cp", "-a", lab.data(source), image)
     lab.up()

@@ -14,7 +14,6 @@ pytestmark = pytest.mark.time_limit(180)
 @open_bug("format-1-forgets-sweep-totals")
 def test_a_job_that_was_open_in_format_1_is_certified_with_whole_counts(lab: Lab) -> None:
     unpack_and_renew(lab, 1)
-    lab.order("migrate", "--dir", lab.directory)
     lab.up()
 
     lab.order("sweep", "resume", "paused")

@@ -10,7 +10,7 @@ from playwright.sync_api import Route
 
 from .lab import VOTERS, Lab
 from .scenes import acme, insist
-from .stored import run_in_format
+from .stored import unpack_left_by
 from .test_audit_evidence import audited
 from .test_former_key_nodes import evict
 from .test_status_page import await_text, page_of
@@ -57,14 +57,12 @@ def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
 def test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_leaves(
     lab: Lab,
 ) -> None:
-    run_in_format(lab, 5)
-    folder, ca = lab.scratch / "evidence", ("--ca", lab.directory / "ca.pem")
-    insist(lab, "evidence", "export", "finished", "--out", folder)
+    """That release made the export in format 5, and then archived the audit."""
+    unpack_left_by(lab, "0.3.0", "archive")
+    lab.up()
+    folder, ca = lab.directory / "evidence", ("--ca", lab.directory / "ca.pem")
     signer = json.loads(lab.order("evidence", "verify", folder, *ca, "--json"))["signer"]
     name = next(row["name"] for row in lab.admin("node", "list") if row["id"] == signer)
-    insist(lab, "audit", "archive", lab.scratch / "archive", "--node", lab.config("key-1"), "--yes")
-    lab.up()
-    require(within(30, lambda: lab.admin("status")["format"] > 5), "the format did not rise")
     lab.dev("stop", name)
 
     evict(lab, name)

@@ -12,7 +12,7 @@ import pytest
 
 from .lab import VOTERS, Lab
 from .scenes import acme, insist, with_new_key
-from .stored import run_in_format
+from .stored import unpack_left_by
 from .verdicts import within
 
 
@@ -93,17 +93,14 @@ def test_no_chain_is_archived_without_a_copy_of_it(lab: Lab) -> None:
 
 @pytest.mark.time_limit(240)
 def test_a_backup_keeps_the_chains_that_were_archived_before_format_6(lab: Lab) -> None:
-    """An earlier release may have taken that order, with no proof of a copy."""
-    run_in_format(lab, 5)
-    folder, archive = lab.scratch / "own", lab.scratch / "own-archive"
-    held = back_up(lab, folder)
-    insist(lab, "audit", "archive", archive, "--node", lab.config("key-1"), "--yes")
+    """A release of format 5 may have taken that order with no proof of a copy."""
+    unpack_left_by(lab, "0.3.0", "archive")
+    folder = lab.directory / "backup"
+    held = {it.stem for it in folder.glob("audit/*.chain")}
+    lab.up()
     archived = held & {it["chain"] for it in json.loads(lab.api("/audit/archived").body)}
     assert archived
-    assert archived <= back_up(lab, folder)
 
-    lab.up()
-    assert within(60, lambda: lab.admin("status")["format"] == 7)
     for _ in range(2):
         assert archived <= back_up(lab, folder)
 

@@ -13,7 +13,7 @@ from cluster import MIB, run
 from .faults import failing
 from .lab import Lab
 from .scenes import acme, insist, outstanding_after_a_job
-from .stored import start_in_format, unpack_and_renew
+from .stored import unpack_and_renew, unpack_left_by
 from .test_departed_nodes import backup, key_files
 from .test_erasure_on_devices import mount_device
 from .test_former_key_nodes import evict, run_to_its_end
@@ -140,17 +140,13 @@ def test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock(lab: Lab
 
 @open_bug("strangers-volume-at-the-upgrade")
 def test_a_certificate_of_format_4_lists_a_volume_that_a_peers_replaced(lab: Lab) -> None:
-    unpack_and_renew(lab, 4)
-    shutil.copy(lab.home("key-1") / "root.key", lab.home("key-2"))
-    (lab.data("key-2") / "keys").rename(lab.scratch / "volume")
-    run("cp", "-a", lab.data("key-1") / "keys", lab.data("key-2"))
-    start_in_format(lab, 4)
+    """Under that release, key-2 got the root key and the `keys/` of key-1 before a job."""
+    unpack_left_by(lab, "8b37ca8", "peers-keys")
 
-    lab.order("sweep", "resume", "paused")
-    lab.order("key", "destroy", "paused", "--wait", "--yes")
+    lab.up()
 
-    insist(lab, "certificate", "show", "paused")
-    disks = lab.admin("certificate", "show", "paused")["disks_outstanding"]
+    insist(lab, "certificate", "show", "acme")
+    disks = lab.admin("certificate", "show", "acme")["disks_outstanding"]
     expect(any(it["node"] == "key-2" for it in disks), "the volume with the key is not listed")
 
 
