@@ -15,6 +15,21 @@ use keyfall_proto::view::NodeKind;
 use crate::NodeConfig;
 
 const CHECK_PINS_EVERY: Duration = Duration::from_secs(1);
+/// A disk that takes longer is checked as it is claimed, and must not keep the node's others down.
+const MIGRATION_CHECK_LIMIT: Duration = Duration::from_secs(10);
+const NEEDS_MIGRATION: &str = "its format is too old for this release, and nothing was changed. Stop every \
+    node, and run `keyfall migrate --node FILE` with each node's keyfall.toml, or `keyfall migrate \
+    --dir D` for a cluster on one machine";
+
+/// Keeps a node with several disks from starting any of them before its migration.
+pub(crate) async fn refuse_if_unmigrated(dir: &Path) -> Result<()> {
+    let path = dir.to_owned();
+    let check = tokio::task::spawn_blocking(move || needs_migration(&RealDisk::read_only(&path)?));
+    if let Ok(Ok(Ok(true))) = tokio::time::timeout(MIGRATION_CHECK_LIMIT, check).await {
+        bail!("cannot use {} as `data_dir`: {NEEDS_MIGRATION}", dir.display());
+    }
+    Ok(())
+}
 
 /// Keeps other processes out of the directory for as long as the returned handle is open.
 pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
@@ -23,11 +38,7 @@ pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     let claimed = lock(dir).and_then(|lock| {
         // A further disk follows its node, whose own directory has the mark of the migration.
         if !is_further_disk && needs_migration(&RealDisk::read_only(dir)?)? {
-            bail!(
-                "its format is too old for this release, and nothing was changed. Stop every node, and \
-                 run `keyfall migrate --node FILE` with each node's keyfall.toml, or `keyfall migrate \
-                 --dir D` for a cluster on one machine"
-            );
+            bail!(NEEDS_MIGRATION);
         }
         if config.kind == NodeKind::Storage {
             let check = || check_volumes(&RealDisk::read_only(dir)?, &config.name, config.kind);

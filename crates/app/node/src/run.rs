@@ -55,6 +55,7 @@ async fn listen_and_serve(config: NodeConfig, shutdown: CancellationToken) -> Re
     let identities = Identities::listen(&config).await?;
     let stop_limit = &StopLimit::new(config.s3.as_ref().map(|s3| &s3.limits));
     if !config.disks.is_empty() {
+        data_dir::refuse_if_unmigrated(&config.data_dir).await?;
         crate::disks::run(config, identities, shutdown, stop_limit.clone()).await?;
         return Ok(Exit::Stopped);
     }

@@ -19,7 +19,7 @@ use keyfall_net::pki::Authority;
 use keyfall_net::{Net, Role, requests};
 use keyfall_proto::keys::{MintedKey, PrepareKeys, Purpose};
 use keyfall_proto::view::{ClusterView, LiveKey, NodeKind};
-use keyfall_types::{ChunkId, FormatVersion, NodeId, TenantId};
+use keyfall_types::{ChunkId, NodeId, TenantId};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -311,7 +311,7 @@ async fn measure_waits() {
 async fn compare_costs(rates: &[u32]) {
     let dir = tempfile::tempdir().unwrap();
     let place = Place::Real(dir.path(), Authority::generate().unwrap().into());
-    let mut rig = Rig::start(place, CALLERS).await;
+    let rig = Rig::start(place, CALLERS).await;
     // This opens its links.
     rig.call_only(CALLERS * 2).await;
     for rate in rates {

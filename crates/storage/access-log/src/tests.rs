@@ -8,7 +8,7 @@ use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Tenant};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
+use keyfall_types::{Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use crate::placement::holders;
@@ -540,7 +540,7 @@ async fn readers_add_nothing_to_the_log_of_an_idle_gateway() {
 
 #[tokio::test(start_paused = true)]
 async fn a_download_is_listed_once_since_any_time_before_its_end() {
-    let mut rig = Rig::new().await;
+    let rig = Rig::new().await;
     let recorder = &rig.nodes[&GATEWAY].0.recorder;
     recorder.begin_request();
     let download = recorder.record_download(ACME, AccessRecord::default());

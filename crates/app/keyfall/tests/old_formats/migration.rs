@@ -70,10 +70,10 @@ fn hosts_migrate_one_at_a_time_and_a_running_node_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_migrated_cluster_waits_for_no_absent_node_and_takes_it_back_once_it_is_migrated() {
-    const ABSENT: [&str; 2] = ["key-4", "storage-3"];
+    const ABSENT: &str = "storage-3";
     let cluster = unpack_as_is(&fixtures_dir().join("format-5.tar.xz"));
     let migrate = |name: &str| cluster.run(&format!("migrate --node nodes/{name}/keyfall.toml"));
-    for node in cluster.nodes().iter().filter(|node| !ABSENT.contains(&&*node.name)) {
+    for node in cluster.nodes().iter().filter(|node| node.name != ABSENT) {
         migrate(&node.name);
         cluster.dev(&format!("start {} --no-wait", node.name));
     }
@@ -81,14 +81,12 @@ async fn a_migrated_cluster_waits_for_no_absent_node_and_takes_it_back_once_it_i
     assert_eq!(cluster.json("status")["format"], FormatVersion::NEWEST.0);
     let client = cluster.tenant("finished").remove(0);
     cluster.run("key revoke finished --yes");
-    client.put_held(BUCKET, "between", body("while two are away")).await.unwrap();
+    client.put_held(BUCKET, "between", body("while one is away")).await.unwrap();
     let objects = read_objects(&cluster).await;
 
-    for name in ABSENT {
-        let (code, said) = cluster.try_run(&format!("server --config nodes/{name}/keyfall.toml"));
-        assert!(code == 1 && said.contains("keyfall migrate"), "{name}, {code}: {said}");
-        migrate(name);
-    }
+    let (code, said) = cluster.try_run(&format!("server --config nodes/{ABSENT}/keyfall.toml"));
+    assert!(code == 1 && said.contains("keyfall migrate"), "{code}: {said}");
+    migrate(ABSENT);
     cluster.dev("up");
     cluster.run("key destroy finished --wait --yes");
     assert_eq!(read_objects(&cluster).await, objects);

@@ -7,7 +7,7 @@ use keyfall_control::state::Command;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::operator::ReplicaReport;
-use keyfall_types::{FormatVersion, Incarnation, NodeId, RangeId};
+use keyfall_types::{Incarnation, NodeId, RangeId};
 use rand::prelude::*;
 
 use crate::world::World;

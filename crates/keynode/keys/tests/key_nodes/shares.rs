@@ -2,7 +2,6 @@
 
 use keyfall_crypto::combine_shares;
 use keyfall_key_client::CustodianKeys;
-use keyfall_types::FormatVersion;
 use tokio::time::Instant;
 
 use super::*;

@@ -10,7 +10,7 @@ use keyfall_net::memory::Message;
 use keyfall_net::{Request, Role};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
