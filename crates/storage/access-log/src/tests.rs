@@ -8,7 +8,7 @@ use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Tenant};
-use keyfall_types::{Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use crate::placement::holders;

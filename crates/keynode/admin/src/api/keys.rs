@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::{KeyState, Tenant};
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;

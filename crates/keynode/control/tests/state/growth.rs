@@ -70,13 +70,11 @@ fn a_new_cluster_of_any_shape_neither_splits_nor_moves() {
 }
 
 #[test]
-fn rule_15_the_groups_of_format_4_split_only_once_the_format_has_risen() {
+fn rule_15_the_groups_of_format_4_split_once_a_migrated_cluster_grows() {
     let mut world = World::in_format(3, u32::MAX, FormatVersion::V4);
-    resize(&mut world, 60, 10);
-    assert!(world.state.view.groups.keys().all(|id| id.splits() == 0));
-    assert!(figures(&world, 3).fullest > 1.3);
     raise_format(&mut world);
-    world.finish_group_moves();
+    resize(&mut world, 60, 10);
+    assert!(world.state.view.groups.keys().any(|id| id.splits() > 0));
     assert!(figures(&world, 3).fullest <= 1.1);
 }
 

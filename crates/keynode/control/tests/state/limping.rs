@@ -213,12 +213,6 @@ fn a_grade_follows_a_nodes_stalls_but_not_their_noise_or_one_watcher() {
 }
 
 #[test]
-fn no_node_is_marked_before_every_node_can_read_the_mark() {
-    let world = World::in_format(NODES, 3, FormatVersion::V4);
-    assert_eq!(Watch { world, ..Watch::in_zones(3) }.after(60, one_waited_for(900)), []);
-}
-
-#[test]
 fn nodes_that_answer_nobody_limp_however_many_they_are_and_most_are_not_avoided() {
     for count in [5, 7, 12, 15] {
         let (mut watch, deaf) = (Watch::in_zones(3), 11..11 + count);

@@ -158,7 +158,7 @@ async fn a_share_is_withheld_if_the_voters_the_key_or_the_lease_change_during_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_voter_at_format_5_shares_and_only_a_revoked_key_with_a_custodian() {
+async fn only_one_of_several_voters_shares_and_only_a_revoked_key_with_a_custodian() {
     let (mut rig, key) = revoked().await;
     let active = rig.mint(0, 1).await.unwrap().remove(0);
     assert_eq!(rig.share(0, &active, 1).await.unwrap_err(), KeyError::NotRevoked);
