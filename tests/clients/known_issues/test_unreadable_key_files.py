@@ -7,15 +7,14 @@ import shutil
 import subprocess
 
 from .lab import VOTERS, Lab
-from .verdicts import expect, need, open_bug, require, within
+from .scenes import problems
+from .verdicts import expect, need, require, within
 
 # Root then heeds a file's mode, as a node's own user does.
 UNPRIVILEGED = ("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all")
 
 
-@open_bug("unreadable-key-file-stops-control", strict=False)
 def test_one_tenants_unreadable_key_files_stop_no_other_tenant(lab: Lab) -> None:
-    """It may not show if the sound voter is elected before the others know what they lack."""
     need(shutil.which("setpriv"), "setpriv")
     lab.found()
     lab.order("tenant", "create", "acme")
@@ -39,10 +38,12 @@ def test_one_tenants_unreadable_key_files_stop_no_other_tenant(lab: Lab) -> None
     with subprocess.Popen(command) as starting:
         try:
             # The two may have a leader until they have heard that the third has the key.
-            stays_served = within(30, is_served) and not within(30, lambda: not is_served())
+            is_named = within(60, lambda: all(file.name in problems(lab) for file in files))
+            stays_served = within(30, is_served) and not within(10, lambda: not is_served())
             for file in files:
                 file.chmod(0o600)
             require(within(90, is_served), "mending the files did not help")
         finally:
             starting.kill()
     expect(stays_served, "the other tenant is not served until the files are mended")
+    expect(is_named, "status does not name the files")

@@ -330,6 +330,18 @@ impl KeyFiles {
         self.change(files, write).await
     }
 
+    /// Those of the files that are there, but whose owner or mode keeps this node out.
+    pub async fn closed_among(&self, failures: &Failures) -> BTreeSet<FileName> {
+        let denied =
+            failures.0.iter().filter(|(_, it)| it.kind() == io::ErrorKind::PermissionDenied);
+        let denied: BTreeSet<_> = denied.map(|(name, _)| *name).collect();
+        if denied.is_empty() {
+            return denied;
+        }
+        let listed = self.list().await.unwrap_or_default();
+        listed.into_iter().filter(|name| denied.contains(name)).collect()
+    }
+
     pub async fn erase(&self, names: Vec<FileName>) -> io::Result<Failures> {
         self.change(names, |disk, name| erase(disk, name).err().map(|error| (name, error))).await
     }

@@ -78,6 +78,8 @@ pub(crate) struct State {
     pub unread: BTreeMap<KeyName, RootId>,
     /// Why a start would not find the root key. Meanwhile no key counts as filed.
     pub root_trouble: Option<String>,
+    /// Why the last check of the files could not write one for a key in `keys`.
+    pub file_trouble: Option<String>,
     /// Live keys that most voters have said they lack too, each with the voters that have not.
     sought: BTreeMap<KeyName, BTreeSet<NodeId>>,
     /// The voters that have never started under this control, and so were given no key by it, and
@@ -218,8 +220,9 @@ impl KeyRing {
 
     /// Why the root key is lost, or else why the last try to erase or store a key failed.
     pub fn trouble(&self) -> Option<String> {
-        let root_trouble = self.0.state.read().root_trouble.clone();
-        root_trouble.or_else(|| self.0.trouble.borrow().clone())
+        let state = self.0.state.read();
+        let trouble = state.root_trouble.clone().or_else(|| self.0.trouble.borrow().clone());
+        trouble.or_else(|| state.file_trouble.clone())
     }
 
     /// How many keys this node has in memory.
@@ -323,6 +326,7 @@ impl KeyRing {
             let mut keys = keys.to_vec();
             keys.retain(|(name, _)| !roster.is_dead(name));
             let failed = files.write(&keys, roots.current()).await?;
+            let closed = files.closed_among(&failed).await;
             let (root, mut state) = (RootId::of(roots.current()), self.0.state.write());
             for (key, material) in keys {
                 if !failed.has(FileName { key, root }) {
@@ -330,6 +334,9 @@ impl KeyRing {
                     if state.root_trouble.is_none() {
                         state.filed.insert(key, root);
                     }
+                } else if closed.contains(&FileName { key, root }) {
+                    // To withhold its vote would stop every other tenant. No proof counts this key.
+                    state.hold(key, material);
                 }
             }
             failures.0.extend(failed.0);

@@ -131,6 +131,11 @@ impl KeyRing {
             }));
         });
         let written = self.write(&files, &unfiled).await;
+        let trouble = written.as_ref().err().map(ToString::to_string);
+        if trouble != self.0.state.read().file_trouble {
+            self.change(|state| state.file_trouble = trouble);
+            self.0.trouble.send_modify(|_| {});
+        }
         if !unfiled.is_empty() {
             self.0.changed.notify_one();
         }
