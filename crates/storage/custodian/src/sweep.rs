@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::control::{IsAllRewritten, LackingChunk, SweepProgress, SweepTotals};
-use keyfall_proto::keys::Purpose;
+use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Job, Steering};
@@ -114,6 +114,8 @@ struct State {
     /// The last time that it lacked a key, which is no fault of this node.
     missing_key: Option<(String, Instant)>,
     lacked: plan::LackedKeys,
+    /// Those of the lacked keys that no key node has.
+    lost: BTreeSet<KeyVersion>,
 }
 
 impl State {
@@ -234,9 +236,15 @@ impl Sweep {
         // The orders may not yet name the version that the deletion has revoked.
         let segments = store.segments_of(self.tenant).into_iter();
         let segments = segments.filter(|segment| !segment.name.is_foreign(&view));
-        let segments: BTreeSet<_> = segments.map(|segment| segment.name.id).collect();
-        for group in store.groups() {
-            store.drop_where(group, |entry| segments.contains(&entry.segment)).await;
+        self.drop_copies_in(&segments.map(|segment| segment.name.id).collect()).await;
+    }
+
+    async fn drop_copies_in(&self, segments: &BTreeSet<SegmentId>) {
+        if segments.is_empty() {
+            return;
+        }
+        for group in self.store().groups() {
+            self.store().drop_where(group, |entry| segments.contains(&entry.segment)).await;
         }
     }
 
@@ -358,6 +366,7 @@ impl Sweep {
             }
         }
         let (mut damaged, mut unread) = (Vec::new(), Vec::new());
+        let lost = self.state.lock().lost.clone();
         for segment in self.segments_left() {
             let file = segment.name.file_name();
             if segment.name.is_foreign(&self.opener().member.view()) {
@@ -371,6 +380,8 @@ impl Sweep {
                 self.note_trouble(format_args!(
                     "{file}: {error}; check the disk or evict the node"
                 ));
+                unread.push(segment.name);
+            } else if lost.contains(&segment.name.key.version) {
                 unread.push(segment.name);
             } else if damaged.len() < MAX_STUCK_SHOWN {
                 damaged.extend(self.store().damaged_in(segment.name.id));
@@ -412,8 +423,8 @@ impl Sweep {
         }
     }
 
-    /// Nobody knows which chunks these segments hold, but the catalog knows all that matter. It
-    /// takes the same survey as a destruction, after which they could not be opened anyway.
+    /// These segments cannot be read, or their key is lost. The catalog knows all the chunks that
+    /// matter, and takes the same survey as a destruction, after which they could not be opened anyway.
     async fn give_up_if_all_is_rewritten(&self, unread: &[SegmentName]) {
         let member = &self.opener().member;
         // The survey passes over a chunk that is written off, whose last copy may be in one of them.
@@ -434,6 +445,9 @@ impl Sweep {
                 tracing::warn!(file, "giving up a segment that cannot be read; no chunk needs it");
                 self.store().give_up_unread(name.id);
             }
+            let lost = self.state.lock().lost.clone();
+            let keyless = unread.iter().filter(|name| lost.contains(&name.key.version));
+            self.drop_copies_in(&keyless.map(|name| name.id).collect()).await;
         }
     }
 
@@ -525,7 +539,7 @@ impl Sweep {
         let sources = stream::iter(claims).map(|claim| self.all.rewriter.source(claim));
         let mut sources: Vec<_> = sources.buffered(LISTINGS_AT_ONCE).try_collect().await?;
         let added = self.all.rewriter.during(Activity::Keys, self.add_keys(&mut sources)).await;
-        self.note_keys(&versions, matches!(added, Err(RewriteError::Keys(_))));
+        self.note_keys(&versions, added.as_ref().err());
         let version = added?;
         let class = if is_small { Class::SmallJob } else { Class::Sweep };
         for len in step_lens {
@@ -536,9 +550,17 @@ impl Sweep {
         Ok(())
     }
 
-    fn note_keys(&self, versions: &[KeyVersion], has_lacked: bool) {
-        let (lacked, now) = (&mut self.state.lock().lacked.0, Instant::now());
-        if has_lacked {
+    fn note_keys(&self, versions: &[KeyVersion], error: Option<&RewriteError>) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.lost.retain(|version| !versions.contains(version));
+        // A run of several versions does not show which of them is lost.
+        if matches!(error, Some(RewriteError::Keys(KeyError::Lost(()))))
+            && versions.iter().all(|version| *version == versions[0])
+        {
+            state.lost.extend(versions.first());
+        }
+        let lacked = &mut state.lacked.0;
+        if matches!(error, Some(RewriteError::Keys(_))) {
             lacked.extend(versions.iter().map(|version| (*version, now)));
         } else {
             lacked.retain(|version, _| !versions.contains(version));
