@@ -398,7 +398,7 @@ paths:
               required: [tenants, action]
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
-                action: { enum: [pause, resume, limit] }
+                action: { enum: [pause, resume, limit, without-backup], description: "`without-backup` ends the open job's wait for a backup of its new key" }
                 bytes_per_s: { type: [integer, "null"], description: "For `limit`, on each node. Null lifts the limit" }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
 
@@ -578,11 +578,11 @@ paths:
     get:
       summary: The registered backups
       responses:
-        "200": { description: One for each place, content: { application/json: { schema: { type: array, items: { type: object, properties: { place: { type: string }, finished_at: { type: [string, "null"] }, lacks_keys: { type: boolean }, holds_destroyed_keys: { type: boolean }, automatic: { type: boolean } } } } } } }
+        "200": { description: One for each place, content: { application/json: { schema: { type: array, items: { type: object, properties: { place: { type: string }, finished_at: { type: [string, "null"] }, lacks_keys: { type: boolean }, holds_destroyed_keys: { type: boolean }, automatic: { type: boolean }, has_keeper: { type: boolean, description: False if it is made by hand } } } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that a backup is finished, or with `null` forget it
-      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] }, copy_on_write: { type: boolean } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] }, copy_on_write: { type: boolean }, lacks_lost_keys: { type: boolean } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

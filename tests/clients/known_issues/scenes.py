@@ -52,8 +52,9 @@ def metrics(lab: Lab, name: str) -> str:
         return connection.getresponse().read().decode()
 
 
-def outstanding_after_a_job(lab: Lab, tenant: str = "acme") -> list[str]:
-    return [disk["node"] for disk in lab.admin("reprotect", tenant, "--yes")["disks_outstanding"]]
+def outstanding_after_a_job(lab: Lab, tenant: str = "acme", *options: str) -> list[str]:
+    certificate = lab.admin("reprotect", tenant, "--yes", *options)
+    return [disk["node"] for disk in certificate["disks_outstanding"]]
 
 
 def with_new_key(bucket: Bucket, *options: str) -> Bucket:

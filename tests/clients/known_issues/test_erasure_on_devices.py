@@ -5,16 +5,18 @@ from __future__ import annotations
 import shutil
 from pathlib import Path
 
+import pytest
+
 from cluster import run
 
 from .lab import Lab
 
 
-def mount_device(lab: Lab, name: str, kind: str) -> Path:
+def mount_device(lab: Lab, name: str, kind: str, *making: str) -> Path:
     """Moves the node's whole folder to a device that knows no discards, and returns its image."""
     home, image, before = lab.home(name), lab.scratch / f"{name}.img", lab.scratch / name
     run("truncate", "--size=500M", image)
-    run(f"mkfs.{kind}", "-q", image)
+    run(f"mkfs.{kind}", "-q", *making, image)
     home.rename(before)
     home.mkdir()
     run("mount", "-o", "loop,nodiscard", image, home)
@@ -77,3 +79,41 @@ def test_a_new_key_node_refuses_a_copy_on_write_volume(lab: Lab) -> None:
         with lab.serving(lab.config("key-1")) as node:
             assert node.wait(30) == 1
         assert "copy-on-write" in lab.log("key-1")
+
+
+def test_a_certificate_lists_each_key_node_whose_ext4_journals_its_keys(lab: Lab) -> None:
+    lab.plan()
+    mount_device(lab, "key-1", "ext4", "-O", "inline_data")
+    # No table of mounts shows an option that is the file system's default.
+    image = mount_device(lab, "key-2", "ext4")
+    run("umount", lab.home("key-2"))
+    run("tune2fs", "-o", "journal_data", image)
+    run("mount", "-o", "loop", image, lab.home("key-2"))
+    mount_device(lab, "key-3", "xfs")
+    lab.up()
+    lab.bucket("acme")
+
+    certificate = lab.admin("reprotect", "acme", "--yes")
+
+    assert [it["node"] for it in certificate["disks_outstanding"]] == ["key-1", "key-2"]
+    assert certificate["key_nodes_erased"] == ["key-3"]
+    assert "key-1, key-2 is replaced but NOT" in lab.attempt("root-key", "rotate").stderr
+
+
+@pytest.mark.parametrize("kind", ["inline_data", "overlay"])
+def test_a_new_key_node_refuses_a_volume_that_may_keep_its_keys(lab: Lab, kind: str) -> None:
+    lab.plan()
+    home = lab.home("key-1")
+    if kind == "overlay":
+        upper, work = lab.scratch / "layers/upper", lab.scratch / "layers/work"
+        run("mount", "--mkdir", "-t", "tmpfs", "tmpfs", upper.parent)
+        run("mkdir", upper, work)
+        layers = f"lowerdir={home},upperdir={upper},workdir={work}"
+        run("mount", "-t", "overlay", "-o", layers, "overlay", home)
+    else:
+        mount_device(lab, "key-1", "ext4", "-O", kind)
+
+    with lab.serving(lab.config("key-1")) as node:
+        assert node.wait(30) == 1
+
+    assert "--allow-copy-on-write" in lab.log("key-1")

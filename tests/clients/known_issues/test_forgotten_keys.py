@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import shutil
 
 import pytest
@@ -20,6 +21,15 @@ pytestmark = pytest.mark.time_limit(180)
 def active_key(lab: Lab) -> tuple[int, str]:
     key = lab.admin("key", "list", "acme")[-1]
     return key["version"], key["fingerprint"]
+
+
+def refill_under_version_2(lab: Lab) -> None:
+    lab.dev("stop", "storage-3")
+    shutil.rmtree(lab.data("storage-3"))
+    lab.up()
+    lab.settle()
+    held = json.loads(lab.order("inspect", lab.data("storage-3"), "--json"))
+    require({it["key_version"] for it in held} == {2}, "repair has not used the new key")
 
 
 def forget_a_key(bucket: Bucket) -> tuple[int, str]:
@@ -78,10 +88,14 @@ def test_an_abandoned_voter_keeps_a_key_that_its_roster_lacks(lab: Lab) -> None:
     expect(any(keys.glob(f"*{fingerprint}*")), "it erased the key's only file")
 
 
-@open_bug("job-waits-for-no-backup")
-def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab) -> None:
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab, is_repaired: bool) -> None:
     bucket, backup = acme(lab, 1), back_up(lab, "backup")
-    lab.order("reprotect", "acme", "--yes")
+    refusal = lab.attempt("reprotect", "acme", "--yes")
+    expect(refusal.returncode == 3 and "--without-backup" in refusal.stderr, "it does not wait")
+    expect("backup-needed" in lab.blockers("acme"), "status does not say why it waits")
+    if is_repaired:
+        refill_under_version_2(lab)
 
     restore_and_start(lab, backup)
 
@@ -91,12 +105,22 @@ def test_a_job_leaves_no_data_under_a_key_that_no_backup_has(lab: Lab) -> None:
     require(within(40, lambda: "key-lost" in problems(lab) or is_read()), "nothing is served")
     expect(is_read(), "an object that is older than the backup is lost")
 
+    # The revocation's new key is in no backup, and no chunk needs it.
+    require(within(40, lambda: "key-lost" in problems(lab)), "no key is lost")
+    insist(lab, "key", "rotate", "acme")
+    places = ("--node", lab.config("key-1"), "--backup-key", backup.with_suffix(".key"))
+    within(40, lambda: "lacks the keys" in lab.attempt("backup", "create", backup, *places).stderr)
+    insist(lab, "key", "destroy", "acme", "--wait", "--yes")
+    states = [key["state"] for key in lab.admin("key", "list", "acme")]
+    expect(states == ["destroyed", "destroyed", "active"], f"the versions are {states}")
+    expect(is_read(), "the job has lost the object")
+
 
 def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: Lab) -> None:
     acme(lab)
     backup = back_up(lab, "backup")
     for _ in range(20):
-        lab.order("reprotect", "acme", "--again", "--yes")
+        lab.order("reprotect", "acme", "--without-backup", "--again", "--yes")
 
     restore_and_start(lab, backup)
 
@@ -107,7 +131,7 @@ def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: 
 def test_a_restore_lists_a_backup_that_was_begun_after_the_restored_one(lab: Lab) -> None:
     acme(lab)
     older, newer = back_up(lab, "older"), back_up(lab, "newer")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
 
     restore_and_start(lab, older)
 

@@ -19,11 +19,11 @@ def test_a_restore_from_an_older_backup_lists_each_destroyed_version(lab: Lab) -
     acme(lab)
     older = back_up(lab, "older")
     lab.order("key", "rotate", "acme")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
     for _ in range(3, LATEST - 1):
         lab.order("key", "rotate", "acme")
     back_up(lab, "newer")
-    lab.order("reprotect", "acme", "--again", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--again", "--yes")
     keys = {key["version"]: key["state"] for key in lab.admin("key", "list", "acme")}
     require(keys[2] == "destroyed" and LATEST in keys, f"the keys are {keys}")
 

@@ -77,7 +77,7 @@ def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
     lab.found()
     bucket = lab.bucket("acme")
     older = back_up(lab, "older")
-    lab.order("reprotect", "--all", "--yes")
+    lab.order("reprotect", "--all", "--without-backup", "--yes")
     newer = back_up(lab, "newer")
     restore(lab, older, older, older)
     key = ("--backup-key", newer.with_suffix(".key"))

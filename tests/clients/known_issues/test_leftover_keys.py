@@ -17,7 +17,7 @@ def test_a_second_medium_at_one_path_is_not_taken_for_updated(lab: Lab) -> None:
     shutil.copytree(mounted, other)
     lab.order("key", "rotate", "acme")
     back_up(lab, "backup")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
     mounted.rename(lab.scratch / "in-the-safe")
     other.rename(mounted)
 

@@ -24,7 +24,7 @@ def test_a_keys_folder_that_was_swapped_before_format_4_is_listed(lab: Lab) -> N
     lab.dev("up")
     lab.settle()
 
-    lab.order("reprotect", "finished", "--yes")
+    lab.order("reprotect", "finished", "--without-backup", "--yes")
 
     disks = lab.admin("certificate", "show", "finished")["disks_outstanding"]
     expect(any(it["node"] == "key-3" for it in disks), "the volume with the key is not listed")

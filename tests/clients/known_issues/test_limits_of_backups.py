@@ -1,38 +1,13 @@
-"""Backups that keep an erased key, or are of the wrong cluster."""
+"""Backups that are of the wrong cluster."""
 
 from __future__ import annotations
 
 import shutil
-from pathlib import Path
-
-from cluster import run
 
 from .lab import Lab
 from .scenes import acme
 from .test_departed_nodes import backup
-from .verdicts import expect, need, open_bug, require
-
-
-@open_bug("erased-keys-stay-on-the-disk", strict=False)
-def test_a_key_that_a_backup_on_btrfs_has_erased_is_gone_from_the_device(lab: Lab) -> None:
-    """The file system may happen to use the block again."""
-    need(shutil.which("mkfs.btrfs") and "btrfs" in Path("/proc/filesystems").read_text(), "btrfs")
-    acme(lab)
-    medium, image = lab.scratch / "medium", lab.scratch / "image"
-    run("truncate", "--size=200M", image)
-    run("mkfs.btrfs", "--quiet", image)
-    run("mount", "--mkdir", "-o", "loop,nodiscard", image, medium)
-    leaked = f"backup/keys/*{lab.admin('key', 'list', 'acme')[0]['fingerprint']}*"
-    require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no backup")
-    [secret] = [file.read_bytes() for file in medium.glob(leaked)]
-    run("sync", "--file-system", medium)
-    lab.order("reprotect", "acme", "--yes")
-
-    require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no update")
-
-    require(not any(medium.glob(leaked)), "the backup keeps the key's file")
-    run("umount", medium)
-    expect(secret not in image.read_bytes(), "the key's file is in a free block")
+from .verdicts import expect, open_bug
 
 
 @open_bug("offline-backup-copies-strangers-audit")

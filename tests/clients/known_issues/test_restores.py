@@ -31,9 +31,9 @@ def add_keys(lab: Lab, backup: Path, key: Path) -> None:
 
 def restore_from_two_jobs_ago(lab: Lab) -> None:
     bucket, older = acme(lab, 1), back_up(lab, "older")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
     bucket.store(1, prefix="later-")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
     newer = back_up(lab, "newer")
     restore_and_start(lab, older)
     add_keys(lab, newer, newer.with_suffix(".key"))
@@ -91,7 +91,8 @@ def test_a_stand_in_disk_stays_outstanding_after_a_restore(lab: Lab) -> None:
     restore_and_start(lab, backup)
     lab.settle()
 
-    expect("storage-1" in outstanding_after_a_job(lab), "the certificate omits the stand-in")
+    outstanding = outstanding_after_a_job(lab, "acme", "--without-backup")
+    expect("storage-1" in outstanding, "the certificate omits the stand-in")
 
 
 def test_a_restore_issues_no_second_certificate_under_one_serial(lab: Lab) -> None:

@@ -84,7 +84,7 @@ def test_a_destroyed_key_is_erased_from_a_full_backup_folder(lab: Lab) -> None:
     require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no backup")
     with suppress(OSError):
         (medium / "foreign").write_bytes(bytes(4 * MIB))
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
 
     done = backup(lab, "create", medium / "backup", "key-1")
 
@@ -202,8 +202,12 @@ def test_a_backup_on_btrfs_is_not_said_to_have_erased_a_key(lab: Lab) -> None:
     run("truncate", "--size=200M", image)
     run("mkfs.btrfs", "--quiet", image)
     run("mount", "--mkdir", "-o", "loop", image, medium)
-    require(not backup(lab, "create", medium / "backup", "key-1").returncode, "no backup")
-    lab.order("reprotect", "acme", "--yes")
+    refusal = backup(lab, "create", medium / "backup", "key-1")
+    expect("--allow-copy-on-write" in refusal.stderr and refusal.returncode, "it is not refused")
+    expect(not any(medium.iterdir()) and not lab.admin("backup", "list"), "it was begun")
+    allowed = backup(lab, "create", medium / "backup", "key-1", "--allow-copy-on-write")
+    require(not allowed.returncode, "no backup")
+    lab.order("reprotect", "acme", "--without-backup", "--yes")
 
     done = backup(lab, "create", medium / "backup", "key-1")
 

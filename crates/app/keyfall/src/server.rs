@@ -32,7 +32,7 @@ pub struct Args {
     /// Threads for requests. A key node has as many again for key calls [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// For trials: let a new key node use a file system such as btrfs, on which no key can be erased
+    /// For trials: let a new key node use a file system that may keep an erased key, such as btrfs or overlayfs
     #[arg(long)]
     allow_copy_on_write: bool,
 }

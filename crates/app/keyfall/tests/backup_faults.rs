@@ -117,7 +117,7 @@ async fn a_torn_append_to_the_audit_stops_neither_a_backup_nor_a_restore() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_update_that_ends_at_the_audit_leaves_a_backup_that_restores() {
     let (cluster, _, nodes) = backed_up().await;
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     cluster.wait_until_settled();
     let [audit, aside] = ["backup/audit", "aside"].map(|name| cluster.dir().join(name));
     let state = || fs::read(cluster.dir().join("backup/control.state")).unwrap();
@@ -154,7 +154,7 @@ async fn a_damaged_chain_is_mended_by_an_update_and_costs_a_restore_only_its_ent
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_names_certified_entries_that_the_backup_lacks() {
     let (cluster, _, nodes) = backed_up().await;
-    let head = cluster.json("reprotect acme --yes").to_string();
+    let head = cluster.json("reprotect acme --without-backup --yes").to_string();
     update(&cluster, &nodes[0]);
     let chain = chains(&cluster.dir().join("backup")).remove(0);
     let name = chain.file_stem().unwrap().to_str().unwrap();
@@ -184,7 +184,7 @@ async fn a_restored_cluster_knows_what_an_offline_update_put_into_its_backup() {
     assert_eq!(restore_all(&cluster, &nodes).0, 0);
     cluster.dev("up");
     cluster.wait_until_settled();
-    let certificate = cluster.json("reprotect later --yes").to_string();
+    let certificate = cluster.json("reprotect later --without-backup --yes").to_string();
     assert!(certificate.contains("/backup: it holds"), "{certificate}");
     assert_eq!(cluster.json("backup list")[0]["holds_destroyed_keys"], true);
 }

@@ -48,7 +48,7 @@ fn restore_every_key_node(cluster: &Cluster, dir: &str, nodes: &[Node]) {
 async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_that_is_needed() {
     let (cluster, s3, nodes) = with_an_object().await;
     create(&cluster, "old", &nodes[0]);
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     let later = cluster.tenant("later");
     later[0].create_bucket("data").await.unwrap();
     write(&later[0], "theirs").await;
@@ -72,6 +72,9 @@ async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_th
     cluster.dev(&format!("stop {}", nodes[1].name));
     cluster.run(&backup("restore", "new", &nodes[1]));
     cluster.dev(&format!("start {}", nodes[1].name));
+    eventually("the waiver", || {
+        (cluster.try_run("sweep resume acme --without-backup").0 == 0).then_some(())
+    });
     cluster.run("key destroy acme --wait --yes");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
     read(&s3[1], "first").await;
@@ -114,7 +117,7 @@ async fn a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advises
             cluster.json("node list").as_array()?.iter().all(is_settled).then_some(())
         });
         cluster.dev(&format!("stop {founder} --kill"));
-        cluster.run("reprotect acme --yes");
+        cluster.run("reprotect acme --without-backup --yes");
         read(&s3[1], "first").await;
         let (code, said) = cluster.try_run("audit verify");
         let is_only_down = said.contains(&format!("copies on {founder} were not checked"));
@@ -146,7 +149,7 @@ async fn a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
     assert_eq!(cluster.problems("backup-stale"), [""; 0]);
     cluster.run("key rotate acme");
     assert!(cluster.problems("backup-stale")[0].contains("lacks a live key"));
-    let not_scanned = cluster.json("reprotect acme --yes").to_string();
+    let not_scanned = cluster.json("reprotect acme --without-backup --yes").to_string();
     assert!(not_scanned.contains("/disk: it holds") && not_scanned.contains("/tape: it holds"));
     create(&cluster, "disk", &nodes[0]);
     let stale = cluster.problems("backup-stale");
@@ -331,7 +334,7 @@ async fn a_backup_says_when_it_makes_its_key() {
 async fn a_backup_that_is_not_mounted_is_not_called_current() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "disk", &nodes[0]);
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     fs::rename(cluster.dir().join("disk"), cluster.dir().join("unmounted")).unwrap();
     let (code, said) = cluster.try_run(&backup("create", "disk", &nodes[0]));
     assert!(code == 1 && said.contains("backup forget"), "{code}: {said}");
@@ -385,7 +388,7 @@ async fn status_warns_while_a_live_key_is_in_no_backup() {
     assert!(cluster.try_run("status").1.contains("The keys have no backup"));
     create(&cluster, "disk", &nodes[0]);
     assert_eq!(cluster.problems("no-backup"), [""; 0]);
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     assert!(cluster.problems("no-backup")[0].contains("No backup has the newest keys"));
     create(&cluster, "tape", &nodes[0]);
     assert_eq!(cluster.problems("no-backup"), [""; 0]);
@@ -413,7 +416,7 @@ async fn a_revocation_that_no_storage_node_has_stored_says_so_until_one_has_or_t
     let others = [
         "admin-token remove erin --dir .",
         "key revoke acme -y",
-        "reprotect acme -y --again --no-wait",
+        "reprotect acme --without-backup -y --again --no-wait",
     ];
     for order in others {
         let (code, said) = cluster.try_run(order);

@@ -87,7 +87,7 @@ async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
     let nodes = cluster.key_nodes();
     cluster.run(&backup("create", "old", &nodes[0]));
     copy_dir(&cluster.dir().join("old"), &cluster.dir().join("fresh"));
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     assert_eq!(cluster.json(&backup("create", "fresh", &nodes[0]))["erased_keys"], 1);
     let (code, said) = cluster.try_run(&backup("restore", "old", &nodes[1]));
     assert!(code == 1 && said.contains("stop the node first"), "{code}: {said}");
@@ -164,7 +164,7 @@ async fn a_backup_replaces_every_key_node() {
     write(&s3[0], "third").await;
     assert_eq!(cluster.json("certificate show acme")["versions"][0]["version"], 1);
     cluster.run("audit verify");
-    cluster.run("reprotect acme --again --yes");
+    cluster.run("reprotect acme --without-backup --again --yes");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
     // The lost disks had the key that has just been destroyed.
     let not_scanned = cluster.json("certificate show acme")["not_scanned"].to_string();
@@ -499,7 +499,7 @@ async fn a_lost_key_holds_up_the_sweep_of_no_other_version() {
     }
     cluster.dev("up");
     eventually("the loss", || has_lost_a_key(&cluster).then_some(()));
-    let order = "reprotect acme --yes --no-wait";
+    let order = "reprotect acme --without-backup --yes --no-wait";
     eventually("the order", || (cluster.try_run(order).0 == 0).then_some(()));
 
     eventually("the sweep", || (!storage.iter().any(|node| holds(node, 1))).then_some(()));

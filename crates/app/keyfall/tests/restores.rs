@@ -145,7 +145,7 @@ async fn groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object(
     let (gone, staying): (Vec<_>, Vec<_>) = (cluster.storage_nodes().into_iter())
         .partition(|node| ["storage-2", "storage-3"].contains(&&*node.name));
     start(&cluster, &staying);
-    insist(&cluster, "reprotect acme --no-wait --yes");
+    insist(&cluster, "reprotect acme --without-backup --no-wait --yes");
     assert!(gone.iter().all(|node| state_of(&cluster, &node.name) == "evicted"));
     assert!(staying.iter().all(|node| state_of(&cluster, &node.name) == "member"));
     eventually("the job", || {
@@ -176,7 +176,7 @@ async fn rule_15_a_backup_from_before_a_split_gets_the_halves_from_the_disks() {
 
     restore(&cluster, &cluster.key_nodes());
     start(&cluster, &cluster.storage_nodes());
-    insist(&cluster, "reprotect acme --no-wait --yes");
+    insist(&cluster, "reprotect acme --without-backup --no-wait --yes");
     eventually("the job", || (cluster.key_states("acme") == ["destroyed", "active"]).then_some(()));
     assert!(has_split());
     for name in &names {
@@ -188,7 +188,7 @@ async fn rule_15_a_backup_from_before_a_split_gets_the_halves_from_the_disks() {
 async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     let (cluster, s3) = with_an_object(3).await;
     back_up(&cluster, "old");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     let second = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
     back_up(&cluster, "new");
     cluster.dev("down");
@@ -197,7 +197,7 @@ async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     cluster.dev("up");
     await_advice(&cluster, "key-lost");
     cluster.run("key rotate acme");
-    assert_eq!(cluster.key_states("acme"), ["revoked", "retired", "active"]);
+    assert_eq!(cluster.key_states("acme"), ["revoked", "revoked", "active"]);
     write(&s3[0], "second").await;
 
     let voter = &cluster.key_nodes()[..1];
@@ -206,7 +206,7 @@ async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     start(&cluster, voter);
     let is_known = || cluster.json("key list acme")[1]["fingerprint"] == second;
     eventually("the key's fingerprint", || is_known().then_some(()));
-    cluster.run("reprotect acme --again --yes");
+    cluster.run("reprotect acme --without-backup --again --yes");
     read(&s3[0], "first").await;
 }
 
@@ -223,7 +223,7 @@ async fn a_node_on_an_empty_directory_holds_clients_back_until_its_disk_is_given
     let refusal = s3[0].get("data", "first", None).await.expect_err("a refusal").to_string();
     assert!(refusal.contains("being restored"), "{refusal}");
     cluster.run("node resume storage-3");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     read(&s3[0], "first").await;
 }
 
@@ -392,7 +392,7 @@ async fn a_voter_that_was_evicted_after_the_backup_is_evicted_again_though_it_wa
 async fn the_newest_of_the_restored_backups_counts() {
     let (cluster, s3) = with_an_object(3).await;
     back_up(&cluster, "old");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     back_up(&cluster, "new");
     cluster.dev("down");
     let voters = cluster.key_nodes();
@@ -410,10 +410,10 @@ async fn a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_
     let (cluster, _) = with_an_object(3).await;
     back_up(&cluster, "between");
     back_up(&cluster, "old");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     let second = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
     back_up(&cluster, "between");
-    cluster.run("reprotect acme --again --yes");
+    cluster.run("reprotect acme --without-backup --again --yes");
     back_up(&cluster, "new");
     cluster.dev("down");
     let voters = cluster.key_nodes();
@@ -514,7 +514,7 @@ async fn objects_outlast_a_restore_before_format_4_that_has_them_only_on_retired
     }
     cluster.run("access-key confirm --yes");
     eventually("their eviction", || (count("evicted")? == 3).then_some(()));
-    insist(&cluster, "reprotect acme --yes");
+    insist(&cluster, "reprotect acme --without-backup --yes");
     read(cluster.tenant("acme").last().unwrap(), "first").await;
 }
 
@@ -541,7 +541,7 @@ async fn disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks()
     }
     restore(&cluster, &cluster.key_nodes());
     start(&cluster, &cluster.storage_nodes()[..4]);
-    insist(&cluster, "reprotect acme --no-wait --yes");
+    insist(&cluster, "reprotect acme --without-backup --no-wait --yes");
     eventually("the job", || (cluster.key_states("acme") == ["destroyed", "active"]).then_some(()));
     for name in &names {
         read(&s3[0], name).await;
@@ -561,7 +561,7 @@ async fn tenants_from_after_the_backup_stop_neither_backups_nor_a_repeated_delet
     cluster.dev("up");
     await_advice(&cluster, "key-lost");
 
-    insist(&cluster, "reprotect acme --yes");
+    insist(&cluster, "reprotect acme --without-backup --yes");
     let create = backup("create", "old", &voters[0]);
     let is_saved = |(_, said): &(i32, String)| said.contains("has all that this node can give");
     let (code, _) = eventually("a backup", || Some(cluster.try_run(&create)).filter(is_saved));
@@ -595,7 +595,7 @@ async fn a_read_whose_entry_a_restore_has_lost_is_still_in_the_list_of_exposed_o
 
     insist(&cluster, "sweep resume acme");
     cluster.run("key destroy acme --wait --yes");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     assert_eq!(was_read(), Some(false));
 }
 
@@ -687,7 +687,7 @@ async fn an_offline_backup_whose_key_was_corrected_can_be_brought_up_to_date() {
     restore_keys(&cluster, "new", &voters[0]);
     eventually("the real key", || (second_key(&cluster) == real).then_some(()));
     cluster.wait_until_settled();
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --without-backup --yes");
     read(&s3[0], "second").await;
     cluster.run(&backup("create", "in-vain", &voters[0]));
 }

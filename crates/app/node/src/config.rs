@@ -57,6 +57,9 @@ pub struct BackupConfig {
     /// The voter keeps its backup in here, in a folder with its own name.
     pub dir: PathBuf,
     pub public_key: PublicKey,
+    /// Lets a new backup be on a file system that may keep an erased key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_copy_on_write: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use keyfall_disk::{Access, Disk, Pin, RealDisk};
 use keyfall_member::{Volumes, check_volumes, claim_file, needs_migration};
 use keyfall_proto::view::NodeKind;
@@ -63,17 +63,20 @@ pub fn refuse_copy_on_write(config: &NodeConfig) -> Result<()> {
     // A folder that cannot be read is refused later, with better advice.
     let is_new = |_: &_| matches!(claim_file(&config.data_dir), Ok(None));
     let Some(root_key) = config.root_key.clone().filter(is_new) else { return Ok(()) };
-    for path in [config.data_dir.join("keys"), root_key] {
-        let path = std::path::absolute(path)?;
-        let found = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
-        let folder = found.ancestors().find(|it| it.is_dir()).context("there is no root folder")?;
-        if !RealDisk::read_only(folder)?.overwrites_in_place()? {
-            bail!(
-                "{} is on a copy-on-write file system, where no key can be erased; put it on ext4 or XFS",
-                path.display()
-            );
-        }
-    }
+    let paths = [config.data_dir.join("keys"), root_key];
+    paths.iter().try_for_each(|path| check_erases_keys(path, "give --allow-copy-on-write"))
+}
+
+/// `path` need not exist yet. `way_around` is how the operator overrides this.
+pub(crate) fn check_erases_keys(path: &Path, way_around: &str) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let found = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+    ensure!(
+        keyfall_disk::overwrites_in_place(&found)?,
+        "{} is on a file system that may keep an erased key, as copy-on-write ones do. Use XFS, or \
+         ext4 without data=journal and inline_data. To accept that risk, {way_around}",
+        path.display()
+    );
     Ok(())
 }
 

@@ -97,8 +97,8 @@ pub trait Disk: Send + Sync + 'static {
     fn free_inodes(&self) -> io::Result<Option<u64>> {
         Ok(None)
     }
-    /// False if the file system is known to put an overwrite in new blocks, and so to keep the old bytes.
-    fn overwrites_in_place(&self) -> io::Result<bool> {
+    /// Whether an overwrite is known to leave no old bytes of this file, or with no name, of any here.
+    fn overwrites_in_place(&self, _name: &str) -> io::Result<bool> {
         Ok(true)
     }
     /// Of two subfolders. False only if they are known to be on different devices.

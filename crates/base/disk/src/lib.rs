@@ -8,6 +8,7 @@ mod lost_and_found;
 mod memory;
 mod mounts;
 mod numbers;
+mod overwriting;
 mod pending;
 mod real;
 mod rot;
@@ -23,6 +24,7 @@ pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
 pub use numbers::{has_jobs, work_for_disk};
+pub use overwriting::overwrites_in_place;
 pub use pending::{PendingCall, oldest_call};
 pub use real::{Pin, RealDisk, drop_cache};
 pub use rot::{is_refusal, pause_after_check};

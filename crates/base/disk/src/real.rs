@@ -23,8 +23,6 @@ use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
 const ZEROES_AT_ONCE: usize = 1 << 20;
-/// The magic numbers of btrfs, ZFS, bcachefs, F2FS and NILFS.
-const COPY_ON_WRITE: [u32; 5] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e, 0xf2f5_2010, 0x3434];
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -359,9 +357,8 @@ impl Disk for RealDisk {
         self.ledger.get().or_else(find).cloned().unwrap_or_default()
     }
 
-    fn overwrites_in_place(&self) -> io::Result<bool> {
-        let stat = self.call_on("lookup", "", |dir| Ok(rustix::fs::statfs(dir)?))?;
-        Ok(!COPY_ON_WRITE.contains(&(stat.f_type as u32)))
+    fn overwrites_in_place(&self, name: &str) -> io::Result<bool> {
+        self.call_on("lookup", name, crate::overwrites_in_place)
     }
 
     fn free_inodes(&self) -> io::Result<Option<u64>> {

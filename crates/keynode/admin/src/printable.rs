@@ -127,7 +127,13 @@ fn totals(c: &Certificate) -> Section {
             ),
         ),
         ("Of those, held", format!("{} versions, {}", data.held_versions, size(data.held_bytes))),
-        ("Key erased on", c.key_nodes_erased.join(", ")),
+        (
+            "Key erased on",
+            match c.key_nodes_erased.is_empty() {
+                true => "no node".into(),
+                false => c.key_nodes_erased.join(", "),
+            },
+        ),
     ];
     facts(
         "Findings",

@@ -372,8 +372,11 @@ impl RootKeyFile {
     pub(crate) fn would_remain(&self) -> io::Result<bool> {
         let file = self.present()?;
         let refusal = file.writer.open(&file.name, Access::Cached).err();
-        Ok(refusal.is_some_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
-            || !file.reader.overwrites_in_place()?)
+        let refusal = refusal.map(|error| error.kind());
+        // A rotation also replaces a file that is lost.
+        let name = if refusal == Some(io::ErrorKind::NotFound) { "" } else { &file.name };
+        Ok(refusal == Some(io::ErrorKind::PermissionDenied)
+            || !file.reader.overwrites_in_place(name)?)
     }
 
     /// `None` if there is no such file, or if only its directory may be written.

@@ -444,7 +444,7 @@ async fn check_folder(ring: KeyRing, member: Member, checked: watch::Sender<Chec
         let mut stamped = pin!(async {
             stamp_folder(&ring, &member).await;
             let overwrites_in_place =
-                ring.0.files.run(|disk| disk.overwrites_in_place()).await.ok();
+                ring.0.files.run(|disk| disk.overwrites_in_place("")).await.ok();
             let report = KeyReport { overwrites_in_place, ..report };
             checked.send_replace(Checked { report, trouble: None });
         });

@@ -37,6 +37,18 @@ impl<'a> Backup<'a> {
         self.run("backup create", voter, &self.key).await
     }
 
+    /// Otherwise every later job would wait for this folder to be updated.
+    pub async fn forget(&self) -> Result<()> {
+        let cli = &self.context.cluster.cli;
+        let known: Vec<serde_json::Value> = cli.json("backup list").await?;
+        let name = self.folder.file_name().unwrap_or_default();
+        let places = known.iter().filter_map(|backup| backup["place"].as_str());
+        for place in places.filter(|place| Path::new(place).ends_with(name)) {
+            execute(cli.command("backup forget").arg(place)).await?.success()?;
+        }
+        Ok(())
+    }
+
     pub async fn restore(&self, voter: &Node, options: &str) -> Result<()> {
         self.run(&format!("backup restore {options}"), voter, &self.key).await
     }
@@ -192,8 +204,9 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
     Ok(())
 }
 
+/// No backup is kept current meanwhile, and a sweep that waited for one would prove nothing.
 fn reprotect_again() -> String {
-    format!("reprotect {} --again --yes", LOADED_TENANTS[0])
+    format!("reprotect {} --again --without-backup --yes", LOADED_TENANTS[0])
 }
 
 /// A backup waits for all its voters. If one has been replaced since, `status` names the way out.

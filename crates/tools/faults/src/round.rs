@@ -284,7 +284,12 @@ impl Round {
                 context.eventually("`status`", async || context.cluster.range_count().await);
             context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));
             if options.backups && backups::lose_every_voter(context).await {
-                destroyed.extend(jobs::run_last(context).await);
+                let stop = CancellationToken::new();
+                let last_jobs = async {
+                    destroyed.extend(jobs::run_last(context).await);
+                    stop.cancel();
+                };
+                tokio::join!(last_jobs, backups::keep_up_to_date(context, &stop));
                 read_back(context).await;
                 destroyed.check_key_files(context).await;
                 destroyed.check_restored_audit(context).await;

@@ -22,11 +22,11 @@ use keyfall_keys::{
 use keyfall_member::{VolumeKind, check_volumes, claim_file, read_disk_mark};
 use keyfall_node::backup::{
     AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
-    place, resolved,
+    place, refuse_copy_on_write, resolved,
 };
 use keyfall_node::{NodeConfig, claim_data_dir, load_identity};
 use keyfall_proto::grant::{Grant, Role};
-use keyfall_proto::operator::BackupInfo;
+use keyfall_proto::operator::{BackupInfo, BackupStep};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{FormatVersion, Timestamp};
 use rustix::process::geteuid;
@@ -51,6 +51,9 @@ pub enum Command {
         /// From this stopped voter's files alone. For when most voters have lost their disks
         #[arg(long)]
         offline: bool,
+        /// Make a new backup on a file system that may keep an erased key, such as btrfs or NFS
+        #[arg(long)]
+        allow_copy_on_write: bool,
     },
     /// Put a backup's keys and audit on a stopped key node. Keys that it knows as destroyed stay out
     Restore {
@@ -125,7 +128,10 @@ impl Places {
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
-        Command::Create { places, offline } => {
+        Command::Create { places, offline, allow_copy_on_write } => {
+            if !allow_copy_on_write {
+                refuse_copy_on_write(&places.dir, "give --allow-copy-on-write")?;
+            }
             noting_new_key(&places.backup_key, create(&places, offline, session)).await
         }
         Command::PublicKey { backup_key } => {
@@ -134,7 +140,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
         Command::Forget { place } => {
-            let forget = EndBackup { place, finished_at_revision: None, copy_on_write: false };
+            let forget = EndBackup::of(place, BackupStep::Forget);
             let done: Done = session.api()?.post("/backups", &forget).await?;
             session.out.report(&done, || "Certificates and `keyfall status` no longer name it.")
         }
@@ -278,15 +284,13 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     let updated = folder.update(backup, keys, key, AuditPass::Whole).await?;
     if updated.is_copy_on_write {
         eprintln!(
-            "Warning: {} is on a copy-on-write file system, whose free blocks keep destroyed keys. \
-             Use ext4 or XFS, or else replace the folder and its backup key after each leak.",
+            "Warning: {} is on a file system that may keep destroyed keys, as copy-on-write ones do. \
+             Use XFS or plain ext4, or else replace the folder and its backup key after each leak.",
             dir.display()
         );
     }
-    if is_registered && updated.revision.is_some() {
-        let copy_on_write = updated.is_copy_on_write;
-        let finish = EndBackup { place, finished_at_revision: updated.revision, copy_on_write };
-        session.api()?.post::<Done>("/backups", &finish).await?;
+    if let Some(step) = updated.step.filter(|_| is_registered) {
+        session.api()?.post::<Done>("/backups", &EndBackup::of(place, step)).await?;
     }
     updated.check_whole()?;
     let Updated { live_keys, erased_keys: erased, audit_entries: entries, .. } = updated;

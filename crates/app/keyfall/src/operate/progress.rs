@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use keyfall_proto::operator::TenantStatus;
+use keyfall_proto::operator::{Blocker, TenantStatus, quoted};
 use tokio::time::{Instant, sleep};
 
 use super::{patiently, status};
 use crate::client::Api;
+use crate::{exit, output};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -77,6 +78,19 @@ fn unknown_bytes(status: &TenantStatus) -> u64 {
     (status.bytes_done + status.bytes_left) / u64::from(known) * u64::from(status.nodes_unknown)
 }
 
+/// That wait would never end in a script whose next step updates the backup.
+pub fn refuse_if_backup_is_needed(status: &TenantStatus) -> Result<()> {
+    let Some(wait) = status.blockers.iter().find(|it| it.kind == Blocker::BACKUP_NEEDED) else {
+        return Ok(());
+    };
+    Err(exit::not_safe_yet(output::plain(&format!(
+        "[{}] {} Either way the job goes on; to follow it, run `keyfall reprotect {} --attach`",
+        wait.kind,
+        wait.advice,
+        quoted(&status.tenant)
+    ))))
+}
+
 /// Shows a tenant's job until `enough` holds.
 pub async fn follow(
     api: &Api,
@@ -89,6 +103,7 @@ pub async fn follow(
         if enough(&now) {
             return Ok(now);
         }
+        refuse_if_backup_is_needed(&now)?;
         let obstacles: Vec<_> =
             status::obstacles(&now).map(|blocker| (&blocker.kind, &blocker.node)).collect();
         let state = format!("{:?} {obstacles:?}", now.phase);

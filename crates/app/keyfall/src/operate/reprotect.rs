@@ -38,6 +38,9 @@ pub struct Args {
     /// read since
     #[arg(long, value_name = "TIME", value_parser = super::parse_past_time, conflicts_with = "attach")]
     leaked_at: Option<Timestamp>,
+    /// Rewrite even if no backup has the new key. Losing every key node then loses the data
+    #[arg(long, conflicts_with = "dry_run")]
+    without_backup: bool,
     /// Return once the fence holds. The cluster finishes the job
     #[arg(long)]
     no_wait: bool,
@@ -75,6 +78,9 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     }
     let changes = session.naming_blockers("reprotect", order(&api, &args).await)?;
     announce(&changes);
+    if args.without_backup {
+        super::sweep::waive_backup(&api, tenants.which()).await?;
+    }
     changes.iter().for_each(warn_of_kept_versions);
     if matches!(tenants.which(), Which::All) && !args.attach {
         eprintln!(
@@ -237,6 +243,7 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
         };
         let slowest = patiently(async || status::of(api, &slowest.tenant).await).await?;
         refuse_if_put_off(&slowest)?;
+        progress::refuse_if_backup_is_needed(&slowest)?;
         let (done, left) =
             (tenants.len() - open.len(), open.iter().map(|job| job.bytes_left).sum());
         let title = format!("{done} of {} tenants done, {} left", tenants.len(), bytes(left));

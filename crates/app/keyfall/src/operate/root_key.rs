@@ -41,8 +41,8 @@ fn troubles(rotations: &[RootKeyRotation]) -> Vec<String> {
     let unerased = (!nodes.is_empty()).then(|| {
         format!(
             "the old root key of {} is replaced but NOT ERASED, since its file was read-only or on a \
-             copy-on-write file system; move the root key to ext4 or XFS, rotate again, and wipe \
-             that device",
+             file system that may keep overwritten data; move the root key to XFS, or to ext4 \
+             without data=journal and inline_data, rotate again, and wipe that device",
             output::list(nodes)
         )
     });

@@ -133,6 +133,9 @@ pub fn headline(status: &TenantStatus) -> String {
         Phase::Done if status.deletion.is_some() => "deleted".into(),
         Phase::Idle => "no key has been revoked".into(),
         Phase::Sweeping if status.steering.paused => format!("the sweep of {revoked} is paused"),
+        Phase::Sweeping if status.blockers.iter().any(|it| it.kind == Blocker::BACKUP_NEEDED) => {
+            format!("the sweep of {revoked} waits for a backup")
+        }
         Phase::Sweeping if only_waits_for_nodes(status) => {
             format!("the nodes that are up hold nothing under {revoked}; waiting for the rest")
         }

@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use keyfall_admin::bodies::{Done, Sweep, SweepAction, Which};
 
 use super::{Session, TenantsArg, tenant_name};
+use crate::client::Api;
 use crate::output;
 
 #[derive(clap::Subcommand)]
@@ -12,7 +13,13 @@ pub enum Command {
     /// Stop rewriting. May be set before revoking
     Pause(TenantsArg),
     /// Go on rewriting
-    Resume(TenantsArg),
+    Resume {
+        #[command(flatten)]
+        tenants: TenantsArg,
+        /// Even if no backup has the new key. Losing every key node then loses the rewritten data
+        #[arg(long)]
+        without_backup: bool,
+    },
     /// Cap the rate on each node
     Limit {
         #[arg(value_parser = tenant_name())]
@@ -37,12 +44,22 @@ fn parse_rate(text: &str) -> Result<Rate, String> {
     }
 }
 
+pub(super) async fn waive_backup(api: &Api, tenants: Which) -> Result<()> {
+    let waiver = Sweep { tenants, action: SweepAction::WithoutBackup, bytes_per_s: None };
+    api.post::<Done>("/sweep", &waiver).await.map(drop)
+}
+
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (tenants, action, bytes_per_s, effect) = match command {
         Command::Pause(of) => {
             (of.which(), SweepAction::Pause, None, "paused until `keyfall sweep resume`".into())
         }
-        Command::Resume(of) => (of.which(), SweepAction::Resume, None, "no longer paused".into()),
+        Command::Resume { tenants, without_backup } => {
+            if without_backup {
+                waive_backup(&session.api()?, tenants.which()).await?;
+            }
+            (tenants.which(), SweepAction::Resume, None, "no longer paused".into())
+        }
         Command::Limit { tenant, rate: Rate(rate) } => {
             let limited = |rate| format!("limited to {}/s on each node", output::bytes(rate));
             (

@@ -18,7 +18,7 @@ pub async fn write(cluster: &Cluster) {
     let node = "--node nodes/key-1/keyfall.toml";
     cluster.run(&format!("backup create stale-backup {node} --backup-key stale-backup.key"));
     // This also replaces the key that S3 secrets derive from.
-    cluster.run("reprotect --all --yes");
+    cluster.run("reprotect --all --without-backup --yes");
     cluster.run(&format!("tenant delete {DELETED_TENANT} --yes"));
     cluster.run(&format!("audit archive archive {node} --yes"));
 

@@ -10,13 +10,13 @@ use keyfall_audit::{
     Copied, chains_in, copy_chains, erase_chains_within, update_chains, wait_for_heads,
 };
 use keyfall_control::state::Backup;
-use keyfall_disk::{Disk, Format, RealDisk};
+use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{BackupKey, KeyName, KeySource, back_up_keys, erase_from_backup, live_keys};
 use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::{BackupStep, quoted};
-use keyfall_types::{FormatVersion, Revision};
+use keyfall_types::FormatVersion;
 use tokio::time::timeout;
 
 use crate::NodeConfig;
@@ -45,6 +45,17 @@ pub fn belongs_to_a_node(dir: &Path, node: &NodeConfig) -> Result<bool> {
         || dir.is_dir() && read_disk_mark(&RealDisk::read_only(&dir)?)?.is_some())
 }
 
+/// Refuses a new backup a volume on which no key could be erased. One that exists is still updated,
+/// since the data needs its new keys.
+pub fn refuse_copy_on_write(dir: &Path, way_around: &str) -> Result<()> {
+    let keys = dir.join("keys");
+    // A folder that cannot be read is refused later, with better advice.
+    match keys.try_exists() {
+        Ok(false) => crate::data_dir::check_erases_keys(&keys, way_around),
+        _ => Ok(()),
+    }
+}
+
 /// How much of the folder's audit an update reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AuditPass {
@@ -54,17 +65,22 @@ pub enum AuditPass {
 }
 
 pub struct Updated {
-    /// That of the state, if the folder has every key of it.
-    pub revision: Option<Revision>,
+    /// What to tell control.
+    pub step: Option<BackupStep>,
     pub live_keys: Vec<KeyName>,
     pub erased_keys: usize,
     pub audit_entries: u64,
-    /// The file system keeps the old bytes of what is overwritten, so erased keys may remain.
+    /// The file system may keep the old bytes of what is overwritten, so erased keys may remain.
     pub is_copy_on_write: bool,
     gaps: Vec<String>,
 }
 
 impl Updated {
+    /// Whether the folder lacks nothing but keys that no voter has.
+    pub fn lacks_only_lost_keys(&self) -> bool {
+        matches!(self.step, Some(BackupStep::FinishWithoutLostKeys(_))) && self.gaps.len() == 1
+    }
+
     pub fn check_whole(&self) -> Result<()> {
         let gaps = self.gaps.join(" ");
         ensure!(gaps.is_empty(), "the backup has all that this node can give. {gaps}");
@@ -191,9 +207,8 @@ impl Folder {
         // A gap in the audit must not stand in the way of backing up the rest.
         backup.save(&file)?;
         let erased_keys = erase_from_backup(dir, &destroyed).await?;
-        let revision = lacking.is_empty().then_some(backup.0.view.revision);
-        if let Some(revision) = revision {
-            backup.0.note_own_backup(place, BackupStep::Finish(revision))?;
+        if lacking.is_empty() {
+            backup.0.note_own_backup(place, BackupStep::Finish(backup.0.view.revision))?;
             backup.save(&file)?;
         }
         erasable
@@ -213,9 +228,9 @@ impl Folder {
             )
         }));
         let audit_entries = audit.entries.values().sum();
-        let is_copy_on_write = !RealDisk::read_only(&dir.join("keys"))?.overwrites_in_place()?;
+        let is_copy_on_write = !keyfall_disk::overwrites_in_place(&dir.join("keys"))?;
         Ok(Updated {
-            revision,
+            step: backup.0.end_of_backup(!lacking.is_empty(), is_copy_on_write),
             live_keys: live,
             erased_keys,
             audit_entries,

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use keyfall_control::state::Backup;
+use keyfall_control::state::{Backup, KEEPER_ACTOR};
 use keyfall_disk::{Format, Threads};
 use keyfall_keys::{BackupKey, KeyName, KeyRing, KeySource, PublicKey};
 use keyfall_member::Member;
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::schedule::Schedule;
-use super::{AuditPass, Folder, Updated, belongs_to_a_node, place};
+use super::{AuditPass, Folder, Updated, belongs_to_a_node, place, refuse_copy_on_write};
 use crate::{Node, NodeConfig};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -42,7 +42,7 @@ pub(crate) async fn keep_current(
 ) -> Result<Option<AbortOnDropHandle<()>>> {
     let (Node::Key(parts), Some(control)) = (node, node.control()) else { return Ok(None) };
     let Some(backup) = &config.backup else {
-        let release = release_backups(parts.member.clone(), config.name.clone());
+        let release = release_backups(parts.member.clone(), config.name.clone(), false);
         return Ok(Some(AbortOnDropHandle::new(tokio::spawn(release))));
     };
     ensure!(
@@ -65,12 +65,16 @@ pub(crate) async fn keep_current(
     Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
 }
 
-/// Has no sweep wait for a backup of this voter, which has no `[backup]` table or is failing.
-async fn release_backups(member: Member, name: String) {
+/// Has no sweep wait for this voter to update a backup. It is failing, or has no `[backup]` table.
+async fn release_backups(member: Member, name: String, has_table: bool) {
     let release = async || {
         for backup in member.call_control(ListBackups).await? {
-            if backup.automatic && backup.place.starts_with(&format!("{name}:")) {
-                record(&member, &name, backup.place, BackupStep::Keep(false)).await?;
+            let step = match backup.has_keeper && !has_table {
+                true => Some(BackupStep::LeaveToOperator(())),
+                false => backup.automatic.then_some(BackupStep::Keep(false)),
+            };
+            if let Some(step) = step.filter(|_| backup.place.starts_with(&format!("{name}:"))) {
+                record(&member, &name, backup.place, step).await?;
             }
         }
         anyhow::Ok(())
@@ -81,7 +85,7 @@ async fn release_backups(member: Member, name: String) {
 }
 
 async fn record(member: &Member, voter: &str, place: String, step: BackupStep) -> Result<()> {
-    let order = Order::by(format!("key:{voter}"));
+    let order = Order::by(format!("{KEEPER_ACTOR}{voter}"));
     Ok(member.call_control(RecordBackup { order, place, step }).await?)
 }
 
@@ -119,15 +123,21 @@ impl Keeper {
                 };
                 let now = Instant::now();
                 let outcome = outcome.inspect(|_| schedule.note_pass(pass, now));
+                let lacks_only_lost_keys =
+                    outcome.as_ref().is_ok_and(Updated::lacks_only_lost_keys);
                 match outcome.and_then(|updated| updated.check_whole().map(|()| updated.live_keys))
                 {
                     Ok(keys) => {
                         schedule.checked_keys = keys;
                         schedule.note_success(changes, began, now);
                         self.report(BackupHealth::Working);
-                        if let Err(error) = self.have_sweeps_wait().await {
-                            tracing::warn!(%error, "cannot have sweeps wait for the backup");
-                        }
+                        self.have_sweeps_wait().await;
+                    }
+                    // The folder still takes each new key, so one tenant's loss exposes no other.
+                    Err(error) if lacks_only_lost_keys => {
+                        schedule.note_lost_keys(changes, now);
+                        self.report(BackupHealth::Failing(self.log_failure(&error)));
+                        self.have_sweeps_wait().await;
                     }
                     Err(error) => {
                         schedule.note_failure(now);
@@ -139,7 +149,13 @@ impl Keeper {
         }
     }
 
-    async fn have_sweeps_wait(&self) -> Result<()> {
+    async fn have_sweeps_wait(&self) {
+        if let Err(error) = self.record_keeping().await {
+            tracing::warn!(%error, "cannot have sweeps wait for the backup");
+        }
+    }
+
+    async fn record_keeping(&self) -> Result<()> {
         let known = self.member.call_control(ListBackups).await?;
         if !known.iter().any(|it| it.place == self.place && it.automatic) {
             self.record(BackupStep::Keep(true)).await?;
@@ -148,12 +164,17 @@ impl Keeper {
     }
 
     async fn release(&self) {
-        release_backups(self.member.clone(), self.node.name.clone()).await;
+        release_backups(self.member.clone(), self.node.name.clone(), true).await;
+    }
+
+    fn log_failure(&self, error: &anyhow::Error) -> String {
+        let cause = String::from_iter(format!("{error:#}").chars().take(MAX_CAUSE_CHARS));
+        tracing::warn!(place = self.place, cause, "cannot update the backup");
+        cause
     }
 
     async fn report_failure(&self, error: &anyhow::Error, failures: u32) {
-        let cause = String::from_iter(format!("{error:#}").chars().take(MAX_CAUSE_CHARS));
-        tracing::warn!(place = self.place, cause, "cannot update the backup");
+        let cause = self.log_failure(error);
         // One try may fail only because a new key is still on its way to this node.
         if failures > 1 {
             self.report(BackupHealth::Failing(cause));
@@ -181,8 +202,8 @@ impl Keeper {
             Ok((folder.update(backup, KeySource::Ring(&ring), key, pass).await?, folder))
         };
         let (updated, _locked) = self.apart(update).await?;
-        if let Some(revision) = updated.revision {
-            self.record(BackupStep::finish(revision, updated.is_copy_on_write)).await?;
+        if let Some(step) = updated.step {
+            self.record(step).await?;
         }
         let (keys, erased_keys) = (updated.live_keys.len(), updated.erased_keys);
         let took_ms = began.elapsed().as_millis() as u64;
@@ -224,5 +245,8 @@ fn lock(node: &NodeConfig, dir: PathBuf) -> Result<Folder> {
     let parent = dir.parent().expect("the node's name was added");
     ensure!(parent.is_dir(), "there is no folder {}; mount or make it", parent.display());
     ensure!(!belongs_to_a_node(&dir, node)?, "keep `backup.dir` apart from data directories");
+    if !node.backup.as_ref().is_some_and(|backup| backup.allow_copy_on_write) {
+        refuse_copy_on_write(&dir, "set `backup.allow_copy_on_write = true`")?;
+    }
     Folder::lock(node, &dir)
 }

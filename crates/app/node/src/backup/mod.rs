@@ -6,6 +6,6 @@ mod schedule;
 
 pub use folder::{
     AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
-    place, resolved,
+    place, refuse_copy_on_write, resolved,
 };
 pub(crate) use keeper::keep_current;

@@ -20,6 +20,8 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 pub(super) struct Schedule {
     /// What control had when the last good update began, and when that ended.
     copied: Option<(Changes, Instant)>,
+    /// The same, if the last update lacked only lost keys. Those may come back at any time.
+    copied_in_part: Option<Changes>,
     rests_until: Instant,
     audit_read_at: Option<Instant>,
     /// Those of the last update, if it was good.
@@ -34,6 +36,7 @@ impl Schedule {
     pub fn new(now: Instant) -> Self {
         Self {
             copied: None,
+            copied_in_part: None,
             rests_until: now,
             audit_read_at: None,
             checked_keys: Vec::new(),
@@ -45,7 +48,8 @@ impl Schedule {
 
     pub fn due(&self, changes: Changes, now: Instant) -> Option<AuditPass> {
         let is_rested = now >= self.rests_until;
-        let is_due = self.copied.map_or(is_rested, |(copied, at)| {
+        let has_new_key = self.copied_in_part.is_some_and(|it| it.newest_key != changes.newest_key);
+        let is_due = self.copied.map_or(is_rested || has_new_key, |(copied, at)| {
             changes.newest_key != copied.newest_key
                 || is_rested && changes != copied
                 || now >= at + UPDATE_EVERY
@@ -79,6 +83,12 @@ impl Schedule {
     pub fn note_failure(&mut self, now: Instant) {
         self.rests_until = now + self.retry.next_pause();
         (self.copied, self.failures) = (None, self.failures.saturating_add(1));
+        self.copied_in_part = None;
+    }
+
+    pub fn note_lost_keys(&mut self, changes: Changes, now: Instant) {
+        self.note_failure(now);
+        (self.copied_in_part, self.failures) = (Some(changes), 0);
     }
 }
 
@@ -108,6 +118,15 @@ mod tests {
         let order = Changes { actions: 1, ..changes };
         assert_eq!(schedule.due(order, now + 3 * SECOND), None);
         assert_eq!(schedule.due(order, now + 4 * SECOND), Some(AuditPass::NewEntries));
+    }
+
+    #[test]
+    fn beside_a_lost_key_a_new_one_is_copied_at_once_and_the_lost_one_is_retried() {
+        let (mut schedule, changes, now) = updated();
+        (0..100).for_each(|_| schedule.note_lost_keys(changes, now));
+        assert_eq!(schedule.due(changes, now), None);
+        assert!(schedule.due(Changes { newest_key: Revision(7), ..changes }, now).is_some());
+        assert!(schedule.due(changes, now + 30 * SECOND).is_some());
     }
 
     #[test]

@@ -48,15 +48,12 @@ pub enum BackupStep {
     /// As `Finish`, but the destroyed keys may remain in the free blocks of its file system.
     #[serde(with = "keyfall_types::only_v6")]
     FinishCopyOnWrite(Revision),
-}
-
-impl BackupStep {
-    pub fn finish(revision: Revision, is_copy_on_write: bool) -> Self {
-        match is_copy_on_write {
-            true => Self::FinishCopyOnWrite(revision),
-            false => Self::Finish(revision),
-        }
-    }
+    /// It holds the keys that were live at this revision, but for those that no voter has.
+    #[serde(with = "keyfall_types::only_v7")]
+    FinishWithoutLostKeys(Revision),
+    /// The voter that kept it has no `[backup]` table any more.
+    #[serde(with = "keyfall_types::only_v7")]
+    LeaveToOperator(()),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +69,9 @@ pub struct BackupInfo {
     /// A voter keeps it current, and is not failing at that. Sweeps then wait for a backup.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub automatic: bool,
+    /// A voter tries to keep it current. Otherwise it is made by hand.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub has_keeper: bool,
 }
 
 /// A backup that a voter keeps current by itself.

@@ -128,6 +128,9 @@ pub enum Steer {
     Resume,
     /// Bytes a second on each node. `None` lifts the limit.
     Limit(Option<u64>),
+    /// Ends the open job's wait for a backup of its new key.
+    #[serde(with = "keyfall_types::only_v7")]
+    WithoutBackup(()),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

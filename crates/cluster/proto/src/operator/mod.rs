@@ -96,6 +96,9 @@ pub struct Blocker {
 }
 
 impl Blocker {
+    /// A sweep waits for the operator to update a backup.
+    pub const BACKUP_NEEDED: &str = "backup-needed";
+
     pub fn new(kind: &str, advice: impl Into<String>) -> Self {
         Self { kind: kind.into(), node: None, object: None, advice: advice.into() }
     }

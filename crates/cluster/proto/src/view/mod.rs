@@ -453,7 +453,7 @@ pub struct Tenant {
     pub is_name_taken: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub written_off: Vec<crate::write_off::WrittenOff>,
-    /// Voters keep backups, and none has the active version yet. So no sweep moves data under it.
+    /// The cluster has backups, and none has the active version yet. So no sweep moves data under it.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub awaits_backup: bool,
 }

@@ -152,6 +152,7 @@ pub enum SweepAction {
     Pause,
     Resume,
     Limit,
+    WithoutBackup,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -209,6 +210,25 @@ pub struct EndBackup {
     /// Its file system keeps what is overwritten. Earlier releases refuse this field.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copy_on_write: bool,
+    /// It lacks the keys that no voter has. Earlier releases refuse this field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_lost_keys: bool,
+}
+
+impl EndBackup {
+    /// A step that finishes no run forgets the backup.
+    pub fn of(place: String, step: keyfall_proto::operator::BackupStep) -> Self {
+        use keyfall_proto::operator::BackupStep::{
+            Finish, FinishCopyOnWrite, FinishWithoutLostKeys,
+        };
+        let finished_at_revision = match step {
+            Finish(at) | FinishCopyOnWrite(at) | FinishWithoutLostKeys(at) => Some(at),
+            _ => None,
+        };
+        let copy_on_write = matches!(step, FinishCopyOnWrite(_));
+        let lacks_lost_keys = matches!(step, FinishWithoutLostKeys(_));
+        Self { place, finished_at_revision, copy_on_write, lacks_lost_keys }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

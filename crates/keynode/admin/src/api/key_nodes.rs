@@ -88,7 +88,11 @@ pub async fn backups(caller: Caller) -> Answer<Vec<BackupInfo>> {
 }
 
 pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<Done> {
-    let finish = |revision| BackupStep::finish(revision, body.copy_on_write);
+    let finish = match (body.lacks_lost_keys, body.copy_on_write) {
+        (true, _) => BackupStep::FinishWithoutLostKeys,
+        (false, true) => BackupStep::FinishCopyOnWrite,
+        (false, false) => BackupStep::Finish,
+    };
     let step = body.finished_at_revision.map_or(BackupStep::Forget, finish);
     let Json(()) =
         caller.control(RecordBackup { order: caller.order(), place: body.place, step }).await?;

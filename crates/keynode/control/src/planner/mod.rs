@@ -58,8 +58,14 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
 
 /// Whether a leaving node still does its work. A barred one takes no copies and cannot sweep, so a
 /// job would wait with it.
-fn can_wait(state: &State, node: NodeId) -> bool {
+pub fn can_wait(state: &State, node: NodeId) -> bool {
     state.view.is_fit(node) && !state.view.condition(node).barred
+}
+
+/// A move seals copies of a revoked key under the new one, and drops those that a backup can open.
+/// So while a sweep waits for a backup, no group leaves a member that can wait.
+fn keeps_groups_for_backup(state: &State) -> bool {
+    state.held_for_backup().is_some()
 }
 
 /// A node may be sound, and yet unable to reach one source. Another target may fare better.

@@ -13,7 +13,7 @@ use keyfall_types::{GroupId, NodeId};
 use super::balance::{Balance, cohort_of};
 use super::space::groups_that_fit;
 use super::zones::{Zones, most_in_a_zone, shuffle, without};
-use super::{Loads, Outages, can_fill, can_wait};
+use super::{Loads, Outages, can_fill, can_wait, keeps_groups_for_backup};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
@@ -37,15 +37,19 @@ struct Mover<'a> {
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
     moves_allowed: usize,
+    /// Only copies that are of no use where they are may move.
+    keeps_groups: bool,
     planned: BTreeMap<GroupId, Move>,
 }
 
 pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
     let mut mover = Mover::new(state);
     mover.rebuild(outages, loads);
-    mover.move_back();
+    if !mover.keeps_groups {
+        mover.move_back();
+    }
     // Evening out would undo the relief of a node that is behind, and compete with it.
-    if !state.view.conditions.values().any(|condition| condition.behind) {
+    if !mover.keeps_groups && !state.view.conditions.values().any(|condition| condition.behind) {
         (1..=state.cohorts.len()).for_each(|cohort| mover.even_out(cohort));
     }
     let planned = mover.planned.into_iter();
@@ -67,6 +71,7 @@ impl<'a> Mover<'a> {
             givers,
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
+            keeps_groups: keeps_groups_for_backup(state),
             planned: BTreeMap::new(),
         };
         state
@@ -163,6 +168,9 @@ impl<'a> Mover<'a> {
             let stays = view.nodes[&from].membership == Membership::Member;
             let fits = |node| self.zones.fits(&staying, node);
             let is_of_use = member.filled && can_wait(state, from);
+            if is_of_use && self.keeps_groups {
+                continue;
+            }
             let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
                 true => state.staying_disks().any(|(node, _)| fits(node)),
                 false => self.ready.iter().copied().any(fits),

@@ -18,7 +18,7 @@ use super::moves::{GROUPS_PER_MOVE, MAX_BALANCING_PER_NODE};
 use super::space::groups_that_fit;
 use super::triples::GROUPS_PER_TRIPLE;
 use super::zones::{Zones, shuffle, without};
-use super::{Loads, can_fill};
+use super::{Loads, can_fill, keeps_groups_for_backup};
 use crate::state::State;
 
 /// For starting a move, ending it, and the former member's offer and drop.
@@ -80,7 +80,7 @@ pub(super) fn plan(
     seconds_left: &BTreeMap<NodeId, f64>,
     earliest_s: f64,
 ) -> Option<Plan> {
-    if behind.is_empty() || state.awaits_disks() {
+    if behind.is_empty() || state.awaits_disks() || keeps_groups_for_backup(state) {
         return None;
     }
     let mut stragglers = stragglers(state, loads, behind);

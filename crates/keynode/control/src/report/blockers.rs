@@ -9,7 +9,7 @@ use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
 use super::lacking::on_object_of;
-use crate::state::{Gap, Without};
+use crate::state::{BackupMaker, Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
 /// A sound voter has a new key, and has said so, well within this time.
@@ -48,6 +48,14 @@ impl Reporter {
         if !blockers.is_empty() {
             blockers.extend(self.maybe_unread(tenant, &blockers));
             blockers.extend(self.lost_key(tenant).map(|advice| Blocker::new("key-lost", advice)));
+        }
+        // No key node is about to fetch a key that is lost.
+        if !self.state.lost_keys_in_the_way(tenant).is_empty() {
+            let is_up = |name: &String| {
+                let mut voters = self.state.view.key_voters();
+                voters.any(|id| self.name(id) == name && !self.seems_down(id))
+            };
+            blockers.retain(|it| it.kind != "key-not-spread" || !it.node.iter().any(is_up));
         }
         blockers.extend(self.certificate_waits(tenant));
         sorted(blockers)
@@ -217,10 +225,24 @@ impl Reporter {
         let tenant = &self.state.view.tenants[&tenant];
         let advice =
             format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
-        let paused = tenant.steering.paused.then(|| Blocker::new("paused", advice));
-        // That wait ends by itself.
-        let for_backup = "The sweep begins once a backup has the new key, or every backup fails.";
-        paused.or_else(|| tenant.is_held_for_backup().then(|| Blocker::new("sweeping", for_backup)))
+        tenant.steering.paused.then(|| Blocker::new("paused", advice))
+    }
+
+    /// For a tenant whose sweep is held. Only a wait for a voter ends by itself.
+    pub(super) fn backup_wait(&self, tenant: TenantId) -> Blocker {
+        if self.state.backup_maker() != Some(BackupMaker::Operator) {
+            let advice = "The sweep begins once a backup has the new key, or every backup fails.";
+            return Blocker::new("sweeping", advice);
+        }
+        let name = quoted(&self.state.view.tenants[&tenant].name);
+        Blocker::new(
+            Blocker::BACKUP_NEEDED,
+            format!(
+                "No backup has the new key of {name}, so the sweep waits. Run `keyfall backup create` \
+                 on a backup from `keyfall backup list`. To go on without one, run `keyfall sweep \
+                 resume {name} --without-backup`; losing every key node would then lose the data."
+            ),
+        )
     }
 
     fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {
@@ -234,6 +256,10 @@ impl Reporter {
                 return blockers;
             }
         }
+        // A node that has nothing to rewrite shows no progress, and waits for no backup.
+        let is_held = self.state.view.tenants[&tenant].is_held_for_backup()
+            && self.progress(node, tenant).is_some();
+        let wait = self.paused(tenant).or_else(|| is_held.then(|| self.backup_wait(tenant)));
         let progress = self.progress(node, tenant).cloned().unwrap_or_default();
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
@@ -250,9 +276,9 @@ impl Reporter {
             let advice = format!("{trouble}. Mend that, or {}.", self.way_without(node));
             self.on_node(node, "node-trouble", advice)
         });
-        blockers.push(match (self.trouble(node).or(of_sweep), self.paused(tenant)) {
+        blockers.push(match (self.trouble(node).or(of_sweep), wait) {
             (Some(trouble), _) => trouble,
-            (None, Some(paused)) => self.on_node(node, &paused.kind, paused.advice),
+            (None, Some(wait)) => self.on_node(node, &wait.kind, wait.advice),
             (None, None) => {
                 let name = quoted(&self.state.view.tenants[&tenant].name);
                 let advice =

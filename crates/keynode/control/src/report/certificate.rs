@@ -169,9 +169,13 @@ fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<Strin
 }
 
 fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> OutstandingDisk {
+    let issued = state.destructions.get(&serial).and_then(|facts| facts.issued.as_ref());
     let reason = match why {
         WhyOutstanding::Evicted => "evicted, and has not confirmed its erasure",
         WhyOutstanding::Unconfirmed => "has not confirmed that the key file is erased",
+        WhyOutstanding::CopyOnWrite if issued.is_some_and(|it| it.doubts_other_file_systems) => {
+            "had the key file on a file system that may keep erased data, as copy-on-write ones do"
+        }
         WhyOutstanding::CopyOnWrite => {
             "had the key file on a copy-on-write file system, which cannot erase it"
         }

@@ -115,6 +115,12 @@ impl Reporter {
                 " The tenant takes no writes until then, or until you run `keyfall key rotate {name}`."
             );
         }
+        if !self.state.lost_keys_in_the_way(tenant).is_empty() {
+            advice += &format!(
+                " If no backup has the key, run `keyfall key rotate {name}`: the job then ends once \
+                 it has proved that nothing needs that key."
+            );
+        }
         Some(advice)
     }
 

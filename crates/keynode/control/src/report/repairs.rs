@@ -184,7 +184,7 @@ impl Reporter {
         let troubled = state.jobs.iter().filter(|(tenant, job)| match job.stage {
             Stage::Sweeping => {
                 stuck.contains(tenant)
-                    || view.tenants[*tenant].steering.paused
+                    || view.tenants[*tenant].pace().paused
                     || sick.iter().any(|(id, incarnation)| !job.has_report(*id, *incarnation))
             }
             Stage::Verifying(id) => {

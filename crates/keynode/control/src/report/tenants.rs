@@ -160,7 +160,10 @@ impl Reporter {
         let end = self.now.plus(Duration::from_secs(times.max().unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
         let phase = phase(state, id);
-        let never_ends = phase == Phase::Sweeping && tenant.steering.paused;
+        let never_ends = phase == Phase::Sweeping
+            && (tenant.steering.paused
+                || tenant.is_held_for_backup()
+                    && state.backup_maker() == Some(crate::state::BackupMaker::Operator));
         // A new leader has yet to hear what the nodes have done.
         let lacks_nodes = nodes.iter().any(|node| node.unknown);
         let timeline = job.filter(|_| lacks_nodes).and_then(|job| state.timeline(id, job));

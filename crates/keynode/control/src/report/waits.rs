@@ -91,6 +91,8 @@ impl Reporter {
     /// A leaving node has groups, but none of them moves.
     fn unplanned(&self, node: NodeId) -> Vec<Blocker> {
         let mut blockers = self.explain_gaps(&self.state.departure_gaps(node));
+        let held = self.state.held_for_backup().filter(|_| planner::can_wait(&self.state, node));
+        blockers.extend(held.map(|tenant| self.backup_wait(tenant)));
         if blockers.is_empty() {
             let staying = || self.state.staying_storage().map(|(id, _)| id);
             blockers = self.unfit(staying());

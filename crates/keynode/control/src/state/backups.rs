@@ -8,8 +8,10 @@ use keyfall_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, State, invalid};
+use super::{About, CLUSTER_ACTOR, Stage, State, invalid};
 
+/// A voter records the steps of its backup under this and its name.
+pub const KEEPER_ACTOR: &str = "key:";
 const MAX_BACKUPS: usize = 1000;
 const MAX_PLACE_BYTES: usize = 1024;
 
@@ -25,9 +27,25 @@ pub struct BackupRecord {
     /// The voter that its place names keeps it current, and is not failing at that.
     #[serde(default, with = "keyfall_types::since_v6")]
     is_kept: bool,
+    /// That voter tries to, whether or not it fails.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    has_keeper: bool,
+    /// As `revision`, for the last run that lacked lost keys. Such a run must not pass for whole.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    without_lost_keys: Revision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupMaker {
+    Voter,
+    Operator,
 }
 
 impl BackupRecord {
+    fn is_made(&self) -> bool {
+        self.finished_at.is_some() || self.without_lost_keys > Revision::default()
+    }
+
     fn holds_destroyed_keys(&self) -> bool {
         self.revision < self.destruction
     }
@@ -67,6 +85,7 @@ impl State {
             lacks_keys: record.revision < newest_key,
             holds_destroyed_keys: record.holds_destroyed_keys(),
             automatic: record.is_kept,
+            has_keeper: record.has_keeper,
         };
         self.backups.iter().map(info).collect()
     }
@@ -147,7 +166,12 @@ impl State {
             BackupStep::FinishCopyOnWrite(_) => "delete-from-backup",
             _ => "erase-from-backup",
         };
+        let is_keeping = actor.starts_with(KEEPER_ACTOR)
+            && matches!(record.step, BackupStep::Begin | BackupStep::Keep(true));
         self.take_backup_step(record)?;
+        if is_keeping && self.format() >= FormatVersion::V7 {
+            self.backups[&place].has_keeper = true;
+        }
         self.end_waits_for_backup();
         self.publish_backup_places();
         // Certificates name this backup as holding their keys, and only this entry says that it ended.
@@ -178,42 +202,79 @@ impl State {
         self.publish_backup_places();
     }
 
-    /// Whether some backup can be expected to get each new key unasked. A voter that takes no calls
-    /// is sick, and never hears of the key.
-    fn has_kept_backup(&self) -> bool {
-        let voters = || {
-            self.view
-                .key_voters()
-                .filter(|id| self.view.is_fit(*id))
-                .map(|id| self.view.nodes[&id].name.as_str())
+    /// Who is to bring a new key into a backup. Nobody is while the voters that keep one all fail at
+    /// that. A voter that takes no calls is sick, and never hears of the key.
+    pub fn backup_maker(&self) -> Option<BackupMaker> {
+        let keeper = |place: &str| {
+            let (name, _) = place.split_once(':')?;
+            self.view.key_voters().find(|id| self.view.nodes[id].name == name)
         };
-        self.backups.iter().any(|(place, record)| {
-            let keeper = place.split_once(':').map(|(name, _)| name);
-            record.is_kept && record.finished_at.is_some() && voters().any(|it| Some(it) == keeper)
-        })
+        let made = || self.backups.iter().filter(|(_, record)| record.is_made());
+        let works = |place| keeper(place).is_some_and(|id| self.view.is_fit(id));
+        if made().any(|(place, record)| record.is_kept && works(place)) {
+            return Some(BackupMaker::Voter);
+        }
+        let is_by_hand = made().next().is_some()
+            && made().all(|(place, record)| !record.has_keeper || keeper(place).is_none());
+        (is_by_hand && self.format() >= FormatVersion::V7).then_some(BackupMaker::Operator)
     }
 
     /// The tenant has a new active version. A sweep would leave its data under that alone, and so
     /// make every backup useless until one has the key.
     pub(super) fn await_backup(&mut self, id: TenantId) {
-        if self.jobs.contains_key(&id) && self.has_kept_backup() {
+        if self.jobs.contains_key(&id) && self.backup_maker().is_some() {
             self.tenant_mut(id).awaits_backup = true;
         }
     }
 
+    /// A tenant whose sweep waits for a backup, and which has disks left to sweep.
+    pub fn held_for_backup(&self) -> Option<TenantId> {
+        let sweeping = self.jobs.iter().filter(|(_, job)| job.stage == Stage::Sweeping);
+        sweeping.map(|(id, _)| *id).find(|id| self.view.tenants[id].is_held_for_backup())
+    }
+
     /// No job waits for a backup that fails, or whose voter is down or sick.
     pub(super) fn end_waits_for_backup(&mut self) {
-        let (newest, is_kept) = (self.newest_backup(), self.has_kept_backup());
+        let saved = self.backups.values().map(|it| it.revision.max(it.without_lost_keys)).max();
+        let (saved, has_maker) = (saved.unwrap_or_default(), self.backup_maker().is_some());
         let waiting = self.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);
         for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
-            let is_saved = self.tenants[&id].active().created_revision <= newest;
-            if !is_saved && !is_kept && self.view.tenants[&id].is_held_for_backup() {
-                let why = "no voter can update its backup";
-                self.audit(CLUSTER_ACTOR, "sweep-without-backup", About::Tenant(id), why);
-            }
-            if is_saved || !is_kept {
+            if self.tenants[&id].active().created_revision <= saved {
                 self.tenant_mut(id).awaits_backup = false;
+            } else if !has_maker {
+                self.sweep_without_backup(CLUSTER_ACTOR, id, "no voter can update its backup");
             }
+        }
+    }
+
+    pub(super) fn sweep_without_backup(&mut self, actor: &str, id: TenantId, why: &str) {
+        if self.view.tenants[&id].is_held_for_backup() {
+            self.audit(actor, "sweep-without-backup", About::Tenant(id), why);
+        }
+        self.tenant_mut(id).awaits_backup = false;
+    }
+
+    /// How a run that has copied this state ends. Before format 7, one that lacks a key never does.
+    pub fn end_of_backup(
+        &self,
+        lacks_lost_keys: bool,
+        is_copy_on_write: bool,
+    ) -> Option<BackupStep> {
+        let (revision, format) = (self.view.revision, self.format());
+        if lacks_lost_keys {
+            (format >= FormatVersion::V7).then_some(BackupStep::FinishWithoutLostKeys(revision))
+        } else if is_copy_on_write {
+            Some(BackupStep::FinishCopyOnWrite(revision))
+        } else {
+            Some(BackupStep::Finish(revision))
+        }
+    }
+
+    /// As the format rises to 7. A keeper that is failing shows itself as it next begins a run.
+    pub(super) fn note_keepers_of_backups(&mut self) {
+        for place in self.backups.keys().cloned().collect::<Vec<_>>() {
+            let record = &mut self.backups[&place];
+            record.has_keeper = record.is_kept;
         }
     }
 
@@ -243,7 +304,15 @@ impl State {
                     record.is_open = false;
                 }
             }
+            (BackupStep::FinishWithoutLostKeys(revision), Some(record)) => {
+                if revision <= self.view.revision {
+                    record.without_lost_keys = record.without_lost_keys.max(revision);
+                }
+            }
             (BackupStep::Keep(is_kept), Some(record)) => record.is_kept = is_kept,
+            (BackupStep::LeaveToOperator(()), Some(record)) => {
+                (record.is_kept, record.has_keeper) = (false, false);
+            }
             (BackupStep::Forget, Some(_)) => {
                 self.backups.remove(&place);
                 self.audit(&order.actor, "forget-backup", About::Cluster, place);

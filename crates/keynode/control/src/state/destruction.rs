@@ -80,6 +80,9 @@ pub struct Issued {
     /// Whether it says that a restore may have lost sight of some former disks.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub excepts_forgotten_disks: bool,
+    /// Whether `copy_on_write` stands for any file system that is not known to overwrite in place.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub doubts_other_file_systems: bool,
 }
 
 impl State {
@@ -414,6 +417,7 @@ impl State {
             excepts_older_files: self.view.format >= FormatVersion::V4,
             excepts_older_key_folders,
             excepts_clones: self.view.format >= FormatVersion::V5,
+            doubts_other_file_systems: self.view.format >= FormatVersion::V7,
         });
     }
 }

@@ -88,6 +88,9 @@ impl State {
                 self.note_forgotten_disks(Revision(self.least_start.0));
             }
         }
+        if reaches(FormatVersion::V7) {
+            self.note_keepers_of_backups();
+        }
     }
 
     /// An evicted node does not hold the format back. It must start again, which checks its release.

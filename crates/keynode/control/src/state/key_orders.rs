@@ -78,7 +78,7 @@ impl State {
             match (change, *fresh) {
                 (KeyOrder::Rotate, Some(fresh)) => {
                     self.audit(&order.actor, "rotate", About::Key(*id, fresh.version), "");
-                    self.add_version(order, *id, fresh);
+                    self.rotate(order, *id, fresh);
                 }
                 (KeyOrder::Revoke(versions), Some(fresh)) => {
                     self.revoke(order, *id, versions, fresh)
@@ -133,6 +133,29 @@ impl State {
         tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
         self.publish_history(id);
         self.await_backup(id);
+    }
+
+    /// An open job cannot end while the tenant has an unrevoked key that is lost (rule 5). So the
+    /// job takes such keys along, and its proof shows whether anything needs them.
+    fn rotate(&mut self, order: &Order, id: TenantId, fresh: FreshKey) {
+        let lost = self.lost_keys_in_the_way(id);
+        if lost.is_empty() {
+            return self.add_version(order, id, fresh);
+        }
+        self.revoke(order, id, &lost, fresh);
+        for version in lost {
+            self.record_mut(id).versions[&version].is_pruned = true;
+            self.destroy_version_on_proof(order, "prune", id, version);
+        }
+    }
+
+    /// The lost versions that a rotation would add to the tenant's open job.
+    pub fn lost_keys_in_the_way(&self, id: TenantId) -> Vec<KeyVersion> {
+        if !self.jobs.contains_key(&id) || self.format() < FormatVersion::V7 {
+            return Vec::new();
+        }
+        let unrevoked = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
+        unrevoked.map(|(version, _)| *version).filter(|it| self.has_lost_key(id, *it)).collect()
     }
 
     fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {

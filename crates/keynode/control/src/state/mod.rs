@@ -63,7 +63,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::tokens::refuse_token;
 pub use abandonment::node_is_up;
 pub use addenda::{Outstanding, WhyOutstanding};
-pub use backups::Progress;
+pub use backups::{BackupMaker, KEEPER_ACTOR, Progress};
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use deletion::DeletionStep;
 pub use departures::{Departure, DepartureStage, Reason};

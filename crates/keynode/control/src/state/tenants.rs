@@ -321,6 +321,12 @@ impl State {
     ) -> ControlResult<()> {
         tenants.iter().try_for_each(|id| self.check_tenant(*id).map(drop))?;
         let (action, detail) = match steer {
+            Steer::WithoutBackup(()) => {
+                for id in tenants {
+                    self.sweep_without_backup(&order.actor, *id, "by order");
+                }
+                return Ok(());
+            }
             Steer::Pause => ("sweep-pause", String::new()),
             Steer::Resume => ("sweep-resume", String::new()),
             Steer::Limit(None) => ("sweep-limit", "none".into()),
@@ -334,6 +340,7 @@ impl State {
             match steer {
                 Steer::Pause | Steer::Resume => steering.paused = steer == Steer::Pause,
                 Steer::Limit(limit) => steering.limit_bytes_per_s = limit,
+                Steer::WithoutBackup(()) => {}
             }
         }
         Ok(())

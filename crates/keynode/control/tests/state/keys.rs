@@ -339,33 +339,3 @@ fn a_late_copy_of_a_refused_destruction_does_not_undo_a_later_order() {
         assert_eq!(world.key_states(), [if is_put_off { Revoked } else { Destroyed }, Active]);
     }
 }
-
-#[test]
-fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
-    fn take(world: &mut World, step: BackupStep) {
-        let place = format!("{}:/backup", world.state.view.nodes[&NodeId(2)].name);
-        let record = RecordBackup { order: order(), place, step };
-        world.apply(Command::Keys(KeyCommand::Backup(record))).unwrap();
-    }
-    let finish: fn(&mut World) = |it| take(it, BackupStep::Finish(it.state.view.revision));
-    let sicken: fn(&mut World) = |it| {
-        let troubles = [(keyfall_proto::standing::Work::Peers, "it takes no calls".into())].into();
-        it.stand(2, keyfall_proto::standing::Standing { troubles, ..Default::default() });
-    };
-    let ends = [finish, |it| take(it, BackupStep::Keep(false)), |it| it.kill(2), sicken];
-    let is_held = |world: &World| world.state.view.tenants[&TENANT].pace().paused;
-    for end in ends {
-        let mut world = World::new(3);
-        take(&mut world, BackupStep::Begin);
-        finish(&mut world);
-        world.revoke();
-        assert!(!is_held(&world), "no voter keeps that backup");
-        let before = world.state.view.revision;
-        take(&mut world, BackupStep::Keep(true));
-        world.revoke();
-        take(&mut world, BackupStep::Finish(before));
-        assert!(is_held(&world));
-        end(&mut world);
-        assert!(!is_held(&world));
-    }
-}

@@ -62,7 +62,10 @@ impl<'a> SideJob<'a> {
 
     pub async fn finish(mut self) -> Result<Destroyed> {
         let context = self.0.context;
-        context.order(&format!("sweep resume {SIDE_TENANT}")).await?;
+        // The fault beside this job may stop every backup.
+        let waives = context.round.options.backups && context.format().await? >= 7;
+        let option = if waives { "--without-backup" } else { "" };
+        context.order(&format!("sweep resume {SIDE_TENANT} {option}")).await?;
         self.0.destroy().await?;
         if let Some(canaries) = self.0.canaries.take() {
             canaries.read(context).await?;

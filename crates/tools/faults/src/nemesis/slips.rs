@@ -111,6 +111,7 @@ pub async fn restore_old_backup(
     let backup = Backup::named(context, "forgotten");
     if !backup.folder.try_exists()? {
         context.eventually("a backup", async || backup.create(voter).await).await?;
+        context.eventually("`backup forget`", async || backup.forget().await).await?;
         await_sweep_of_every_tenant(context).await;
     }
     backup.confirm_refusal_without_key(voter).await?;

@@ -1,0 +1,193 @@
+//! A sweep's wait for a backup of its new key, and the keys that no backup got.
+
+use keyfall_control::state::{Command, KeyCommand, KeyOrder};
+use keyfall_proto::control::{KeyGaps, KeyReport, NodeLoad, SweepProgress};
+use keyfall_proto::operator::{BackupStep, NodeChange, Order, RecordBackup, Steer};
+use keyfall_proto::standing::{Standing, Work};
+use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId};
+
+use crate::world::{KEY_NODES, TENANT, World, order};
+
+fn take(world: &mut World, order: Order, step: BackupStep) {
+    let place = format!("{}:/backup", world.state.view.nodes[&NodeId(2)].name);
+    let record = RecordBackup { order, place, step };
+    world.apply(Command::Keys(KeyCommand::Backup(record))).unwrap();
+}
+
+fn by_voter(world: &mut World, step: BackupStep) {
+    take(world, Order::by(format!("key:{}", world.state.view.nodes[&NodeId(2)].name)), step);
+}
+
+fn back_up_by_hand(world: &mut World) {
+    take(world, order(), BackupStep::Begin);
+    take(world, order(), BackupStep::Finish(world.state.view.revision));
+}
+
+fn is_held(world: &World) -> bool {
+    world.state.view.tenants[&TENANT].pace().paused
+}
+
+fn steer(world: &mut World, steer: Steer) {
+    world.apply(Command::Steer { order: order(), tenants: vec![TENANT], steer }).unwrap();
+}
+
+fn blockers(world: &World) -> Vec<String> {
+    Vec::from_iter(world.reporter().destruction_blockers(TENANT).into_iter().map(|it| it.kind))
+}
+
+#[test]
+fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
+    let finish: fn(&mut World) = |it| by_voter(it, BackupStep::Finish(it.state.view.revision));
+    let sicken: fn(&mut World) = |it| {
+        let troubles = [(Work::Peers, "it takes no calls".into())].into();
+        it.stand(2, Standing { troubles, ..Default::default() });
+    };
+    let ends = [finish, |it| by_voter(it, BackupStep::Keep(false)), |it| it.kill(2), sicken];
+    for end in ends {
+        let mut world = World::new(3);
+        by_voter(&mut world, BackupStep::Begin);
+        finish(&mut world);
+        world.revoke();
+        assert!(!is_held(&world), "that voter has not said that its backup works");
+        let before = world.state.view.revision;
+        by_voter(&mut world, BackupStep::Keep(true));
+        world.revoke();
+        by_voter(&mut world, BackupStep::Finish(before));
+        assert!(is_held(&world));
+        end(&mut world);
+        assert!(!is_held(&world));
+    }
+}
+
+#[test]
+fn a_sweep_is_held_until_a_backup_by_hand_has_its_key_or_the_operator_does_without() {
+    let ends: [fn(&mut World); 4] = [
+        back_up_by_hand,
+        |it| take(it, order(), BackupStep::FinishWithoutLostKeys(it.state.view.revision)),
+        |it| steer(it, Steer::WithoutBackup(())),
+        |it| take(it, order(), BackupStep::Forget),
+    ];
+    for end in ends {
+        let mut world = World::new(3);
+        take(&mut world, order(), BackupStep::Begin);
+        world.revoke();
+        assert!(!is_held(&world), "there is no backup to keep useful");
+        back_up_by_hand(&mut world);
+        let before = world.state.view.revision;
+        world.revoke();
+        take(&mut world, order(), BackupStep::Finish(before));
+        steer(&mut world, Steer::Resume);
+        world.kill(2);
+        assert!(is_held(&world));
+        end(&mut world);
+        assert!(!is_held(&world));
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_a_lost_key_does_not_pass_for_whole() {
+    let mut world = World::new(3);
+    take(&mut world, order(), BackupStep::Begin);
+    let revision = world.state.view.revision;
+    take(&mut world, order(), BackupStep::FinishWithoutLostKeys(revision));
+    assert!(world.state.backup_infos()[0].lacks_keys && world.state.has_keys_without_backup());
+}
+
+#[test]
+fn a_backup_that_its_voter_has_left_to_the_operator_holds_sweeps() {
+    let mut world = World::new(3);
+    by_voter(&mut world, BackupStep::Begin);
+    back_up_by_hand(&mut world);
+    by_voter(&mut world, BackupStep::LeaveToOperator(()));
+    world.revoke();
+    assert!(is_held(&world));
+}
+
+#[test]
+fn a_backup_by_hand_from_format_6_holds_sweeps_once_the_format_has_risen() {
+    let mut world = World::in_format(3, 3, FormatVersion::V6);
+    back_up_by_hand(&mut world);
+    world.revoke();
+    assert!(!is_held(&world));
+    world.raise_to_newest_format();
+    world.revoke();
+    assert!(is_held(&world));
+}
+
+#[test]
+fn a_backup_is_asked_for_only_where_something_is_left_to_rewrite() {
+    let mut world = World::new(3);
+    back_up_by_hand(&mut world);
+    world.revoke();
+    assert!(blockers(&world).iter().all(|kind| kind == "sweeping"));
+    let mut reporter = world.reporter();
+    let load = NodeLoad { sweeps: vec![(TENANT, SweepProgress::default())], ..Default::default() };
+    reporter.loads = [(NodeId(11), load.into())].into();
+    assert_eq!(reporter.destruction_blockers(TENANT)[0].kind, "backup-needed");
+}
+
+/// Each move seals a copy under the new key, so three of one group leave none that a backup opens.
+#[test]
+fn no_group_leaves_a_sound_node_while_a_sweep_waits_for_a_backup() {
+    let mut world = World::new(6);
+    world.finish_group_moves();
+    back_up_by_hand(&mut world);
+    world.revoke();
+    world.change_node(11, NodeChange::Drain).unwrap();
+    assert_eq!(world.finish_group_moves(), 0);
+    assert_eq!(world.reporter().departure_blockers(NodeId(11))[0].kind, "backup-needed");
+    back_up_by_hand(&mut world);
+    assert!(world.finish_group_moves() > 0);
+}
+
+#[test]
+fn an_eviction_waits_for_no_backup() {
+    let mut world = World::new(6);
+    world.finish_group_moves();
+    back_up_by_hand(&mut world);
+    world.revoke();
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.finish_group_moves();
+    let has_groups = world.state.view.groups.values().any(|it| it.has_member(NodeId(11)));
+    assert!(is_held(&world) && !has_groups);
+}
+
+fn lose_version_2(world: &mut World) {
+    for id in KEY_NODES {
+        let gaps = Some(KeyGaps {
+            revision: world.state.view.revision,
+            lacking: [(TENANT, [KeyVersion(2)].into())].into(),
+            unerased: None,
+            unidentified: Vec::new(),
+            committed: Vec::new(),
+        });
+        assert!(world.renew(id, Vec::new(), Some(KeyReport { gaps, ..Default::default() })));
+    }
+}
+
+#[test]
+fn a_rotation_adds_a_lost_key_to_the_open_job_whose_proof_then_destroys_both() {
+    let mut world = World::new(3);
+    world.reprotect();
+    lose_version_2(&mut world);
+    world.report_clean(&world.live_storage());
+    world.pass_surveys();
+    assert_eq!(blockers(&world), ["key-lost"]);
+
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    lose_version_2(&mut world);
+    assert_eq!(world.key_states(), [Revoked, Revoked, Active], "the earlier proof is void");
+    world.report_clean(&world.live_storage());
+    world.pass_surveys();
+    assert_eq!(world.key_states(), [Destroyed, Destroyed, Active]);
+}
+
+#[test]
+fn a_rotation_revokes_no_lost_key_without_an_open_job() {
+    let mut world = World::new(3);
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    lose_version_2(&mut world);
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    assert_eq!(world.key_states(), [Retired, Retired, Active]);
+}
