@@ -517,6 +517,17 @@ def test_open_needs_no_source_and_opens_only_the_buckets_that_it_names(
     assert len(tenant.cluster.admin("access-key", "list", tenant.name)) == 1
 
 
+def test_open_takes_no_objects_path_for_a_bucket(tenant: Tenant) -> None:
+    s3 = tenant.client()
+    s3.create_bucket(Bucket="records")
+    s3.put_object(Bucket="records", Key="2026", Body=b"kept")
+
+    with pytest.raises(AssertionError, match="exited 2"):
+        open_buckets(tenant, "--bucket=records/2026")
+
+    assert s3.get_object(Bucket="records", Key="2026")["Body"].read() == b"kept"
+
+
 def test_a_later_run_undoes_no_clients_tag_or_lock(minio: Minio, tenant: Tenant) -> None:
     source, s3 = Source(minio, locked=True), tenant.with_new_key("--release-locks").client()
     tagged, held = source.put("tagged", Tagging="state=draft"), source.put("held", **HELD)

@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "URL", required_unless_present = "open")]
     from: Option<String>,
     /// [default: every bucket]
-    #[arg(long = "bucket", value_name = "BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long = "bucket", value_name = "BUCKET", value_parser = bucket_name)]
     buckets: Vec<String>,
     /// Also read every version from both stores, and compare its bytes and locks
     #[arg(long)]
@@ -54,6 +54,12 @@ pub struct Args {
     /// Keyfall's S3 endpoint [default: the storage nodes themselves]
     #[arg(long, value_name = "URL")]
     to: Vec<String>,
+}
+
+/// A name with a slash addresses an object, which a request for the bucket would overwrite.
+fn bucket_name(text: &str) -> Result<String> {
+    ensure!(!text.is_empty() && !text.contains('/'), "give a bucket's name, with no slash");
+    Ok(text.into())
 }
 
 #[derive(serde::Serialize)]
