@@ -12,4 +12,7 @@ A model-run test of the status page in Chromium found it. It has no script.
 
 **The tests.** `test_the_page_counts_reads_that_only_the_audit_has`, `test_the_summary_of_an_exposure_goes_when_its_job_widens`, and "a key's fingerprint leads to its tenant" in `page.test.js`.
 
-**Expected failure.** `test_the_page_saves_no_list_that_its_certificate_has_not_hashed` shows that the page checks no hashes. It rebuilds no range, but takes one version out of the answer that the browser gets.
+**Later fixes.** The page saves no list whose length differs from the certificate's, which is what a rebuild's lost writes cause. Deleting the download would have removed a documented feature, and BLAKE3 by hand in a page without packages was not worth it.
+The file had DEL and C1 characters raw, and now escapes them as the command does. A click on Exposure during another question was dropped, and now waits its turn. Tests: `test_the_page_saves_no_control_character_of_a_name` and `test_a_list_that_is_asked_for_during_another_is_saved_too`.
+
+**Expected failure.** `test_the_page_saves_no_list_that_its_certificate_has_not_hashed`, in its case that swaps one version for another, shows that the page checks no hashes. It rebuilds no range, but changes the answer that the browser gets.

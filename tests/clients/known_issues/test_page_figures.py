@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+import json
+
+from playwright.sync_api import Route
+
 from .lab import Lab
 from .scenes import acme, lines
 from .test_certified_disks import certify_without_storage_4
@@ -53,3 +57,33 @@ def test_a_destroyed_disk_is_not_shown_as_outstanding(lab: Lab) -> None:
         page.locator("#certificates td").first.wait_for()
         shown = page.inner_text("#certificates")
     expect("1 disk outstanding" not in shown, "its row says: 1 disk outstanding")
+
+
+def test_the_page_saves_no_control_character_of_a_name(lab: Lab) -> None:
+    name = "a\x7f\x9b2J"
+    acme(lab).tenant.client().put_object(Bucket="data", Key=name, Body=b"scan")
+    lab.order("reprotect", "acme", "--yes")
+
+    with page_of(lab, "acme") as page:
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Save the list").click()
+        saved = download.value.path().read_text()
+    require(json.loads(saved)["key"] == name, f"it lists another object: {saved!r}")
+    expect(saved.strip().isprintable(), f"it has saved {saved!r}")
+
+
+def test_a_list_that_is_asked_for_during_another_is_saved_too(lab: Lab) -> None:
+    acme(lab, 3)
+    lab.order("reprotect", "acme", "--yes")
+    held = list[Route]()
+
+    with page_of(lab, "acme") as page:
+        page.route("**/exposure?cursor=", lambda route: held.append(route))
+        with page.expect_request("**/exposure?*"):
+            page.get_by_role("button", name="Save the list").click()
+        page.locator("#certificates").get_by_role("button", name="Exposure").click()
+        held[0].continue_()
+        await_text(page, "#data", "The newest job lists 3")
+        page.locator("#count:enabled").wait_for()
+        shown = page.inner_text("#data")
+    expect("The job of certificate 1 lists 3" in shown, shown)

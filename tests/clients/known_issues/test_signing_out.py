@@ -61,3 +61,24 @@ def test_signing_out_leaves_no_token_for_another_key_node(lab: Lab) -> None:
         is_signed_in = page.get_by_role("button", name="Sign out").is_visible()
         stored = page.evaluate("JSON.stringify([sessionStorage, localStorage])")
     expect(not is_signed_in and lab.token not in stored, "the first key node's page has the token")
+
+
+def test_going_back_after_signing_out_shows_no_tenant_that_was_opened(lab: Lab) -> None:
+    viewer = found_with_viewer(lab)
+
+    with page_of(lab, "rival") as page:
+        for tenant in ("acme", "rival", "acme"):
+            page.locator("#tenants").get_by_role("link", name=tenant).click()
+            await_text(page, "#job h2", tenant)
+        page.go_back()
+        await_text(page, "#job h2", "rival")
+        page.go_forward()
+        await_text(page, "#job h2", "acme")
+        page.get_by_role("button", name="Sign out").click()
+        sign_in(page, viewer)
+        entries = page.context.new_cdp_session(page).send("Page.getNavigationHistory")["entries"]
+        page.go_back()
+        page.reload()
+        sign_in(page, viewer)
+        shown = page.content() + " ".join(entry["url"] for entry in entries)
+    expect("rival" not in shown, "the viewer is shown the name of the admin's tenant")

@@ -71,18 +71,24 @@ def test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_lea
     expect(not done.returncode, done.stderr, sign="does not list this export" in done.stderr)
 
 
-@open_bug("page-exposure-differs")
-def test_the_page_saves_no_list_that_its_certificate_has_not_hashed(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "gains_one", [False, pytest.param(True, marks=open_bug("page-exposure-differs"))]
+)
+def test_the_page_saves_no_list_that_its_certificate_has_not_hashed(
+    lab: Lab, gains_one: bool
+) -> None:
     acme(lab, 3)
     lab.order("reprotect", "acme", "--yes")
 
     def lose_a_version(route: Route) -> None:
         """As a range does that was rebuilt without its last writes."""
         answer = route.fetch().json()
-        route.fulfill(json=answer | {"versions": answer["versions"][:-1]})
+        *kept, last = answer["versions"]
+        gained = [last | {"key": "another"}] if gains_one else []
+        route.fulfill(json=answer | {"versions": kept + gained})
 
     with page_of(lab, "acme") as page:
         page.route("**/exposure?*", lose_a_version)
         page.locator("#certificates").get_by_role("button", name="Exposure").click()
         shown = await_text(page, "#data", "keyfall exposure acme --serial")
-    expect("lists 2 object versions as exposed" not in shown, f"3 are certified: {shown}")
+    expect("as exposed" not in shown, f"another list is certified: {shown}")

@@ -83,6 +83,13 @@ export const withCommands = (text) =>
  */
 export const quoted = (name) => (/^[\w./@-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`);
 
+/**
+ * A line that is safe for a terminal. JSON itself lets DEL and the C1 controls through.
+ * @param {object} value
+ */
+export const jsonLine = (value) =>
+  `${JSON.stringify(value).replace(/\p{Cc}/gu, (control) => `\\u00${control.charCodeAt(0).toString(16)}`)}\n`;
+
 /** @param {number} count */
 export function bytes(count) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];

@@ -1,6 +1,7 @@
 // Signs in, then asks the admin API for the state of the cluster every second. It changes nothing.
 
-import { byId, element, onFirstClick, quoted, show, withCommands } from "./dom.js";
+import { chosenTenant, onChoice } from "./chosen.js";
+import { byId, element, jsonLine, onFirstClick, quoted, show, withCommands } from "./dom.js";
 import { showNodes } from "./nodes.js";
 import { idsIn, Reads } from "./reads.js";
 import { showTimeline } from "./timeline.js";
@@ -66,6 +67,8 @@ const patrol = { blocked: new Set(), next: 0 };
 /** Counts refreshes, so that one that was overtaken shows nothing. */
 let round = 0;
 let timer = 0;
+/** The questions to the catalog, which are asked one after another. */
+const questions = { open: 0, last: Promise.resolve() };
 
 /**
  * Loads the page afresh, so that nothing which the token was shown is left for the next one.
@@ -175,7 +178,7 @@ async function saveExposure(tenant, serial) {
   const pageAt = (cursor) =>
     get(`/tenants/${encodeURIComponent(tenant)}/exposure?cursor=${cursor}${serial ? `&serial=${serial}` : ""}`);
   let page = await pageAt("");
-  const { since, lacks_marks, predates_restore } = page;
+  const { since, lacks_marks, predates_restore, parts } = page;
   if (since === null || lacks_marks) return `This job is from before an upgrade. Run ${command}.`;
   /** @type {ListedVersion[]} */
   const listed = [];
@@ -187,15 +190,19 @@ async function saveExposure(tenant, serial) {
     if (listed.length > MAX_EXPOSED) return `The list is too long for a browser. Run ${command}.`;
     if (page.next === null) break;
   }
+  const found = listed.filter(({ version }) => !version.late).length;
+  const certified = parts?.reduce((sum, part) => sum + part.versions, 0) ?? found;
+  if (found !== certified)
+    return `Nothing was saved: the certificate counts ${certified} versions, but the cluster lists ${found}. Run ${command}.`;
   const reads = await findReads(tenant, since, listed);
   const lines = listed.map((one) => ({ ...one.version, read: reads.include(one) }));
-  const href = URL.createObjectURL(new Blob(lines.map((line) => `${JSON.stringify(line)}\n`)));
+  const href = URL.createObjectURL(new Blob(lines.map(jsonLine)));
   element("a", { href, download: `exposure-${tenant}-${serial ? `certificate-${serial}` : "newest"}.jsonl` }).click();
   return [
     views.exposureSentence(lines, serial),
     lines.some(({ read }) => read === null) ? "The access log has gaps, so more may have been read." : [],
     predates_restore ? "Control was restored since, so the audit may have lost reads." : [],
-    `Only ${command} checks a list against its certificate.`,
+    `Only ${command} checks a list against its certificate's hashes.`,
   ]
     .flat()
     .join(" ");
@@ -205,15 +212,19 @@ async function saveExposure(tenant, serial) {
  * For what scans the catalog, and so runs only when it is asked for.
  * @param {(tenant: string) => Promise<string>} question
  */
-async function askOnce(question) {
-  const asked = current;
-  if (asked.tenant === undefined || byId("questions").hasAttribute("disabled")) return;
-  show("data", "Asking the catalog…");
+function askOnce(question) {
+  const [asked, { tenant }] = [current, current];
+  if (tenant === undefined) return;
+  const place = element("p", {}, "Asking the catalog…");
+  if (questions.open++ === 0) show("data");
+  byId("data").append(place);
   byId("data").scrollIntoView({ block: "nearest" });
   byId("questions").toggleAttribute("disabled", true);
-  const answer = await question(asked.tenant).catch((/** @type {Error} */ error) => error.message);
-  byId("questions").toggleAttribute("disabled", false);
-  if (current === asked) show("data", element("p", {}, ...withCommands(answer)));
+  questions.last = questions.last.then(async () => {
+    const answer = await question(tenant).catch((/** @type {Error} */ error) => error.message);
+    byId("questions").toggleAttribute("disabled", --questions.open > 0);
+    if (current === asked) place.replaceChildren(...withCommands(answer));
+  });
 }
 
 /**
@@ -327,7 +338,7 @@ async function load(overtaken) {
   tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
   const open = tenants.filter(views.isBusy);
   defaultTenant ??= tenants[0]?.tenant;
-  const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? defaultTenant;
+  const chosen = chosenTenant() ?? defaultTenant;
   const filter = filterInput.value.trim();
   const [jobs, details, foundKey, deleted] = await Promise.all([
     urgentJobs(open),
@@ -421,7 +432,11 @@ auditKind.addEventListener("change", () => searchAudit([]));
 auditText.addEventListener("input", () => searchAudit([]));
 newer.addEventListener("click", () => searchAudit(audit.cursors.slice(0, -1)));
 older.addEventListener("click", () => audit.next && searchAudit([...audit.cursors, audit.next]));
-addEventListener("hashchange", () => searchAudit([]));
+onChoice(() => {
+  // The cluster may not answer before the token has gone.
+  if (shown.at) chosenTenant();
+  searchAudit([]);
+});
 setInterval(checkHealth, REFRESH_MS);
 setInterval(showTrouble, REFRESH_MS);
 refresh();

@@ -21,6 +21,8 @@ function nodeState(node, sweep) {
   if (Object.keys(node.troubles).length) return ["in trouble", "bad"];
   if (node.blockers.some((it) => it.kind === "node-limping" && it.node === node.name)) return ["limping", "bad"];
   if (node.state !== "member") return [node.state, "warn"];
+  // A failed request counts as at least a second.
+  if (p99Ms >= 1000) return ["slow for clients", "warn", `p99 ${milliseconds(p99Ms)}, or failing`];
   if (p99Ms > TARGET_MS) return ["slow for clients", "warn", `p99 ${milliseconds(p99Ms)}`];
   if (node.groups_unfilled) return ["refilling", "warn"];
   if (node.kind !== "storage") return ["up", "good", node.kind === "key-voter" ? "voter" : "learner"];

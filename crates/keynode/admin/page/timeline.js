@@ -4,6 +4,9 @@ import { drawChart, linearScale, logScale } from "./chart.js";
 import { byId, bytes, duration, element, milliseconds, show, time } from "./dom.js";
 
 export const TARGET_MS = 50;
+const ESTIMATE =
+  "That is an estimate: it counts a failed request as 1 s, and assumes that a stalled node's usual clients " +
+  "waited for that one stall. ";
 
 /** @param {JobLatency} latency */
 function verdict({ worst_read, worst_write, measured_s, over_target_s, unmeasured_s }) {
@@ -14,6 +17,7 @@ function verdict({ worst_read, worst_write, measured_s, over_target_s, unmeasure
   const over = `It was over the target of ${TARGET_MS} ms for ${duration(over_target_s)} of ${duration(measured_s)}. `;
   return [
     `Clients' p99 in the worst ten seconds: ${worst("reads", worst_read)}, ${worst("writes", worst_write)}. `,
+    element("span", { className: "muted" }, ESTIMATE),
     element("span", { className: "bad" }, over_target_s ? over : ""),
     unmeasured_s ? `The cluster has no figure for ${duration(unmeasured_s)} of the job.` : "",
   ];
@@ -31,7 +35,7 @@ export function showTimeline(timeline) {
     series: [{ name: "rate", tone: "busy", value: (it) => (it.bytes * 1000) / Math.max(1, it.measured_ms) }],
   });
   drawChart("latency-chart", timeline, {
-    title: `All clients' p99 (target ${TARGET_MS} ms)`,
+    title: `All clients' p99, estimated (target ${TARGET_MS} ms)`,
     format: milliseconds,
     scale: (most) => logScale(Math.max(TARGET_MS, most)),
     series: [

@@ -171,6 +171,7 @@ interface ExposedVersion {
   size: number;
   held: boolean;
   chunks: string[] | null;
+  late: boolean;
 }
 
 interface ExposurePage {
@@ -180,6 +181,7 @@ interface ExposurePage {
   predates_restore: boolean;
   versions: ExposedVersion[];
   read_ids: string;
+  parts: { versions: number }[] | null;
 }
 
 /** With each id by which a read of it is known. */

@@ -119,7 +119,7 @@ export function showTrouble(cause, figuresFrom, keyNodes) {
   const links = keyNodes.flatMap(({ name, address }) => {
     // A node's admin port follows the one for its peers, unless its config says otherwise.
     const host = address.replace(/\d+$/, (port) => String(Number(port) + 1));
-    const href = `https://${host}/${location.hash}`;
+    const href = `https://${host}/`;
     return host === location.host ? [] : [element("a", { href }, `${name} (${host})`), " "];
   });
   const others = links.length ? [element("br", {}), "The same page is on ", ...links] : [];

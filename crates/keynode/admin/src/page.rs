@@ -6,7 +6,7 @@ use axum::response::Response;
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/page/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -15,6 +15,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/page/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
     ("/page/reads.js", SCRIPT, include_str!("../page/reads.js")),
     ("/page/chart.js", SCRIPT, include_str!("../page/chart.js")),
+    ("/page/chosen.js", SCRIPT, include_str!("../page/chosen.js")),
     ("/page/dom.js", SCRIPT, include_str!("../page/dom.js")),
     ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
 ];
