@@ -10,8 +10,11 @@ A model-run test of S3 found it, with `repro/open/s3-quota_refuses_tenant_well_b
 
 **The cost.** Beside many quick writes, a slow upload counts for less, by what those commit in half a lease.
 
-**What is left.** Ranges count at slightly different times, so data that moves from one to another during a count can be in it twice.
+**What that left.** Ranges count at slightly different times, so data that moves from one to another during a count can be in it twice.
 
 **The test.** `test_a_tenant_that_stays_below_its_quota_is_not_refused` failed without the fix and passes with it. The script and its control hold. `an_upload_does_not_count_beside_an_object_that_was_deleted_before_it` forces the order.
 
-**Expected failure.** `data_that_moves_to_another_range_during_a_count_does_not_count_twice` shows what is left, on control with stand-ins for two ranges. It was not tried on real processes.
+**The second fix.** Before a new refusal, control waits half a lease for the gateways' reports, and takes off what was freed since the count began. A delete of unknown size voids one count, but not two in a row, or a tenant could put its refusal off for good.
+Each new refusal comes 2.5 s later, and a tenant can stay over its quota by what it frees during a count and that wait. Two counts in a row that each meet a move of unknown size can still refuse it.
+
+**Its tests.** `data_that_moves_to_another_range_during_a_count_does_not_count_twice`, which was the expected failure, and `deletes_during_every_count_do_not_keep_a_tenant_from_its_quota`. Both run on control with stand-ins for two ranges.

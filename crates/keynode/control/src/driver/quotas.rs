@@ -63,6 +63,16 @@ impl Counted {
     }
 }
 
+/// Ranges count at different moments, so a count can hold both deleted data and what took its place.
+/// This says which deletes during a count are taken off it, before a tenant is newly refused.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    None,
+    /// The last count reached the quota too. Deletes of unknown size must not put the refusal off for good.
+    KnownDeletes,
+    AnyDelete,
+}
+
 fn plus(usage: Usage, bytes: u64) -> Usage {
     Usage { bytes: usage.bytes.saturating_add(bytes), ..usage }
 }
@@ -242,17 +252,36 @@ impl Service {
         reported.into_iter().filter(|(node, _)| is_up(*node)).collect()
     }
 
-    /// Adds the uploads that ran from before a count until after it, if they could reach the quota.
-    /// One that ended meanwhile may be in the count, and one that began later may have taken the
-    /// place of something in it.
-    async fn with_uploads(&self, id: TenantId, quota: Quota, usage: Usage, before: u64) -> Usage {
-        if quota.is_reached_by(usage) || !quota.is_reached_by(plus(usage, before)) {
+    /// Corrects a count that could reach the quota, by what gateways say of the time that it took.
+    ///
+    /// It adds the uploads that ran from before the count until after it. One that ended meanwhile may
+    /// be in the count, and one that began later may have taken the place of something in it.
+    async fn corrected(
+        &self,
+        id: TenantId,
+        quota: Quota,
+        usage: Usage,
+        uploading: u64,
+        doubt: Doubt,
+    ) -> Usage {
+        if !quota.is_reached_by(plus(usage, uploading))
+            || quota.is_reached_by(usage) && doubt == Doubt::None
+        {
             return usage;
         }
-        // Only renewals from after the count tell of all the uploads that it found complete.
+        // Only renewals from after the count tell of all that happened during it.
         sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
+        let since = self.activity_of(id);
+        let usage = usage.saturating_sub(match doubt {
+            Doubt::None => Usage::default(),
+            Doubt::KnownDeletes => since.most_freed().unwrap_or_default(),
+            Doubt::AnyDelete => since.most_freed().unwrap_or(usage),
+        });
+        if quota.is_reached_by(usage) {
+            return usage;
+        }
         let after = self.uploads(id).values().sum();
-        plus(usage, before.saturating_sub(self.activity_of(id).added.bytes).min(after))
+        plus(usage, uploading.saturating_sub(since.added.bytes).min(after))
     }
 
     async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
@@ -264,7 +293,7 @@ impl Service {
         // A tenant at its quota will delete, and by then it must be known which ranges are silent.
         let has_news = before.is_at_quota
             || since != Activity::default()
-            || last.is_some_and(|it| it.quota != before.quota);
+            || last.as_ref().is_some_and(|it| it.quota != before.quota);
         let (began, uploads) = (Instant::now(), self.uploads(id));
         let (usage, is_whole) = tokio::select! {
             biased;
@@ -274,7 +303,15 @@ impl Service {
         let took = began.elapsed();
         let Some(tenant) = tenant() else { return Ok(()) };
         let quota = tenant.quota;
-        let all = self.with_uploads(id, quota, usage, uploads.values().sum()).await;
+        let was_reached =
+            |it: Counted| quota.is_reached_by(plus(it.usage, it.uploads.values().sum()));
+        let doubt = match last.is_some_and(was_reached) {
+            // A bound from some of the ranges has had the deletes taken off already.
+            _ if tenant.is_at_quota || !is_whole => Doubt::None,
+            true => Doubt::KnownDeletes,
+            false => Doubt::AnyDelete,
+        };
+        let all = self.corrected(id, quota, usage, uploads.values().sum(), doubt).await;
         let is_news = |state: &State| {
             // The command has only its name, which a deleted tenant may have left to another.
             !state.view.tenants[&id].is_emptied()

@@ -213,19 +213,38 @@ async fn a_silent_range_counts_though_the_tenant_deleted_something_before() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: quota-counts-deleted-object"]
 async fn data_that_moves_to_another_range_during_a_count_does_not_count_twice() {
-    let mut tenant = Limited::new().await;
-    assert!(!tenant.is_refused_with([Some(600), Some(0)]).await);
-    // Overwrites cause a count, which only the first range has answered as the data moves.
-    tenant.report(600, false, 0);
-    while !tenant.answer([Some(600), None]).await {}
-    tenant.report(600, true, 0);
-    tenant.answered.clear();
-    assert!(tenant.answer([None, Some(600)]).await);
-    for _ in 0..100 {
-        let is_refused = tenant.member.view().tenants[&tenant.id].is_at_quota;
-        assert!(!is_refused, "open bug: quota-counts-deleted-object");
-        tenant.answer([Some(0), Some(600)]).await;
+    for is_size_known in [true, false] {
+        let mut tenant = Limited::new().await;
+        assert!(!tenant.is_refused_with([Some(600), Some(0)]).await);
+        // Overwrites cause a count, which only the first range has answered as the data moves.
+        tenant.report(600, false, 0);
+        while !tenant.answer([Some(600), None]).await {}
+        tenant.report(600, !is_size_known, 0);
+        if is_size_known {
+            tenant.report_freed(600, true);
+        }
+        tenant.answered.clear();
+        assert!(tenant.answer([None, Some(600)]).await);
+        for _ in 0..100 {
+            assert!(!tenant.member.view().tenants[&tenant.id].is_at_quota);
+            tenant.answer([Some(0), Some(600)]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_during_every_count_do_not_keep_a_tenant_from_its_quota() {
+    for is_size_known in [true, false] {
+        let mut tenant = Limited::new().await;
+        assert!(!tenant.is_refused_with([Some(600), Some(0)]).await);
+        for _ in 0..200 {
+            tenant.report(600, !is_size_known, 0);
+            if is_size_known {
+                tenant.report_freed(1, true);
+            }
+            tenant.answer([Some(600), Some(600)]).await;
+        }
+        assert!(tenant.member.view().tenants[&tenant.id].is_at_quota);
     }
 }
