@@ -20,6 +20,9 @@ Found by a model-run test of the operator's tools.
 
 **Cost.** One more connection to each key node for each command. A frozen key node delays a command by 0.2 s, and a frozen majority by 2 s.
 
-**Left.** The token still goes to a former node if no present one that has started answers in time, or if the config names no other. Other clients of the API must ask `/former-key-nodes` themselves.
+**The third fix.** If only one of three or more endpoints answers, a config outside the cluster's folder sends it no token. The command asks again for 15 s, and then says to name that node alone. A flag was not added, since `endpoints` already can say that.
+The folder's own configs are exempt, since evictions update them, and the procedures for a lone voter use them. `skip-recovery` names its node, and `status` needs no token to say that there is no leader.
 
-**Tests.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` and `a_former_node_can_neither_clear_itself_nor_outvote_the_members`. The first is expected to fail in its case where no other key node runs.
+**Left.** The token still goes to a former node if the config has under three endpoints, or if no other node that answers knows of the eviction. Other clients of the API must ask `/former-key-nodes` themselves.
+
+**Tests.** `test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node` and `a_former_node_can_neither_clear_itself_nor_outvote_the_members`. The first is expected to fail in its case where the config names no other.

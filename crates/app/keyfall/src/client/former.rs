@@ -21,19 +21,35 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// By key node, those that it says have left.
 type Answers = BTreeMap<NodeId, BTreeSet<NodeId>>;
 
+#[derive(Clone, Default)]
+pub struct Heard {
+    pub former: BTreeSet<NodeId>,
+    /// Of three or more endpoints one answered at most, so nobody could have said that it has left.
+    pub is_lone: bool,
+}
+
 #[derive(Default)]
-pub struct FormerKeyNodes(Mutex<Option<(BTreeSet<NodeId>, Instant)>>);
+pub struct FormerKeyNodes(Mutex<Option<(Heard, Instant)>>);
 
 impl FormerKeyNodes {
-    pub async fn get(&self, https: &Https, addresses: &[String]) -> BTreeSet<NodeId> {
+    pub async fn get(&self, https: &Https, addresses: &[String]) -> Heard {
         let mut known = self.0.lock().await;
         match &*known {
-            // One node has no other to speak of it.
-            Some((former, at)) if at.elapsed() < ASK_AGAIN_AFTER || addresses.len() < 2 => {
-                former.clone()
+            // One node has no other to speak of it, and the operator has chosen it.
+            known if addresses.len() < 2 => {
+                let former = known.iter().flat_map(|(heard, _)| &heard.former).copied().collect();
+                Heard { former, is_lone: false }
             }
-            _ if addresses.len() < 2 => BTreeSet::new(),
-            _ => known.insert((judge(&ask(https, addresses).await), Instant::now())).0.clone(),
+            Some((heard, at)) if at.elapsed() < ASK_AGAIN_AFTER && !heard.is_lone => heard.clone(),
+            earlier => {
+                let answers = ask(https, addresses).await;
+                let is_lone = answers.len() < 2 && addresses.len() > 2;
+                let mut former = judge(&answers);
+                former.extend(
+                    earlier.iter().filter(|_| is_lone).flat_map(|(heard, _)| &heard.former),
+                );
+                known.insert((Heard { former, is_lone }, Instant::now())).0.clone()
+            }
         }
     }
 }

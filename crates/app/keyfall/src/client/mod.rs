@@ -25,9 +25,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::former::FormerKeyNodes;
+use self::former::{FormerKeyNodes, Heard};
 use self::https::Connection;
 pub use self::https::Https;
+use crate::setup::ClusterDir;
 use crate::{exit, output};
 
 const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(200);
@@ -68,6 +69,8 @@ pub struct Api {
     addresses: Mutex<Vec<String>>,
     idle: Mutex<Option<Connection>>,
     former: Arc<FormerKeyNodes>,
+    /// The config is in the cluster's folder, from which each key node is removed as it leaves.
+    is_kept_current: bool,
     /// An answer has said that a restore may undo its order.
     was_warned: AtomicBool,
 }
@@ -109,6 +112,7 @@ impl Api {
             addresses: Mutex::new(addresses),
             idle: Mutex::default(),
             former: Arc::default(),
+            is_kept_current: ClusterDir::exists(&path.with_file_name("")).unwrap_or(false),
             was_warned: false.into(),
         })
     }
@@ -129,6 +133,7 @@ impl Api {
             addresses: Mutex::new(addresses),
             idle: Mutex::default(),
             former: self.former.clone(),
+            is_kept_current: self.is_kept_current,
             was_warned: false.into(),
         }
     }
@@ -242,7 +247,7 @@ impl Api {
     async fn send(&self, request: &Request<Bytes>, give_up_at: Instant) -> Result<Response<Bytes>> {
         let mut too_old = BTreeSet::new();
         loop {
-            let mut connection = self.connect().await?;
+            let mut connection = self.connect(give_up_at).await?;
             let address = connection.address.clone();
             let pass_over = || self.addresses.lock().sort_by_key(|known| *known == address);
             // Some answers take minutes, so a frozen key node is told from a busy one by asking it.
@@ -301,12 +306,12 @@ impl Api {
             && self.https.health(address).await.is_none_or(|it| it.format < FormatVersion::NEWEST)
     }
 
-    async fn connect(&self) -> Result<Connection> {
+    async fn connect(&self, give_up_at: Instant) -> Result<Connection> {
         if let Some(connection) = self.idle.lock().take().filter(Connection::is_open) {
             return Ok(connection);
         }
         let addresses = self.addresses.lock().clone();
-        let former = self.former.get(&self.https, &addresses).await;
+        let Heard { former, is_lone } = self.former.get(&self.https, &addresses).await;
         let connect = async |address: String| {
             let cause = match self.https.connect(&address).await {
                 Ok(connection) if connection.node.is_some_and(|id| former.contains(&id)) => {
@@ -318,9 +323,22 @@ impl Api {
             Err(format!("\n  {address}: {cause}"))
         };
         let connected = first_success(addresses, TRY_ANOTHER_AFTER, connect).await;
-        connected.map_err(|causes| {
-            Unreachable(format!("cannot reach any key node:{}", causes.concat())).into()
-        })
+        let connection = connected.map_err(|causes| {
+            Unreachable(format!("cannot reach any key node:{}", causes.concat()))
+        })?;
+        if !is_lone || self.is_kept_current {
+            return Ok(connection);
+        }
+        if Instant::now() > give_up_at {
+            bail!(Unreachable(format!(
+                "only {} answers, and it may have left the cluster, so it was not sent the token. If \
+                 you know that it is a member, name it alone in `endpoints`",
+                connection.address
+            )));
+        }
+        drop(connection);
+        sleep(RETRY_PAUSE).await;
+        Box::pin(self.connect(give_up_at)).await
     }
 
     /// Returns once that key node is silent, not ready, or cut off from the leader.
