@@ -186,11 +186,11 @@ groups:
           summary: "p99 on {{ $labels.instance }} is over 50 ms"
           advice: Check its disk. During a job, `keyfall sweep limit TENANT RATE` caps the sweep.
       - alert: KeyfallJobSlowsClients
-        expr: (max(keyfall_cluster_read_p99_seconds) > 0.05 or max(keyfall_cluster_write_p99_seconds) > 0.05) and max(keyfall_cluster_jobs_open) > 0
+        expr: (max(keyfall_cluster_read_p99_seconds) > 0.05 or max(keyfall_cluster_write_p99_seconds) > 0.05 or max(keyfall_cluster_stall_seconds) > 0.15) and max(keyfall_cluster_jobs_open) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: Clients' p99 is over 50 ms during a job
+          summary: Clients' p99 is over 50 ms, or nodes stall, during a job
           advice: "`keyfall sweep limit TENANT RATE` caps the sweep."
       - alert: KeyfallDiskFilling
         expr: keyfall_free_bytes / keyfall_volume_bytes < 0.1

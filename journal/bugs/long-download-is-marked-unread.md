@@ -12,7 +12,7 @@ Script: `repro/open/keys-long_download_is_marked_unread`.
 
 **Rejected.** One record at the end would leave a running download out of every listing. A margin before the revocation has no right size.
 
-**Left open.** A download ends when its last chunk goes to the connection, whose buffers a slow client may read later. No further record is made within 10 ms of the last.
+**Left open.** A download ends when its last chunk goes to the connection, whose buffers a slow client may read later. `test_a_download_that_waits_in_the_connections_buffers_counts_as_read` is expected to fail. No further record is made within 10 ms of the last.
 
 **Cost.** Each GET of an object takes the recorder's lock and reads the clocks once more, and its body is boxed once more. One that takes over 10 ms to send has two records. None of this was measured.
 

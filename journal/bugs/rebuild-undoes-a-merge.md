@@ -10,7 +10,7 @@
 
 **Cost.** The list waits up to two seconds for such a replica.
 
-**Left.** A survivor that restarts forgets which entries are committed. If it had not stored the merge's result by then, the rebuild still undoes it.
+**Left.** A survivor that restarts forgets which entries are committed. If it had not stored the merge's result by then, the rebuild still undoes it. From format 7 the dry run, the question and the audit name that merge: `a_list_of_replicas_names_the_merge_that_a_rebuild_would_undo`.
 
 | Option for that | Result |
 |---|---|

@@ -101,6 +101,34 @@ paths:
       responses:
         "200": { description: URLs, content: { application/json: { schema: { type: array, items: { type: string } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/access-keys/at-risk:
+    get:
+      summary: The access keys from before a revocation of every tenant's key that still work, and are not waived
+      responses:
+        "200":
+          description: By tenant
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties: { tenant: { type: string }, access_key: { type: string }, label: { type: [string, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/access-keys/waive:
+    post:
+      summary: Keep these tenants' access keys that are at risk. The audit names them, with the reason
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, reason]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                reason: { type: string }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/access-keys/confirm:
     post:
       summary: Accept the access keys of a restored backup that no disk could bring up to date
@@ -802,6 +830,7 @@ components:
           to: { type: [string, "null"] }
           rebuilt_from: { type: [string, "null"] }
           lost_disks: { type: array, items: { type: string } }
+          undoes_merge: { type: boolean, description: The writes to the absorbed range since that merge are lost too }
           tenants: { type: array, items: { type: string } }
     Settings:
       type: object
@@ -850,6 +879,7 @@ components:
         foreground_p99_us: { type: integer, description: On the worst node }
         read_p99_us: { type: integer, description: "Of all nodes' clients, in the last ten seconds" }
         write_p99_us: { type: integer, description: "Of all nodes' clients, in the last ten seconds" }
+        stall_us: { type: integer, description: "The longest that a node with clients has lately stood still. No p99 here includes it" }
         format: { type: integer, description: The cluster's format version }
         problems: { $ref: "#/components/schemas/Blockers" }
         warnings: { $ref: "#/components/schemas/Blockers" }
@@ -950,7 +980,7 @@ components:
         deletion: { enum: [emptying, emptied, null], description: Once it is `emptied` the active version is 0 }
     WorstWindow:
       type: [object, "null"]
-      description: The ten seconds with the highest p99. Null if there was no such request
+      description: The ten seconds with the highest estimate of p99. Null if there was no such request
       properties: { p99_us: { type: integer }, until: { $ref: "#/components/schemas/Time" } }
     JobLatency:
       type: object
@@ -1098,6 +1128,7 @@ components:
               reported_at: { $ref: "#/components/schemas/Time" }
               bytes_rewritten: { type: integer }
               copies_rewritten: { type: integer }
+              disks: { type: [integer, "null"], description: Present if the report is the sum of this many disks of the node }
         key_nodes_erased: { $ref: "#/components/schemas/Names" }
         written_off:
           type: array

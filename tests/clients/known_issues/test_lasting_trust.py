@@ -23,11 +23,15 @@ from .verdicts import expect, open_bug, require, within
 
 
 @pytest.mark.parametrize(
-    "others_run",
-    [True, pytest.param(False, marks=open_bug("admin-token-goes-to-evicted-key-node"))],
+    "others",
+    [
+        "run",
+        "down",
+        pytest.param("unnamed", marks=open_bug("admin-token-goes-to-evicted-key-node")),
+    ],
 )
 def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(
-    lab: Lab, others_run: bool
+    lab: Lab, others: str
 ) -> None:
     lab.found()
     for file in ("admin.toml", "ca.pem"):
@@ -35,8 +39,11 @@ def test_a_config_outside_the_folder_sends_no_token_to_an_evicted_key_node(
     port, seen = urlsplit(lab.process("key-1")["admin_url"]).port, list[str]()
     lab.dev("stop", "key-1")
     evict(lab, "key-1")
-    if not others_run:
+    if others == "down":
         lab.dev("down")
+    if others == "unnamed":
+        config = f'endpoints = ["https://127.0.0.1:{port}"]\nca = "ca.pem"\ntoken = "{lab.token}"'
+        (lab.scratch / "admin.toml").write_text(config)
 
     class FormerNode(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -194,3 +201,20 @@ def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(
     insist(lab, "settings", "list")
     works = within(30, lambda: not lab.attempt("tenant", "list", "--config", config).returncode)
     expect(not works, "the removed token works again")
+
+
+def test_status_warns_of_a_new_ca_until_the_old_one_is_dropped(lab: Lab) -> None:
+    lab.found()
+
+    def shows(kinds: set[str]) -> bool:
+        shown = {warning["kind"] for warning in lab.admin("status")["warnings"]}
+        return shown & {"ca-undelivered", "old-ca-trusted"} == kinds
+
+    lab.order("pki", "new-ca", "--dir", lab.directory)
+    expect(within(20, lambda: shows({"ca-undelivered"})), "no node has the new CA")
+    lab.dev("reload")
+    expect(within(20, lambda: shows({"old-ca-trusted"})), "every node has both CAs")
+    for step in ("renew", "drop-old-ca"):
+        insist(lab, "pki", step, "--dir", lab.directory)
+        lab.dev("reload")
+    expect(within(20, lambda: shows(set())), "the old CA is gone")

@@ -10,7 +10,7 @@ from cluster import MIB
 
 from .faults import WallClock, drop_packets, failing
 from .lab import STORAGE, VOTERS, Lab, in_parallel
-from .scenes import acme
+from .scenes import acme, problems
 from .test_keys_and_dates import retain, soon
 from .verdicts import expect, open_bug, require, within
 
@@ -100,11 +100,16 @@ def test_a_burst_of_writes_does_not_pass_the_quota(lab: Lab) -> None:
     expect(answers.count(200) <= 2, f"{answers.count(200)} objects were stored")
 
 
-@open_bug("all-keeps-credential-key")
-def test_no_access_key_from_before_a_leak_of_every_key_works_afterwards(lab: Lab) -> None:
-    bucket = acme(lab, 1)
+def test_no_access_key_from_before_a_leak_of_every_key_works_unreported(lab: Lab) -> None:
+    revoked, kept = acme(lab, 1).tenant, lab.bucket("globex").tenant
 
-    lab.order("reprotect", "--all", "--yes")
+    done = lab.attempt("reprotect", "--all", "--yes")
 
-    is_served = within(30, lambda: bucket.send("GET", "0").status == 200)
-    expect(not is_served, "a secret that the leaked credential key yields still works")
+    is_named = all(tenant.access_key in done.stderr for tenant in (revoked, kept))
+    expect(done.returncode == 0 and is_named, done.stderr)
+    lab.order("access-key", "add", "acme")
+    lab.order("access-key", "revoke", "acme", revoked.access_key, "--yes")
+    left = [key["access_key"] for key in lab.admin("access-key", "at-risk")]
+    expect(left == [kept.access_key] and "access-keys-at-risk" in problems(lab), f"{left} are left")
+    lab.order("access-key", "waive", "globex", "--reason", "A drill", "--yes")
+    expect("access-keys-at-risk" not in problems(lab), "the waiver has ended no problem")

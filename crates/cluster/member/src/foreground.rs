@@ -27,16 +27,14 @@ struct Recorded {
 struct Slice {
     began: Instant,
     latencies: Histogram,
-    longest_stall: Duration,
 }
 
 impl Recorded {
     fn newest_slice(&mut self) -> &mut Slice {
         let began = Instant::now();
         if self.slices.front().is_none_or(|slice| began >= slice.began + SLICE) {
-            let (latencies, longest_stall) = Default::default();
             self.slices.truncate(SLICES - 1);
-            self.slices.push_front(Slice { began, latencies, longest_stall });
+            self.slices.push_front(Slice { began, latencies: Histogram::default() });
         }
         &mut self.slices[0]
     }
@@ -71,10 +69,7 @@ impl ForegroundLatency {
             sleep(pause).await;
             let stall = began.elapsed().saturating_sub(pause);
             if has_clients && stall >= SHORTEST_STALL {
-                let mut recorded = self.0.lock();
-                recorded.unreported_stalls.record(stall, 1);
-                let slice = recorded.newest_slice();
-                slice.longest_stall = slice.longest_stall.max(stall);
+                self.0.lock().unreported_stalls.record(stall, 1);
             }
         }
     }
@@ -90,16 +85,9 @@ impl ForegroundLatency {
         self.0.lock().within(window).map(|slice| &slice.latencies).sum()
     }
 
-    /// Over the last second.
+    /// Of the requests that were timed in the last second.
     pub fn p99(&self) -> Duration {
-        self.p99_over(Duration::from_secs(1))
-    }
-
-    /// Requests are taken to arrive evenly, so those at the start of a stall wait for nearly all of it.
-    pub(crate) fn p99_over(&self, window: Duration) -> Duration {
-        let stall = self.0.lock().within(window).map(|slice| slice.longest_stall).max();
-        let stalled = stall.unwrap_or_default().saturating_sub(window / 100);
-        self.recent(window).percentile(99).max(stalled)
+        self.recent(Duration::from_secs(1)).percentile(99)
     }
 }
 
@@ -133,12 +121,14 @@ mod tests {
             sleep(2 * SLICE).await;
             tokio::time::advance(Duration::from_millis(500)).await;
             sleep(SLICE).await;
-            (latency.take_unreported().1.count(), latency.p99().as_millis() / 100)
+            assert!(latency.p99() < SHORTEST_STALL, "no request was timed as slow");
+            let stalls = latency.take_unreported().1;
+            (stalls.count(), stalls.percentile(100).as_millis() / 400)
         };
         let story = async {
             assert_eq!(stand_still().await, (0, 0));
             latency.record_read(Duration::from_millis(1));
-            assert_eq!(stand_still().await, (1, 4));
+            assert_eq!(stand_still().await, (1, 1));
         };
         tokio::select! {
             () = story => {}
@@ -163,7 +153,9 @@ mod tests {
             () = story => {}
             () = latency.watch_for_stalls() => {}
         }
-        assert!(latency.p99() > Duration::from_millis(400));
-        assert!(latency.p99() > Duration::from_millis(900), "open bug: progress-misleads");
+        // A job's p99 takes no request to have waited for longer than this.
+        let longest = latency.take_unreported().1.percentile(100);
+        assert!(longest > Duration::from_millis(400));
+        assert!(longest > Duration::from_millis(900), "open bug: progress-misleads");
     }
 }

@@ -225,8 +225,16 @@ impl Shared {
         load.time = Timestamp::now();
         load.wrong_clock = self.trouble(Work::Clock);
         let window = Duration::from_secs(3);
-        load.foreground_p90_us = self.foreground.recent(window).percentile_us(90);
-        load.foreground_p99_us = keyfall_proto::waits::micros(self.foreground.p99_over(window));
+        let timed = self.foreground.recent(window);
+        load.foreground_p90_us = timed.percentile_us(90);
+        load.foreground_p99_us = timed.percentile_us(99);
+        load.trusted_cas = self.finder().net().identity().map(|identity| {
+            let trust = identity.trust();
+            keyfall_proto::control::TrustedCas {
+                bundle: trust.fingerprint(),
+                count: trust.ca_count(),
+            }
+        });
         (load.waits, load.stalls) = self.foreground.take_unreported();
         load.queueing_ms = self.queueing_ms();
         load.observations = self.observations(load.sweep_bytes_per_s);

@@ -96,6 +96,10 @@ pub struct NodeReport {
     pub reported_at: Timestamp,
     pub bytes_rewritten: u64,
     pub copies_rewritten: u64,
+    /// Present if this is the sum of so many of the node's disks. `incarnation` is then the lowest one's.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub disks: Option<u16>,
 }
 
 /// A disk that may still hold old ciphertext, or a key file.

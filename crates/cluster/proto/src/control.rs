@@ -369,6 +369,15 @@ pub struct NodeLoad {
     /// Some of its replicas of ranges in which most voters of a set are down or gone.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub stopped_replicas: Vec<crate::operator::ReplicaReport>,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub trusted_cas: Option<TrustedCas>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrustedCas {
+    /// The fingerprint of them all together.
+    pub bundle: String,
+    pub count: usize,
 }
 
 /// How all of a node's sweeps stood at one moment.

@@ -37,7 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use api::bodies;
 pub use api::webhook::{NewWebhook, WebhookCredentials, WebhookInfo};
 pub use metrics::LOG_LINES_DROPPED;
-pub use probes::{FORMER_KEY_NODES_PATH, Health, trust_fingerprint};
+pub use probes::{FORMER_KEY_NODES_PATH, Health};
 pub use root_keys::root_key_use;
 pub use tokens::Admins;
 

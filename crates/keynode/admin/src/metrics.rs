@@ -172,6 +172,12 @@ async fn describe_problems(registry: &mut Registry, member: &Member) {
         let (name, p99) = (format!("cluster_{kind}_p99_seconds"), f64::from(p99_us) / 1e6);
         registry.register(name, "Of all nodes' clients, over ten seconds", ConstGauge::new(p99));
     }
+    let stall = ConstGauge::new(f64::from(status.stall_us) / 1e6);
+    registry.register(
+        "cluster_stall_seconds",
+        "The longest recent one of a node with clients",
+        stall,
+    );
     let family = Family::<[(&str, String); 1], Gauge>::default();
     for kind in ALERTED_PROBLEMS {
         family.get_or_create(&[("kind", kind.to_string())]).set(0);

@@ -113,7 +113,7 @@ fn totals(c: &Certificate) -> Section {
                 "{} copies, {}, on {} disks, with any deleted data that awaited collection",
                 rewritten.copies,
                 size(rewritten.bytes),
-                c.nodes.len()
+                c.nodes.iter().map(|it| u32::from(it.disks.unwrap_or(1))).sum::<u32>()
             ),
         ),
         (
@@ -199,7 +199,8 @@ fn details(c: &Certificate) -> [Section; 3] {
     });
     let nodes = c.nodes.iter().map(|n| {
         let (copies, bytes) = (n.copies_rewritten.to_string(), size(n.bytes_rewritten));
-        vec![n.node.clone(), n.incarnation.to_string(), n.reported_at.to_string(), copies, bytes]
+        let node = n.disks.map_or(n.node.clone(), |disks| format!("{} ({disks} disks)", n.node));
+        vec![node, n.incarnation.to_string(), n.reported_at.to_string(), copies, bytes]
     });
     let heads = c
         .audit_heads

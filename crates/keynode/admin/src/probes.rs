@@ -10,7 +10,6 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use keyfall_member::Member;
-use keyfall_net::pki::Trust;
 use keyfall_proto::operator::{FindSilentWitnesses, NoVote, WhyNoVote, abandon_command, quoted};
 use keyfall_proto::standing::Work;
 use keyfall_types::{FormatVersion, NodeId, Timestamp};
@@ -46,11 +45,6 @@ pub struct Health {
     /// A line for each further disk that cannot do all its work.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disk_troubles: Vec<String>,
-}
-
-pub fn trust_fingerprint(trust: &Trust) -> String {
-    let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, trust.to_pem().as_bytes());
-    hex::encode(&hash.as_ref()[..8])
 }
 
 pub(crate) fn routes(node: Arc<Node>) -> Router {
@@ -170,7 +164,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         // An evicted node that is refused its sealing key never gets as far as having a member.
         evicted: node.net.is_evicted(node.net.me()),
         certificate_expires: identity.expires().into(),
-        trust: trust_fingerprint(identity.trust()),
+        trust: identity.trust().fingerprint(),
         trouble: node.trouble().await,
         disk_troubles: node.disk_troubles(),
         format: node.member.get().map(|member| member.view().format).unwrap_or_default(),

@@ -1,13 +1,12 @@
 //! What the clients of the whole cluster wait, second by second. The caller brings the time.
 //!
-//! A node cannot time the requests that wait while it stands still. So while its renewal is overdue,
-//! its usual requests are taken to have waited since that was due. Once it runs again it says how long it
-//! stood, which also covers a stall between two renewals.
+//! A node cannot time the requests that wait while it stands still. Once it runs again it says how long
+//! it stood, and a job's estimate assumes that its usual requests waited meanwhile. The cluster's own
+//! p99 has only timed requests. Nothing is assumed of a silent node, since a dead one keeps nobody waiting.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use keyfall_proto::lease::RENEWALS_PER_LEASE;
 use keyfall_proto::view::ClusterView;
 use keyfall_proto::waits::{ClientWaits, Histogram};
 use keyfall_types::NodeId;
@@ -36,29 +35,25 @@ struct Second {
     timed: ClientWaits,
     /// Timed on nodes that limp, whose clients gain nothing if the others sweep more slowly.
     limping: ClientWaits,
-    presumed: ClientWaits,
+    stalls: Histogram,
 }
 
 struct LastReport {
     at: Duration,
-    /// How far the next renewal has been found overdue.
-    overdue: Duration,
-    /// The node has been down since, so no renewal is due. It may yet tell of a stall.
-    has_lapsed: bool,
     reads_per_s: f64,
     writes_per_s: f64,
 }
 
 impl LastReport {
-    /// The requests that arrive in the time between the two waits, and so wait anything between them.
-    fn arrivals(&self, shortest: Duration, longest: Duration, times: u64) -> ClientWaits {
-        let step = longest.saturating_sub(shortest) / STEPS_OF_A_STALL;
+    /// The requests that would arrive during a stall, and so wait for any part of it.
+    fn arrivals(&self, stall: Duration, times: u64) -> ClientWaits {
+        let step = stall / STEPS_OF_A_STALL;
         let spread = |per_s: f64| {
             let per_step = per_s * step.as_secs_f64() * times as f64;
             let up_to = |steps: u32| (per_step * f64::from(steps)).round() as u64;
             let mut waits = Histogram::default();
             for nth in 0..STEPS_OF_A_STALL {
-                waits.record(longest - step * nth, up_to(nth + 1) - up_to(nth));
+                waits.record(stall - step * nth, up_to(nth + 1) - up_to(nth));
             }
             waits
         };
@@ -68,7 +63,7 @@ impl LastReport {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RecentWaits {
-    /// These two cover ten seconds.
+    /// These two cover the requests that were timed in ten seconds.
     pub read_p99_us: u32,
     pub write_p99_us: u32,
     /// The longest for which a node with clients has lately stood still.
@@ -78,11 +73,10 @@ pub struct RecentWaits {
 impl WaitLog {
     /// Call this before [`Self::note`], with the stalls of the same renewal.
     pub fn note_stalls(&mut self, node: NodeId, stalls: &Histogram) {
+        self.open.stalls.merge(stalls);
         let Some(last) = self.reports.get(&node) else { return };
         for (stall, times) in stalls.buckets() {
-            let waits = last.arrivals(last.overdue, stall, times);
-            self.open.presumed.merge(&waits);
-            self.new.merge(&waits);
+            self.new.merge(&last.arrivals(stall, times));
         }
     }
 
@@ -100,8 +94,6 @@ impl WaitLog {
         };
         let report = LastReport {
             at: now,
-            overdue: Duration::ZERO,
-            has_lapsed: false,
             reads_per_s: rate(last.map(|last| last.reads_per_s), &waits.reads),
             writes_per_s: rate(last.map(|last| last.writes_per_s), &waits.writes),
         };
@@ -112,7 +104,6 @@ impl WaitLog {
     pub fn advance(&mut self, view: &ClusterView, now: Duration) -> bool {
         let limping = view.conditions.iter().filter(|(_, it)| it.limp.is_some());
         self.limping = limping.map(|(id, _)| *id).collect();
-        self.presume_waits(view, now);
         let has_ended = now.as_secs() > self.opened_at.as_secs();
         if has_ended {
             self.closed.push_front(std::mem::take(&mut self.open));
@@ -120,24 +111,6 @@ impl WaitLog {
             self.opened_at = now;
         }
         has_ended
-    }
-
-    fn presume_waits(&mut self, view: &ClusterView, now: Duration) {
-        let period = view.settings.lease / RENEWALS_PER_LEASE;
-        self.reports.iter_mut().for_each(|(node, last)| last.has_lapsed |= !view.is_up(*node));
-        let mut overdue = Vec::from_iter(self.reports.values_mut().filter(|last| !last.has_lapsed));
-        let nodes = overdue.len();
-        overdue.retain(|last| now > last.at + period * 5 / 4);
-        // If most are late, it is control that has kept them waiting.
-        if overdue.len() * 2 > nodes {
-            return;
-        }
-        for last in overdue {
-            let counted = std::mem::replace(&mut last.overdue, now - last.at - period);
-            let waits = last.arrivals(counted, last.overdue, 1);
-            self.open.presumed.merge(&waits);
-            self.new.merge(&waits);
-        }
     }
 
     /// All waits since the last call.
@@ -151,11 +124,11 @@ impl WaitLog {
     }
 
     pub fn recent(&self) -> RecentWaits {
-        let presumed = || [&self.open].into_iter().chain(&self.closed).map(|it| &it.presumed);
         let mut all = ClientWaits::default();
         let limping = self.closed.iter().map(|second| &second.limping);
-        self.timed().chain(limping).chain(presumed()).for_each(|waits| all.merge(waits));
-        let stalls = presumed().take(1 + SECONDS_OF_A_STALL).flat_map(|it| [&it.reads, &it.writes]);
+        self.timed().chain(limping).for_each(|waits| all.merge(waits));
+        let seconds = [&self.open].into_iter().chain(&self.closed);
+        let stalls = seconds.take(1 + SECONDS_OF_A_STALL).map(|it| &it.stalls);
         RecentWaits {
             read_p99_us: all.reads.percentile_us(99),
             write_p99_us: all.writes.percentile_us(99),

@@ -19,6 +19,7 @@ pub struct Rebuild {
     pub survivor: Option<(NodeId, RebuildReplica)>,
     /// False too if the survivor is only what a move has left behind, and so may be of any age.
     pub has_voter: bool,
+    pub undoes_merge: bool,
 }
 
 fn is_gone(state: &State, node: NodeId) -> bool {
@@ -211,7 +212,7 @@ pub fn plan(
     let lost_ranges: Vec<_> = lost_ranges.chain(remnants(state, replicas, &living)).collect();
     let is_alive = |at: &&RangeDescriptor| lost_ranges.iter().all(|(lost, _)| lost != at);
     let mut rebuilds = Vec::new();
-    for (node, ReplicaReport { range, voters, .. }) in stopped.values() {
+    for (node, ReplicaReport { range, voters, has_unapplied_merge, .. }) in stopped.values() {
         // The disks of voters that it has never heard of must not come back as a majority either.
         let entries = lost_ranges.iter().filter(|(at, _)| at.span.intersect(&range.span).is_some());
         let later_voters = entries.flat_map(|(at, _)| disks(at));
@@ -245,7 +246,13 @@ pub fn plan(
                 && !at.voters.contains(node)
         };
         let has_voter = !listed.iter().any(has_moved_on);
-        rebuilds.push(Rebuild { span, lost, survivor: Some((*node, order)), has_voter });
+        rebuilds.push(Rebuild {
+            span,
+            lost,
+            survivor: Some((*node, order)),
+            has_voter,
+            undoes_merge: *has_unapplied_merge,
+        });
     }
     for (range, lost) in &lost_ranges {
         ensure_heard(&range.voters, lost)?;
@@ -253,7 +260,13 @@ pub fn plan(
             living.iter().filter(|at| at.id == range.id || at.generation > range.generation);
         let covered = rebuilds.iter().map(|one| &one.span).chain(newer.map(|at| &at.span));
         for span in uncovered(&range.span, covered) {
-            rebuilds.push(Rebuild { span, lost: lost.clone(), survivor: None, has_voter: false });
+            rebuilds.push(Rebuild {
+                span,
+                lost: lost.clone(),
+                survivor: None,
+                has_voter: false,
+                undoes_merge: false,
+            });
         }
     }
     rebuilds.sort_by(|a, b| a.span.start.cmp(&b.span.start));

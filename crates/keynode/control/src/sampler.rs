@@ -66,6 +66,16 @@ impl Reading {
             done.extend(self.bytes_done.get(&tenant).into_iter().flatten());
             done.extend(record.reports.iter().map(total));
         } else if let Some(facts) = state.last_destruction(tenant).filter(|it| it.job == job) {
+            if facts.summed.is_some() {
+                let gain = |(node, report): &(NodeId, DiskReport)| {
+                    let disks = state.view.disks_beside(*node).filter_map(|disk| {
+                        let done = earlier.done_by(disk, tenant, job);
+                        (done.is_some() || !state.view.is_evicted(disk)).then_some(done)
+                    });
+                    report.totals.bytes.checked_sub(disks.sum::<Option<u64>>()?)
+                };
+                return facts.reports.iter().filter_map(gain).sum();
+            }
             done.extend(facts.reports.iter().map(|(node, report)| total((node, report))));
         }
         let gain =

@@ -135,6 +135,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                     )
                 },
             )?;
+            if tenants.all {
+                super::keys_at_risk::warn(&api).await;
+            }
             api.check_lasting()
         }
         Command::Prune { tenants, yes } => super::prune::run(&api, &tenants, yes, out).await,

@@ -7,8 +7,17 @@ use keyfall_proto::waits::P99_TARGET;
 
 use crate::output::duration;
 
+const ESTIMATE: &str = "That is an estimate: it counts a failed request as 1 s, and assumes that a \
+    stalled node's usual clients waited for that one stall.";
+
 pub fn milliseconds(microseconds: u32) -> String {
     format!("{:.1} ms", f64::from(microseconds) / 1000.0)
+}
+
+/// A failed request counts as at least a second, so no client may have waited for that long.
+pub fn timed_p99(microseconds: u32) -> String {
+    let doubt = if microseconds >= 1_000_000 { " (a failed request counts as 1 s)" } else { "" };
+    milliseconds(microseconds) + doubt
 }
 
 pub fn lines(latency: &JobLatency) -> Vec<String> {
@@ -23,6 +32,7 @@ pub fn lines(latency: &JobLatency) -> Vec<String> {
     };
     let (reads, writes) = (worst("reads", worst_read), worst("writes", worst_write));
     let mut lines = vec![format!("Clients' p99 in the worst ten seconds: {reads}, {writes}.")];
+    lines.push(ESTIMATE.into());
     if over_target_s > 0 {
         let (over, all) = (time(over_target_s), time(measured_s));
         lines.push(format!("It was over the target of {P99_TARGET:?} for {over} of {all}."));
@@ -47,6 +57,6 @@ mod tests {
         let said = format!(
             "Clients' p99 in the worst ten seconds: reads 1.5 ms (until {until}), no writes."
         );
-        assert_eq!(lines(&latency), [said]);
+        assert_eq!(lines(&latency), [&*said, ESTIMATE]);
     }
 }

@@ -14,6 +14,7 @@ pub mod exposure;
 mod find_key;
 pub mod import;
 pub mod key;
+mod keys_at_risk;
 mod latency;
 pub mod node;
 mod progress;

@@ -105,7 +105,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                      returns erases its disk, and waits for `keyfall node resume`; a key node cannot return."
                 ),
             )?;
-            change(name, action, args.wait, session).await
+            change(name, action, args.wait, session).await?;
+            eprintln!(
+                "If its machine may be in the wrong hands, replace the CA, beginning with `keyfall pki \
+                 new-ca`. Until then its identity stays valid."
+            );
+            Ok(())
         }
         Command::Abandon(args) => super::abandon::run(args, session).await,
         Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,

@@ -10,7 +10,10 @@ use keyfall_types::Timestamp;
 
 use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
-use super::{Session, TenantsArg, certificate, dry_run, key, latency, patiently, status, versions};
+use super::{
+    Session, TenantsArg, certificate, dry_run, key, keys_at_risk, latency, patiently, status,
+    versions,
+};
 use crate::client::Api;
 use crate::exit;
 use crate::output::{self, Output, bytes};
@@ -76,17 +79,30 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     if args.dry_run {
         return dry_run::run(&api, tenants, out).await;
     }
-    let changes = session.naming_blockers("reprotect", order(&api, &args).await)?;
+    let ordered = order(&api, &args).await;
+    // An order that is refused for some tenants has revoked the others' keys.
+    let has_revoked = ordered.is_ok() || not_safe_yet(&ordered).is_some();
+    let outcome = follow(&api, session.naming_blockers("reprotect", ordered), &args, out).await;
+    if tenants.all && has_revoked {
+        keys_at_risk::warn(&api).await;
+    }
+    outcome
+}
+
+async fn follow(
+    api: &Api,
+    ordered: Result<Vec<KeyChange>>,
+    args: &Args,
+    out: Output,
+) -> Result<()> {
+    let (changes, tenants) = (ordered?, &args.tenants);
     announce(&changes);
     if args.without_backup {
         super::sweep::waive_backup(&api, tenants.which()).await?;
     }
     changes.iter().for_each(warn_of_kept_versions);
-    if matches!(tenants.which(), Which::All) && !args.attach {
-        eprintln!(
-            "If a key node was read, so were the secrets of all access keys made until now. They still \
-             work: replace each that `keyfall access-key list TENANT` shows."
-        );
+    if tenants.all && !args.no_wait && !args.attach {
+        eprintln!("Access keys still work. Meanwhile, see `keyfall access-key at-risk`.");
     }
     match (tenants.single(), &changes[..]) {
         _ if args.no_wait => {
@@ -95,8 +111,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
             })?;
             api.check_lasting()
         }
-        (Some(_), [only]) => finish_one(&api, &only.lasting_name(), out).await,
-        _ => finish_many(&api, &changes, out).await,
+        (Some(_), [only]) => finish_one(api, &only.lasting_name(), out).await,
+        _ => finish_many(api, &changes, out).await,
     }
 }
 

@@ -111,9 +111,13 @@ fn cluster(s: &ClusterStatus) -> String {
         ),
         format!("Tenants        {}, in {} catalog ranges", s.tenants, s.ranges),
         format!("Open jobs      {}, {} past their deadline", s.jobs_open, s.jobs_past_deadline),
-        format!("Foreground p99 {} on the worst node", milliseconds(s.foreground_p99_us)),
+        format!("Foreground p99 {} on the worst node", latency::timed_p99(s.foreground_p99_us)),
         format!("Format         {}", s.format),
     ];
+    if s.stall_us > 0 {
+        let stall = milliseconds(s.stall_us);
+        lines.push(format!("Stall          A node stood still for {stall}, which p99 leaves out"));
+    }
     lines.extend(describe(&s.problems).iter().map(|line| format!("PROBLEM        {line}")));
     lines.extend(describe(&s.warnings).iter().map(|line| format!("WARNING        {line}")));
     if !all_up {
@@ -239,7 +243,7 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
             "{} of {} disks clean; foreground p99 {}",
             s.nodes_clean,
             s.nodes_total,
-            milliseconds(s.foreground_p99_us)
+            latency::timed_p99(s.foreground_p99_us)
         ),
     ];
     let pace = |n: &NodeSweep| {

@@ -10,7 +10,7 @@ use keyfall_proto::view::Deletion;
 use keyfall_proto::view::{Action, KeyTerms, Resource};
 
 use super::progress::{self, ProgressDisplay};
-use super::{Session, reprotect, status, tenant_name};
+use super::{Session, keys_at_risk, reprotect, status, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
 
@@ -105,6 +105,10 @@ pub enum AccessCommand {
         #[arg(long, short)]
         yes: bool,
     },
+    /// List the access keys that still work, and are from before a revocation of every tenant's key
+    AtRisk,
+    /// Keep the access keys that are at risk, so that `status` has no problem with them
+    Waive(keys_at_risk::WaiveArgs),
 }
 
 pub async fn create(api: &Api, names: Vec<String>) -> Result<Vec<TenantCredentials>> {
@@ -276,6 +280,8 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
                 ["ACCESS KEY", "RIGHTS", "CREATED", "LAST USED", "EXPIRES", "SCOPE", "LABEL"];
             out.report(&keys, || output::table(titles, keys.iter().map(access_key_row)))
         }
+        AccessCommand::AtRisk => keys_at_risk::list(&api, out).await,
+        AccessCommand::Waive(args) => keys_at_risk::waive(&api, args, out).await,
         AccessCommand::Confirm { yes } => {
             let effect = "Access keys, admin tokens and nodes that were sent away after the restored \
                           backup, and not again since, WILL WORK AGAIN.";

@@ -6,7 +6,6 @@
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use keyfall_admin::bodies::PkiStep;
-use keyfall_admin::trust_fingerprint;
 use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
 use keyfall_proto::operator::{NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
@@ -74,7 +73,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             "Dropped the old CA from the files. A node trusts it until it has been brought its files",
         ),
     };
-    let trust = trust_fingerprint(&Trust::load(&cluster.trust_path())?);
+    let trust = Trust::load(&cluster.trust_path())?.fingerprint();
     let step = PkiStep { step: step.into(), trust };
     let told = cluster.tell(session, async |api| api.post("/pki-steps", &step).await).await;
     if let Some(why) = told.unwrap_or_else(|refusal| Some(format!("{refusal:#}"))) {
@@ -222,7 +221,7 @@ async fn survey(cluster: &ClusterDir) -> Result<Vec<TrustStatus>> {
         TrustStatus {
             name: node.name.clone(),
             up: health.is_some(),
-            trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust_fingerprint(&trust)),
+            trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust.fingerprint()),
             issued_by_newest_ca: renewed.is_some(),
             certificate_expires: health.map(|health| health.certificate_expires),
         }

@@ -165,6 +165,8 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
     check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
     check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
+    check("GET", "/v1/access-keys/at-risk", Value::Null, 200);
+    check("POST", "/v1/access-keys/waive", json!({ "tenants": "all", "reason": "A drill" }), 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
     check("POST", "/v1/webhook/test", Value::Null, 400);
     let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

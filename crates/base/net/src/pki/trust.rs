@@ -55,6 +55,17 @@ impl Trust {
         Self::new(files::certificates(pem)?)
     }
 
+    /// Names this bundle of CAs.
+    pub fn fingerprint(&self) -> String {
+        let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, self.to_pem().as_bytes());
+        let first = hash.as_ref().first_chunk().expect("the hash has 32 bytes");
+        format!("{:016x}", u64::from_be_bytes(*first))
+    }
+
+    pub fn ca_count(&self) -> usize {
+        self.certificates.len()
+    }
+
     pub fn shares_a_ca_with(&self, other: &Self) -> bool {
         self.certificates.iter().any(|certificate| other.certificates.contains(certificate))
     }

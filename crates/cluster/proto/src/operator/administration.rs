@@ -62,6 +62,12 @@ pub enum Administration {
     DestroyedDisk(super::DestroyedDisk),
     #[serde(with = "keyfall_types::only_v5")]
     Webhook(super::WebhookChange),
+    /// These tenants keep the access keys that are at risk now, for the reason given.
+    #[serde(with = "keyfall_types::only_v7")]
+    WaiveAccessKeys((super::Tenants, String)),
+    /// A step of `keyfall pki`, and the fingerprint of the bundle of CAs that it has left.
+    #[serde(with = "keyfall_types::only_v7")]
+    PkiStep((String, String)),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

@@ -56,6 +56,10 @@ pub struct Order {
     /// What an order to revoke says of its cause.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub incident: Option<std::sync::Arc<Incident>>,
+    /// Control's leader sets this on an order that revokes every tenant's key, since a key node may
+    /// then have been read.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub suspects_key_node: bool,
 }
 
 impl Order {

@@ -30,6 +30,9 @@ pub struct LostRange {
     /// Those that may have objects in it.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub tenants: Vec<String>,
+    /// `rebuilt_from` has logged a merge, and not applied it.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub undoes_merge: bool,
 }
 
 impl std::fmt::Display for LostRange {
@@ -48,7 +51,15 @@ impl std::fmt::Display for LostRange {
         write!(f, ", without the earlier disks of {}: ", self.lost_disks.join(", "))?;
         match &self.rebuilt_from {
             Some(node) => {
-                write!(f, "writes, deletes and locks that {node} had not received are lost")
+                write!(f, "writes, deletes and locks that {node} had not received are lost")?;
+                if self.undoes_merge {
+                    write!(
+                        f,
+                        ". It has logged a merge with the next range and not applied it, so ALL changes to \
+                         that range since the merge are lost too"
+                    )?;
+                }
+                Ok(())
             }
             None => write!(f, "no replica is left, so only one of those disks can bring them back"),
         }
@@ -69,6 +80,9 @@ pub struct ReplicaReport {
     /// The same voters as one set, or during a change as the old and the new. Empty before format 6.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub voter_sets: Vec<Vec<(NodeId, Incarnation)>>,
+    /// Its log has a merge that it has not applied. Only the answer to [`ListReplicas`] says so.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub has_unapplied_merge: bool,
 }
 
 impl ReplicaReport {
@@ -103,11 +117,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_lost_range_names_the_merge_that_its_rebuild_undoes() {
+        for undoes_merge in [false, true] {
+            let ((from, to, lost_disks, tenants), rebuilt_from) =
+                (Default::default(), Some("s".into()));
+            let range = LostRange { from, to, rebuilt_from, lost_disks, tenants, undoes_merge };
+            assert_eq!(range.to_string().contains("merge"), undoes_merge);
+        }
+    }
+
+    #[test]
     fn a_lost_range_names_its_tenants_in_words() {
         let shown = |names: &[&str]| {
             let (from, to, rebuilt_from, lost_disks) = Default::default();
             let tenants = names.iter().map(ToString::to_string).collect();
-            LostRange { from, to, rebuilt_from, lost_disks, tenants }.to_string()
+            LostRange { from, to, rebuilt_from, lost_disks, tenants, undoes_merge: false }
+                .to_string()
         };
         assert!(shown(&[]).starts_with("a range of no known tenant, without"));
         assert!(shown(&["acme"]).starts_with("objects of the tenant \"acme\", without"));

@@ -145,6 +145,9 @@ pub struct ClusterStatus {
     pub read_p99_us: u32,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub write_p99_us: u32,
+    /// The longest for which a node with clients has lately stood still. The p99s leave that out.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub stall_us: u32,
 }
 
 /// Replies with a warning if a restore could undo an order that was given before. Needs format 5.

@@ -54,6 +54,10 @@ pub struct ViewDelta {
     credential_leads: Changes<super::Credential, std::time::Duration>,
     #[serde(default, with = "keyfall_types::since_v6")]
     backup_places: Changes<String, ()>,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    leaked_credential_version: Option<keyfall_types::KeyVersion>,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    ca_bundle: Option<String>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -110,6 +114,8 @@ impl ClusterView {
             clocks,
             credential_leads,
             backup_places,
+            leaked_credential_version,
+            ca_bundle,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -132,6 +138,8 @@ impl ClusterView {
             clocks: (*clocks != old.clocks).then(|| clocks.clone()),
             credential_leads: collect_changes(&old.credential_leads, credential_leads),
             backup_places: collect_changes(&old.backup_places, backup_places),
+            leaked_credential_version: *leaked_credential_version,
+            ca_bundle: ca_bundle.clone(),
         }
     }
 
@@ -154,6 +162,8 @@ impl ClusterView {
                 apply_changes(&mut view.pins, &delta.pins);
                 apply_changes(&mut view.credential_leads, &delta.credential_leads);
                 apply_changes(&mut view.backup_places, &delta.backup_places);
+                view.leaked_credential_version = delta.leaked_credential_version;
+                view.ca_bundle.clone_from(&delta.ca_bundle);
                 view.clocks = delta.clocks.clone().unwrap_or(view.clocks);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);

@@ -81,6 +81,12 @@ pub struct ClusterView {
     /// Where backups are, for a control that is restored from one that does not know of the others.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub backup_places: OrdMap<String, ()>,
+    /// The credential key may have leaked in this version and all earlier ones. It never falls.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub leaked_credential_version: Option<KeyVersion>,
+    /// The fingerprint of the bundle of CAs that `keyfall pki` last made for the nodes.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub ca_bundle: Option<String>,
 }
 
 /// What follows from a restore of control (rule 14).
@@ -157,6 +163,17 @@ impl ClusterView {
             self.tenants.get(&key.tenant).is_some_and(|it| it.deletion.is_some())
         };
         self.access_keys.get(id).filter(|key| !is_shut_out(key))
+    }
+
+    /// The access keys whose secrets follow from a leaked credential key, unless that was waived.
+    /// Some may have expired.
+    pub fn access_keys_at_risk(&self) -> impl Iterator<Item = (&String, &AccessKey)> {
+        let keys = self.leaked_credential_version.iter().flat_map(|_| &self.access_keys);
+        keys.filter(|(_, key)| {
+            let version = key.credential_version.or(Some(KeyVersion::FIRST));
+            let waived = self.tenants.get(&key.tenant).and_then(|it| it.waived_credential_version);
+            version <= self.leaked_credential_version && waived < self.leaked_credential_version
+        })
     }
 
     pub fn is_evicted(&self, node: NodeId) -> bool {
@@ -456,6 +473,9 @@ pub struct Tenant {
     /// The cluster has backups, and none has the active version yet. So no sweep moves data under it.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub awaits_backup: bool,
+    /// The leaked version when an admin last accepted the risk to its access keys. A later leak ends that.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub waived_credential_version: Option<KeyVersion>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

@@ -108,6 +108,9 @@ pub async fn record_pki_step(
         let why = "give a `step` of `keyfall pki`, and `trust` as /healthz shows it";
         return Err(ApiError::new(ErrorCode::Invalid, why));
     }
+    if caller.refuse_before(FormatVersion::V7).is_ok() {
+        return caller.administer(Administration::PkiStep((step, trust))).await;
+    }
     let (action, detail) = (format!("pki-{step}"), format!("CA bundle {trust}"));
     caller.administer(Administration::Note { action, detail }).await
 }

@@ -41,6 +41,20 @@ pub enum Which {
     Named(Vec<String>),
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WaiveAccessKeys {
+    pub tenants: Which,
+    pub reason: String,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccessKeyAtRisk {
+    pub tenant: String,
+    pub access_key: String,
+    pub label: Option<String>,
+}
+
 impl From<Which> for Tenants {
     fn from(which: Which) -> Self {
         match which {

@@ -40,6 +40,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
             get(tenants::access_keys).post(tenants::add_access_key),
         )
         .route("/tenants/{tenant}/access-keys/{access_key}", delete(tenants::revoke_access_key))
+        .route("/access-keys/at-risk", get(tenants::access_keys_at_risk))
+        .route("/access-keys/waive", post(tenants::waive_access_keys))
         .route("/access-keys/confirm", post(tenants::confirm_access_keys))
         .route("/tenants/{tenant}/timeline", get(tenants::timeline))
         .route("/tenants/{tenant}/usage", get(tenants::usage))

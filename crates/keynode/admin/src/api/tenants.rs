@@ -8,13 +8,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
     AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
-    GetMeantStatus, GetTenantStatus, GetTimeline, JobTimeline, ListAccessKeys, ListTenants,
-    RevokeAccessKey, TenantStatus, TenantSummary,
+    GetMeantStatus, GetTenantStatus, GetTimeline, Incident, JobTimeline, ListAccessKeys,
+    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
-use keyfall_proto::view::Rights;
+use keyfall_proto::view::{AccessKey, Credential, Rights};
+use keyfall_types::Timestamp;
 
-use super::bodies::{ApiError, Done, NewAccessKey, NewTenants, TenantCredentials};
+use super::bodies::{
+    AccessKeyAtRisk, ApiError, Done, ErrorCode, NewAccessKey, NewTenants, TenantCredentials,
+    WaiveAccessKeys,
+};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -85,6 +89,40 @@ pub async fn revoke_access_key(
 ) -> Answer<Done> {
     let revoke = RevokeAccessKey { order: caller.order(), tenant, access_key };
     caller.control(revoke).await.map(|_| Json(Done {}))
+}
+
+pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>> {
+    // An earlier format notes no leak, so an empty list would be a false one.
+    caller.refuse_before(keyfall_types::FormatVersion::V7)?;
+    let member = caller.member()?;
+    let view = member.view_showing_or_current(|_| false).await;
+    let view = view.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
+    let is_listed = |(id, key): &(&String, &AccessKey)| {
+        let has_come = |end| end <= member.expiry_clock(&Credential::access_key(id));
+        caller.grant.tenant.is_none_or(|own| own == key.tenant)
+            && !key.rights.expires_at().is_some_and(has_come)
+    };
+    let describe = |(id, key): (&String, &AccessKey)| AccessKeyAtRisk {
+        tenant: view.tenants[&key.tenant].name.clone(),
+        access_key: id.clone(),
+        label: key.rights.terms.as_ref().and_then(|terms| terms.label.clone()),
+    };
+    let mut keys = Vec::from_iter(view.access_keys_at_risk().filter(is_listed).map(describe));
+    keys.sort();
+    Ok(Json(keys))
+}
+
+pub async fn waive_access_keys(
+    caller: Caller,
+    Json(WaiveAccessKeys { tenants, reason }): Json<WaiveAccessKeys>,
+) -> Answer<Done> {
+    caller.refuse_before(keyfall_types::FormatVersion::V7)?;
+    if reason.trim().is_empty() {
+        return Err(ApiError::new(ErrorCode::Invalid, "give a reason, for the audit"));
+    }
+    let checked = Incident { reason: Some(reason.clone()), ..Incident::default() };
+    checked.check(Timestamp::now()).map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
+    caller.administer(Administration::WaiveAccessKeys((tenants.into(), reason))).await
 }
 
 pub async fn confirm_access_keys(caller: Caller) -> Answer<Done> {

@@ -11,8 +11,8 @@ use keyfall_proto::keys::{
     KeyHolder, MayHaveForgottenKeys, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
 };
 use keyfall_proto::operator::{
-    ArchiveAudit, Changes, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState,
-    RecordBackup, SignCertificate, StatePiece,
+    ArchiveAudit, Changes, CheckCurrent, FindKey, ListArchived, ListBackups, Order,
+    ReadControlState, RecordBackup, SignCertificate, StatePiece,
 };
 use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId};
 use tokio::time::{sleep, timeout};
@@ -138,8 +138,12 @@ impl Service {
     }
 
     /// When every tenant's key is revoked, a key node may have been read.
-    pub(super) async fn replace_credential_key(&self) -> ControlResult<()> {
-        let next = self.replica.with(|state| state.next_credential_key());
+    pub(super) async fn replace_credential_key(&self, order: &Order) -> ControlResult<()> {
+        // The chore may be replacing it.
+        let _turn = self.making_keys.lock().await;
+        let state = self.replica.state();
+        let is_due = state.is_credential_key_leaked() || !state.has_new_credential_key_since(order);
+        let next = state.next_credential_key().filter(|_| is_due);
         self.make_cluster_key(next).await
     }
 

@@ -393,6 +393,7 @@ impl Service {
     ) -> ControlResult<Vec<KeyChange>> {
         let is_incident = *tenants == Tenants::All && change != KeyOrder::Rotate;
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
+        let order = if is_incident { state.suspecting_key_node(order) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;
         let parts = if is_all {
             state.parts_of(&tenants, MAX_TENANTS_PER_CALL)
@@ -431,8 +432,8 @@ impl Service {
             let revision = tenants.iter().map(revoked).max().unwrap_or_default();
             tokio::join!(self.fence_up_to(revision), self.await_audit());
         }
-        if is_incident && !state.has_new_credential_key_since(&order) {
-            self.replace_credential_key().await?;
+        if is_incident {
+            self.replace_credential_key(&order).await?;
         }
         refusal.map_or(Ok(changes), Err)
     }

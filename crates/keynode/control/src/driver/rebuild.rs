@@ -131,6 +131,7 @@ pub(super) fn describe(state: &State, rebuild: &Rebuild) -> LostRange {
         from: name_at(&rebuild.span.start),
         to: rebuild.span.end.as_ref().and_then(name_at),
         rebuilt_from: rebuild.survivor.as_ref().map(|(node, _)| node_name(node)),
+        undoes_merge: rebuild.undoes_merge,
         lost_disks: rebuild.lost.iter().map(node_name).collect(),
     }
 }

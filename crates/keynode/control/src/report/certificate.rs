@@ -54,8 +54,13 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         if state.may_have_run_old_formats() { UNCOUNTED_IF_UPGRADED } else { UNCOUNTED };
     let name = |node: &NodeId| state.name_in_certificate(*node, serial);
     let reports = || facts.reports.iter().map(|(_, report)| report);
-    let nodes = facts.reports.iter().map(|(node, report)| NodeReport {
-        node: name(node),
+    let nodes = facts.reports.iter().enumerate().map(|(nth, (node, report))| NodeReport {
+        node: if facts.summed.is_some() {
+            state.view.nodes[node].node_name().into()
+        } else {
+            name(node)
+        },
+        disks: facts.summed.as_ref().map(|summed| summed.counts[nth]),
         incarnation: report.incarnation.0,
         reported_at: report.time,
         bytes_rewritten: report.totals.bytes,

@@ -25,6 +25,7 @@ impl Reporter {
         all().rev().filter(|facts| !facts.held_back).find_map(|facts| {
             let reports = || facts.reports.iter().map(|(_, report)| report);
             let fullest = reports().map(|it| it.totals).max_by_key(|totals| totals.bytes)?;
+            let fullest = facts.summed.as_ref().map_or(fullest, |summed| summed.fullest);
             let (amount, end) = (amount(fullest)?, reports().map(|it| it.time).max()?);
             // Only the later of two jobs is marked as held back.
             let span = facts.started_at..end;

@@ -2,6 +2,7 @@
 
 mod blockers;
 mod certificate;
+mod credentials;
 mod dry_run;
 mod evictions;
 mod lacking;
@@ -87,7 +88,7 @@ impl Reporter {
     }
 
     fn worst_p99_us(&self) -> u32 {
-        self.live_loads().map(|load| load.foreground_p99_us).fold(self.waits.stall_us, u32::max)
+        self.live_loads().map(|load| load.foreground_p99_us).max().unwrap_or(0)
     }
 
     fn progress(&self, node: NodeId, tenant: TenantId) -> Option<&SweepProgress> {

@@ -131,6 +131,7 @@ impl Reporter {
             foreground_p99_us: self.worst_p99_us(),
             read_p99_us: self.waits.read_p99_us,
             write_p99_us: self.waits.write_p99_us,
+            stall_us: self.waits.stall_us,
             format: view.format,
             problems: [
                 Vec::from_iter(self.lost_ranges()),
@@ -138,6 +139,7 @@ impl Reporter {
                 self.disks_down(),
                 self.repair_problems(),
                 self.key_problems(),
+                Vec::from_iter(self.access_keys_at_risk()),
             ]
             .concat(),
             warnings: self
@@ -146,8 +148,17 @@ impl Reporter {
                 .chain(self.unmounted_disks())
                 .chain(self.crowded_voters())
                 .chain(self.small_zones())
+                .chain(self.unfinished_ca_replacement())
+                .chain(self.certificates_at_limit())
                 .collect(),
         }
+    }
+
+    fn certificates_at_limit(&self) -> Option<Blocker> {
+        let advice = "Control has no room for another certificate of every tenant. Once it is full, \
+                      each job drops its tenant's oldest certificate and that job's exposure list. \
+                      Save them with `keyfall evidence export`.";
+        self.state.may_soon_drop_certificates().then(|| Blocker::new("certificates-full", advice))
     }
 
     fn lost_ranges(&self) -> Option<Blocker> {

@@ -150,8 +150,15 @@ impl Reporter {
         let finished = sum_totals(reports.iter().map(|(_, report)| report));
         // An evicted node may report too, but a job waits only for members.
         reports.retain(|(node, _)| !state.jobs.contains_key(&id) || !state.view.is_evicted(*node));
-        let nodes =
+        let mut nodes =
             self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.pace());
+        let ended = state.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
+        if ended.is_some_and(|facts| facts.summed.is_some()) {
+            // Each figure is of a whole node.
+            nodes
+                .iter_mut()
+                .for_each(|it| it.node.truncate(it.node.find('/').unwrap_or(it.node.len())));
+        }
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };

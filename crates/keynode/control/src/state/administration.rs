@@ -89,6 +89,13 @@ impl State {
             }
             Administration::Webhook(change) => return self.change_webhook(&order.actor, change),
             Administration::SkipRecovery(name) => ("skip-recovery".into(), name),
+            Administration::WaiveAccessKeys((tenants, reason)) => {
+                return self.waive_access_keys(&order, &tenants, &reason);
+            }
+            Administration::PkiStep((step, bundle)) => {
+                self.view.ca_bundle = Some(bundle.clone());
+                (format!("pki-{step}"), format!("CA bundle {bundle}"))
+            }
             Administration::Note { action, detail } => (action, detail),
         };
         self.audit(&order.actor, &action, About::Cluster, detail);

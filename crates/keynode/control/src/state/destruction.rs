@@ -10,12 +10,7 @@ use keyfall_proto::view::{KeyState, NodeKind};
 use keyfall_types::{FormatVersion, JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, Without, invalid};
-
-/// Each holds a report from every node, so they cannot all be kept. The audit keeps every act.
-const CERTIFICATES_KEPT_PER_TENANT: usize = 100;
-/// With more reports than this in all, a tenant's new certificate displaces its oldest.
-const MAX_REPORTS_KEPT: usize = 2_000_000;
+use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, SummedDisks, Without, invalid};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destroyed {
@@ -49,6 +44,9 @@ pub struct Destroyed {
     pub list: Option<Arc<keyfall_proto::exposure::ExposureList>>,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub swept_at: Option<Timestamp>,
+    /// Present if each of `reports` is the sum of a node's disks.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub summed: Option<SummedDisks>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +126,11 @@ impl State {
                 }
                 Destruction::Now => Some(self.now),
                 Destruction::At(time) | Destruction::After(Wait { until: time, .. }) => {
-                    self.audit(&order.actor, "schedule-destroy", about, time.to_string());
+                    // `key destroy --wait` names no date.
+                    let is_on_proof = time == Timestamp(0) && self.format() >= FormatVersion::V7;
+                    let detail =
+                        if is_on_proof { "destroy on proof".into() } else { time.to_string() };
+                    self.audit(&order.actor, "schedule-destroy", about, detail);
                     Some(time)
                 }
                 Destruction::Cancel => {
@@ -288,6 +290,7 @@ impl State {
         let disks_replaced = self.nodes.iter().filter(|(_, record)| record.disk_replaced >= made);
         let swapped =
             self.nodes.iter().filter(|(_, record)| record.former_disks.any_unerased_since(since));
+        let (reports, summed) = self.reports_to_keep(job);
         let facts = Destroyed {
             tenant: id,
             job: number,
@@ -299,7 +302,8 @@ impl State {
             proof,
             destroyed_at: self.now,
             revision: self.next_revision(),
-            reports: job.reports.iter().map(|(node, report)| (*node, *report)).collect(),
+            reports,
+            summed,
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
@@ -318,17 +322,8 @@ impl State {
         let serial = self.last_serial;
         self.destructions.insert(serial, Arc::new(facts));
         self.uncertified.insert(serial);
-        let is_full = self.destructions.len() * self.jobs[&id].reports.len() > MAX_REPORTS_KEPT;
-        let is_unissued = |oldest| self.uncertified.contains(oldest);
-        let keeps_oldest = self.format() >= FormatVersion::V4
-            && self.tenants[&id].destructions.first().is_some_and(is_unissued);
-        let serials = &mut self.record_mut(id).destructions;
-        serials.push(serial);
-        if !keeps_oldest && serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT } {
-            let oldest = serials.remove(0);
-            self.destructions.remove(&oldest).inspect(|facts| self.addenda.forget(oldest, facts));
-            self.uncertified.remove(&oldest);
-        }
+        self.record_mut(id).destructions.push(serial);
+        self.make_room_for(serial);
         serial
     }
 

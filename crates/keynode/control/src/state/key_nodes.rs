@@ -124,7 +124,8 @@ impl State {
             .recall
             .as_ref()
             .is_some_and(|it| it.credential_version > self.view.credential_version());
-        self.next_credential_key().filter(|_| has_left || is_outdated)
+        self.next_credential_key()
+            .filter(|_| has_left || is_outdated || self.is_credential_key_leaked())
     }
 
     /// Storage nodes store nothing without it. In format 4 it comes only with the first tenant.

@@ -74,6 +74,7 @@ impl State {
             }
             checked.insert(*id, needed.and(*fresh));
         }
+        self.note_credential_leak(order);
         for (id, fresh) in &checked {
             match (change, *fresh) {
                 (KeyOrder::Rotate, Some(fresh)) => {

@@ -31,6 +31,8 @@ impl State {
             restoration: _,
             backup_places: _,
             credential_leads: _,
+            leaked_credential_version,
+            ca_bundle,
             // Key nodes erase what is archived, so only control may say so.
             archived_chains: _,
             // These are the restored control's own.
@@ -50,9 +52,12 @@ impl State {
         tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;
         *version = later.credential_version().max(*version);
+        let leaked = &mut self.view.leaked_credential_version;
+        *leaked = (*leaked_credential_version).max(*leaked);
         // Once nodes have started, they have acted on control's own groups and settings.
         if self.is_gathering() {
             self.view.settings = settings.clone();
+            self.view.ca_bundle.clone_from(ca_bundle);
             tenants.iter().for_each(|(id, theirs)| self.take_tenant(*id, theirs));
             self.take_nodes_and_groups(later);
         }

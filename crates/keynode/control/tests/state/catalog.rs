@@ -66,6 +66,7 @@ fn plan_with(world: &World, hosted: &[&RangeDescriptor]) -> Vec<(Span, Option<Ra
         voters: range.voters.iter().map(|node| (*node, Incarnation::FIRST)).collect(),
         log_end: (1, 1),
         voter_sets: Vec::new(),
+        has_unapplied_merge: false,
     };
     let replicas = [(11, Vec::new()), (12, Vec::new()), (13, hosted.iter().map(report).collect())];
     let plan = rebuilds::plan(&world.state, &replicas.map(|(id, all)| (NodeId(id), all)).into());
@@ -139,10 +140,12 @@ fn a_replica_that_a_move_has_left_behind_is_no_remaining_voter() {
             voters: [11, 12, 13].map(|id| (NodeId(id), Incarnation::FIRST)).into(),
             log_end: (1, 1),
             voter_sets: Vec::new(),
+            has_unapplied_merge: has_voter,
         };
         let replicas = [(11, vec![]), (12, vec![]), (13, vec![outdated]), (17, vec![])];
         let replicas = replicas.map(|(id, all)| (NodeId(id), all)).into();
         let [plan] = &rebuilds::plan(&world.state, &replicas).unwrap()[..] else { panic!() };
         assert_eq!((plan.survivor.is_some(), plan.has_voter), (true, has_voter));
+        assert_eq!(plan.undoes_merge, has_voter);
     }
 }

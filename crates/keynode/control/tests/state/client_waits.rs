@@ -31,9 +31,9 @@ fn reads_and_writes_of_all_nodes_are_judged_apart() {
 }
 
 #[test]
-fn the_clients_of_a_node_that_stands_still_count_as_waiting() {
-    let waits = recent(|id| id == 11);
-    assert!(waits.read_p99_us > 1_000_000 && waits.stall_us > 2_500_000, "{waits:?}");
+fn a_node_that_falls_silent_adds_no_wait() {
+    let RecentWaits { read_p99_us, write_p99_us, stall_us } = recent(|id| id == 11);
+    assert_eq!([read_p99_us, write_p99_us, stall_us].map(|us| us / 1000), [5, 30, 0]);
 }
 
 #[test]
@@ -51,12 +51,7 @@ fn the_clients_of_a_node_that_limps_count_for_p99_but_not_for_the_pace() {
 }
 
 #[test]
-fn renewals_that_control_holds_up_count_as_no_wait() {
-    assert_eq!(recent(|_| true).stall_us, 0);
-}
-
-#[test]
-fn a_stall_counts_once_whether_or_not_it_made_a_renewal_late() {
+fn a_stall_counts_once_for_a_jobs_estimate_and_not_as_a_timed_wait() {
     for (stall_ms, renewed_in_quarter) in [(500, 4), (4000, 16)] {
         let (view, mut log) = (World::new(3).state.view, WaitLog::default());
         let (mut waits, mut stalls) = (ClientWaits::default(), Histogram::default());
@@ -70,6 +65,9 @@ fn a_stall_counts_once_whether_or_not_it_made_a_renewal_late() {
         log.note_stalls(NodeId(11), &stalls);
         let (reads, about_the_stall) = (log.take_new().reads, stall_ms..stall_ms * 5 / 4);
         assert!(about_the_stall.contains(&(reads.count() - 1000)), "{reads:?}");
-        assert!(about_the_stall.contains(&u64::from(log.recent().read_p99_us / 1000)), "{reads:?}");
+        let (estimate, recent) = (reads.percentile_us(99), log.recent());
+        assert!(about_the_stall.contains(&u64::from(estimate / 1000)), "{reads:?}");
+        assert!(about_the_stall.contains(&u64::from(recent.stall_us / 1000)), "{recent:?}");
+        assert!(recent.read_p99_us < 6000, "{recent:?}");
     }
 }

@@ -469,3 +469,12 @@ fn a_whole_group_of_a_large_tenant_can_be_written_off() {
     assert!(!is_capped, "open bug: write-offs-are-capped");
     outcome.unwrap();
 }
+
+#[test]
+fn an_order_that_only_waits_for_the_proof_is_audited_with_no_date() {
+    let mut world = World::new(3);
+    world.revoke();
+    world.destroy(Destruction::At(keyfall_types::Timestamp(0))).unwrap();
+    let entry = world.state.unrecorded.last().unwrap();
+    assert_eq!((&*entry.action, &*entry.detail), ("schedule-destroy", "destroy on proof"));
+}

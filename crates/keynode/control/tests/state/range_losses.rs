@@ -91,6 +91,7 @@ impl History {
             |set: &BTreeSet<u32>| set.iter().map(|id| (NodeId(*id), Incarnation::FIRST)).collect();
         let applied = end.saturating_sub(usize::from(!has_applied_all)).min(self.committed);
         ReplicaReport {
+            has_unapplied_merge: false,
             range: self.descriptor(applied),
             voters: disks(&members(&self.log[end])),
             log_end: (1, end as u64),

@@ -361,7 +361,6 @@ fn a_certificate_stays_as_it_was_issued_when_a_node_gets_further_disks() {
 }
 
 #[test]
-#[should_panic = "open bug: further-disks-displace-certificates"]
 fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
     let mut world = world_of(&[8; 3]);
     let run_job = |world: &mut World, serial| {
@@ -376,8 +375,28 @@ fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
     let facts = world.state.destructions[&1].clone();
     world.state.destructions.extend((100..100_000_u64).map(|serial| (serial, facts.clone())));
     run_job(&mut world, 2);
-    let is_kept = certificate(&world.state, 1).is_some();
-    assert!(is_kept, "open bug: further-disks-displace-certificates");
+    let [by_disk, by_node] = [1, 2].map(|serial| certificate(&world.state, serial).unwrap());
+    assert_eq!((by_disk.nodes.len(), by_node.rewritten), (24, by_disk.rewritten));
+    let sums = by_node.nodes.iter().map(|it| (&*it.node, it.disks, it.bytes_rewritten));
+    assert_eq!(
+        Vec::from_iter(sums),
+        ["node-11", "node-12", "node-13"].map(|it| (it, Some(8), 800))
+    );
+    let is_warned = |world: &World| {
+        let warnings = world.reporter().cluster_status().warnings;
+        warnings.iter().any(|it| it.kind == "certificates-full")
+    };
+    assert!(!is_warned(&world));
+
+    // One more certificate of three reports passes the limit.
+    let facts = world.state.destructions[&2].clone();
+    let room = (2_000_000 / 3 - world.state.destructions.len()) as u64;
+    world.state.destructions.extend((100_000..100_000 + room).map(|it| (it, facts.clone())));
+    assert!(is_warned(&world));
+    run_job(&mut world, 3);
+    assert!(certificate(&world.state, 1).is_none());
+    let drop = world.state.unrecorded.iter().find(|it| it.action == "drop-certificate").unwrap();
+    assert!(drop.tenant == Some(TENANT) && drop.detail.starts_with("certificate 1 "), "{drop:?}");
 }
 
 #[test]

@@ -249,6 +249,21 @@ async fn a_rebuild_keeps_the_writes_after_a_merge_that_a_restarted_survivor_had_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_list_of_replicas_names_the_merge_that_a_rebuild_would_undo() {
+    for restarts in [false, true] {
+        let (mut cluster, survivor, _) = survivor_of_an_unapplied_merge().await;
+        if restarts {
+            cluster.kill(survivor).await;
+            cluster.start_node(survivor).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+        }
+        let control = cluster.network.join(NodeId(101), Role::Key);
+        let reports = control.call(survivor, ListReplicas, Duration::from_secs(5)).await;
+        assert_eq!(reports.unwrap().unwrap().iter().any(|it| it.has_unapplied_merge), restarts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_of_replicas_applies_no_merge_that_a_majority_lacks() {
     let (cluster, (left, leader), merge) = merge_to_commit(5).await;
     let (follower, limit) = (NodeId(leader.0 % 5 + 1), Duration::from_secs(5));

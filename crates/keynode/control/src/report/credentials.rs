@@ -1,0 +1,61 @@
+//! Credentials that are still accepted though they should be replaced: access keys, and CAs.
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::control::TrustedCas;
+use keyfall_proto::operator::Blocker;
+
+use super::Reporter;
+
+const NAMES_SHOWN: usize = 5;
+
+fn first_few(names: BTreeSet<&str>) -> String {
+    let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
+    match names.len().saturating_sub(NAMES_SHOWN) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+impl Reporter {
+    pub(super) fn access_keys_at_risk(&self) -> Option<Blocker> {
+        let at_risk = self.state.access_keys_at_risk(self.now);
+        let advice = format!(
+            "Every tenant's key was revoked, so a key node may have been read. Its files yield the \
+             secrets of {} access key(s) that still work, of {}. `keyfall access-key at-risk` lists \
+             them. Replace each with `keyfall access-key add` and `keyfall access-key revoke`. If no \
+             key node or backup was read, run `keyfall access-key waive --all --reason TEXT`.",
+            at_risk.values().map(Vec::len).sum::<usize>(),
+            first_few(at_risk.keys().map(|id| &*self.state.view.tenants[id].name).collect()),
+        );
+        (!at_risk.is_empty()).then(|| Blocker::new("access-keys-at-risk", advice))
+    }
+
+    /// Names the running members whose CAs are `such`, if there are any.
+    fn nodes_trusting(&self, such: impl Fn(&TrustedCas) -> bool) -> Option<String> {
+        let view = &self.state.view;
+        let members =
+            self.loads.iter().filter(|(id, _)| view.is_up(**id) && !view.is_evicted(**id));
+        let found = members.filter(|(_, load)| load.trusted_cas.as_ref().is_some_and(&such));
+        let names = BTreeSet::from_iter(found.map(|(id, _)| view.nodes[id].node_name()));
+        (!names.is_empty()).then(|| first_few(names))
+    }
+
+    pub(super) fn unfinished_ca_replacement(&self) -> Option<Blocker> {
+        let latest = self.state.view.ca_bundle.as_ref();
+        if let Some(names) = self.nodes_trusting(|it| latest.is_some_and(|cas| *cas != it.bundle)) {
+            let advice = format!(
+                "The CAs from the last step of `keyfall pki` have not reached {names}. Bring each node \
+                 that `keyfall pki status` calls out of date its files. If it names none, control \
+                 has missed a step, and `keyfall pki renew` tells it."
+            );
+            return Some(Blocker::new("ca-undelivered", advice));
+        }
+        let advice = format!(
+            "The CA is being replaced, and the old one's certificates still work on {}. Run `keyfall \
+             pki renew`, and then `keyfall pki drop-old-ca`. Bring the nodes their files after each.",
+            self.nodes_trusting(|it| it.count > 1)?
+        );
+        Some(Blocker::new("old-ca-trusted", advice))
+    }
+}
