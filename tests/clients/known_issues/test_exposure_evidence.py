@@ -16,7 +16,7 @@ from .lab import STORAGE, Lab, in_parallel
 from .scenes import Links, acme, as_importer, insist, lines, with_new_key
 from .test_procedures import back_up
 from .test_restores import restore_and_start
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 
 def reads(lab: Lab) -> dict[str, bool | None]:
@@ -59,6 +59,22 @@ def test_a_download_that_outlasts_the_revocation_counts_as_read(lab: Lab) -> Non
         require(len(download.read()) == 96 * MIB, "the download failed")
 
     expect(reads(lab)["key"] is not False, "most of it was served after the revocation")
+
+
+@open_bug("long-download-is-marked-unread")
+@pytest.mark.time_limit(180)
+def test_a_download_that_waits_in_the_connections_buffers_counts_as_read(lab: Lab) -> None:
+    bucket = acme(lab)
+    bucket.must("PUT", "key", bytes(50_000))
+
+    with closing(raw.connect(bucket.tenant)) as connection:
+        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
+        download = connection.getresponse()
+        time.sleep(40)  # Longer than any margin for wrong clocks.
+        lab.order("reprotect", "acme", "--yes")
+        require(len(download.read()) == 50_000, "the download failed")
+
+    expect(reads(lab)["key"] is not False, "the client read it after the revocation")
 
 
 @pytest.mark.time_limit(180)

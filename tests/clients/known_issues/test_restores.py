@@ -12,7 +12,7 @@ import pytest
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, found_with, insist, outstanding_after_a_job, problems, with_new_key
 from .test_procedures import back_up, restore
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
 
@@ -56,6 +56,25 @@ def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) ->
     versions = [key["version"] for key in lab.admin("key", "list", "acme")]
 
     expect(2 in versions, f"the versions are {versions}")
+
+
+@open_bug("older-backup-wins")
+def test_a_newer_backup_counts_though_its_voter_is_down_at_skip_recovery(lab: Lab) -> None:
+    acme(lab, 1)
+    older = back_up(lab, "older")
+    lab.order("reprotect", "acme", "--yes")
+    restore(lab, older, older, back_up(lab, "newer"))
+    for name in (*VOTERS[:2], *STORAGE):
+        lab.dev("start", name, "--no-wait")
+    insist(lab, "node", "skip-recovery", "key-1", "--yes")
+    insist(lab, "settings", "list")
+
+    lab.dev("up")
+
+    insist(lab, "certificate", "list")
+    # A restored control may certify the destruction again, but has lost the job's list.
+    listing = lab.attempt("exposure", "acme", "--serial", "1")
+    expect(listing.returncode == 0, listing.stderr, sign="certificate" in listing.stderr)
 
 
 def test_a_restore_does_not_make_a_missing_volume_erased(lab: Lab) -> None:
