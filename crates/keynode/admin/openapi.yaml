@@ -1128,7 +1128,7 @@ components:
               reported_at: { $ref: "#/components/schemas/Time" }
               bytes_rewritten: { type: integer }
               copies_rewritten: { type: integer }
-              disks: { type: [integer, "null"], description: Present if the report is the sum of this many disks of the node }
+              disks: { type: integer, x-absent-if-unset: true, description: Present if the report is the sum of this many disks of the node }
         key_nodes_erased: { $ref: "#/components/schemas/Names" }
         written_off:
           type: array
