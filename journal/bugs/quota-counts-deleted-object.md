@@ -15,6 +15,7 @@ A model-run test of S3 found it, with `repro/open/s3-quota_refuses_tenant_well_b
 **The test.** `test_a_tenant_that_stays_below_its_quota_is_not_refused` failed without the fix and passes with it. The script and its control hold. `an_upload_does_not_count_beside_an_object_that_was_deleted_before_it` forces the order.
 
 **The second fix.** Before a new refusal, control waits half a lease for the gateways' reports, and takes off what was freed since the count began. A delete of unknown size voids one count, but not two in a row, or a tenant could put its refusal off for good.
+The first draft took overwrites off every count. Two tests on processes then never got their refusal, since their probe overwrites one object. So overwrites alone take off only bytes, and only once.
 Each new refusal comes 2.5 s later, and a tenant can stay over its quota by what it frees during a count and that wait. Two counts in a row that each meet a move of unknown size can still refuse it.
 
 **Its tests.** `data_that_moves_to_another_range_during_a_count_does_not_count_twice`, which was the expected failure, and `deletes_during_every_count_do_not_keep_a_tenant_from_its_quota`. Both run on control with stand-ins for two ranges.

@@ -23,6 +23,7 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}/access-log",
     "GET /tenants/{tenant}/reads/logged",
     "GET /tenants/{tenant}/reads/audited",
+    "GET /access-keys/at-risk",
     "GET /certificates",
     "GET /keys/{fingerprint}",
     "GET /audit",

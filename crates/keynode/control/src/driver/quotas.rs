@@ -68,7 +68,8 @@ impl Counted {
 #[derive(Clone, Copy, PartialEq)]
 enum Doubt {
     None,
-    /// The last count reached the quota too. Deletes of unknown size must not put the refusal off for good.
+    /// The last count reached the quota too. Overwrites and deletes of unknown size must not put the
+    /// refusal off for good.
     KnownDeletes,
     AnyDelete,
 }
@@ -272,10 +273,13 @@ impl Service {
         // Only renewals from after the count tell of all that happened during it.
         sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
         let since = self.activity_of(id);
-        let usage = usage.saturating_sub(match doubt {
-            Doubt::None => Usage::default(),
-            Doubt::KnownDeletes => since.most_freed().unwrap_or_default(),
-            Doubt::AnyDelete => since.most_freed().unwrap_or(usage),
+        let freed = since.most_freed();
+        let usage = usage.saturating_sub(match (doubt, since.has_deleted) {
+            (Doubt::None, _) | (Doubt::KnownDeletes, false) => Usage::default(),
+            (Doubt::KnownDeletes, true) => freed.unwrap_or_default(),
+            (Doubt::AnyDelete, true) => freed.unwrap_or(usage),
+            // An overwrite can free bytes, but leaves as many objects.
+            (Doubt::AnyDelete, false) => Usage { objects: 0, ..freed.unwrap_or_default() },
         });
         if quota.is_reached_by(usage) {
             return usage;
