@@ -5,14 +5,26 @@ use axum::extract::Path;
 use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::grant::check_token_change;
-use keyfall_proto::operator::{Administer, Administration, Names};
+use keyfall_proto::operator::{Administer, Administration, Blocker, Names};
 use keyfall_proto::settings::{Settings, SettingsChange};
+use keyfall_types::FormatVersion;
 
 use super::bodies::{AdminInfo, ApiError, Done, ErrorCode, Grant, NewAdmin, PkiStep};
 use super::caller::Caller;
 use super::error::Answer;
 
 impl Caller {
+    /// For what only format 7 has.
+    pub(super) fn refuse_during_upgrade(&self) -> Result<(), ApiError> {
+        if self.member()?.view().format < FormatVersion::V7 {
+            let advice =
+                "Some nodes run an older release. Upgrade them, or evict those that are gone.";
+            let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
+            return Err(ApiError { blockers: vec![Blocker::new("upgrading", advice)], ..refusal });
+        }
+        Ok(())
+    }
+
     /// Control judges this too, but does not know the tokens that only this node's file has.
     async fn set_admin(&self, name: String, token_hash: Option<String>) -> Answer<Done> {
         check_token_change(self.admins.entries(), &name, token_hash.as_deref())
@@ -108,7 +120,7 @@ pub async fn record_pki_step(
         let why = "give a `step` of `keyfall pki`, and `trust` as /healthz shows it";
         return Err(ApiError::new(ErrorCode::Invalid, why));
     }
-    if caller.refuse_before(FormatVersion::V7).is_ok() {
+    if caller.refuse_during_upgrade().is_ok() {
         return caller.administer(Administration::PkiStep((step, trust))).await;
     }
     let (action, detail) = (format!("pki-{step}"), format!("CA bundle {trust}"));

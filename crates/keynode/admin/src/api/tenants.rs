@@ -93,7 +93,7 @@ pub async fn revoke_access_key(
 
 pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>> {
     // An earlier format notes no leak, so an empty list would be a false one.
-    caller.refuse_before(keyfall_types::FormatVersion::V7)?;
+    caller.refuse_during_upgrade()?;
     let member = caller.member()?;
     let view = member.view_showing_or_current(|_| false).await;
     let view = view.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
@@ -116,7 +116,7 @@ pub async fn waive_access_keys(
     caller: Caller,
     Json(WaiveAccessKeys { tenants, reason }): Json<WaiveAccessKeys>,
 ) -> Answer<Done> {
-    caller.refuse_before(keyfall_types::FormatVersion::V7)?;
+    caller.refuse_during_upgrade()?;
     if reason.trim().is_empty() {
         return Err(ApiError::new(ErrorCode::Invalid, "give a reason, for the audit"));
     }
