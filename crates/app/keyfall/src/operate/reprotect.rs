@@ -98,7 +98,7 @@ async fn follow(
     let (changes, tenants) = (ordered?, &args.tenants);
     announce(&changes);
     if args.without_backup {
-        super::sweep::waive_backup(&api, tenants.which()).await?;
+        super::sweep::waive_backup(api, tenants.which()).await?;
     }
     changes.iter().for_each(warn_of_kept_versions);
     if tenants.all && !args.no_wait && !args.attach {
