@@ -7,6 +7,7 @@ import os
 import signal
 import time
 from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
 from typing import Any
 
 import pytest
@@ -219,3 +220,18 @@ def test_a_clock_that_was_far_ahead_leaves_no_long_gap(lab: Lab) -> None:
 
     require(within(30, lambda: not lab.attempt("exposure", "acme").returncode), "no list")
     expect(marks(lab) == [False, False], "the gap outlasts the lease")
+
+
+def test_an_answer_has_the_right_date_once_a_fast_clock_is_corrected(lab: Lab) -> None:
+    bucket, clock = found_with_clock(lab, [STORAGE[0]])
+
+    def dates_are(ahead: bool) -> bool:
+        # Each thread of the node may have a date of its own.
+        dates = [parsedate_to_datetime(bucket.send("HEAD").headers["date"]) for _ in range(20)]
+        return all((date.timestamp() > time.time() + 300) == ahead for date in dates)
+
+    clock.shift(600)
+    require(within(30, lambda: dates_are(ahead=True)), "the node has not seen the shift")
+    clock.shift(0)
+
+    expect(within(20, lambda: dates_are(ahead=False)), "its answers are dated in the future")

@@ -49,7 +49,7 @@ pub(super) fn echoed_key(key: String) -> Option<String> {
     key.chars().all(fits_in_xml).then_some(key)
 }
 
-pub(super) fn http_date(time: Timestamp) -> String {
+pub(crate) fn http_date(time: Timestamp) -> String {
     httpdate::fmt_http_date(time.min(LAST_TIME).into())
 }
 

@@ -37,6 +37,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response, sole_condition};
+pub(crate) use self::convert::http_date;
 pub(crate) use self::convert::number_header;
 pub(crate) use self::late::{Late, Unfinished, element};
 pub(crate) use self::touched::Touched;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, EXPECT};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::Body as _;
 use keyfall_access_log::Recorder;
@@ -342,7 +342,7 @@ pub(crate) async fn await_lease(member: &Member, patience: Duration) -> S3Result
     tokio::time::timeout(patience, member.wait_for_lease()).await.map_err(cut_off)
 }
 
-/// Gives the answer its id, under which the log has it. The log names no bucket or object.
+/// Gives the answer its date, and its id, under which the log has it. The log names no bucket or object.
 /// Returns an error's message.
 fn identify(
     response: &mut HttpResponse,
@@ -353,6 +353,9 @@ fn identify(
     let status = response.status().as_u16();
     let id = HeaderValue::try_from(request_id).expect("digits are valid in a header");
     response.headers_mut().insert(REQUEST_ID, id);
+    // Clients correct their clocks by this. Hyper's own date stands still once the clock has gone back.
+    let date = HeaderValue::try_from(api::http_date(Timestamp::now())).expect("a date is ASCII");
+    response.headers_mut().insert(DATE, date);
     if status < 400 {
         tracing::debug!(request_id, %method, status, access_key, "answered an S3 request");
         return None;
