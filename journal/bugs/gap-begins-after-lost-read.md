@@ -18,6 +18,8 @@ So from format 6 each batch says how far its end is ahead of the storage nodes' 
 **A third fix, which replaces the second.** If most clocks are ahead together, and are set back together, there is no lead to see. A recorded load showed that in three of 26 seeds.
 So every gap after a stored batch begins 30 s earlier, which is the least step that control notes, and batches carry no lead. From format 7 the view keeps the last 16 larger steps back, and a gap that includes one, or ends just before it, reaches back over it.
 
+At first that also reached back to before a new node had joined, which `test_a_node_that_joined_after_the_backup_has_no_gap_before_that` showed. It stops there.
+
 A reader takes a segment that it did not list for a gap, which used to lie outside its window. With earlier beginnings it would not, so the listing goes on for as long as such a gap could reach back.
 
 **Cost.** A crash's gap is 30 s wider than its loss. `read` is not affected, since its search has no end.

@@ -109,7 +109,10 @@ impl Cursor {
         };
         stream.place = (id.start, id.number);
         (stream.covered_to, stream.has_stopped) = (to, is_last);
-        let lead = std::mem::replace(&mut stream.lead, LEAST_CORRECTION);
+        // No gap reaches back to before the gateway's first segment.
+        let lead = stream.lead;
+        let counted_to = if follows && lead.is_zero() { from } else { covered_to };
+        stream.lead = lead.saturating_add(to.since(counted_to)).min(LEAST_CORRECTION);
         (!follows).then(|| Gap::between(id.gateway, covered_to, lead, from))
     }
 
