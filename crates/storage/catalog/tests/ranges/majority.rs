@@ -263,8 +263,9 @@ async fn rule_13_no_voter_of_a_later_term_confirms_a_leader() {
 async fn rule_13_a_new_leader_answers_as_one_only_after_a_commit_of_its_own() {
     let (cluster, reader) = led_by_the_first(7, 3).await;
     put(&cluster.catalog, KEY).await;
-    let current = provable(&ask_all(&reader, FIRST, KEY, None).await);
+    // The cut comes first, or the followers would ask the leader about the write, and apply it.
     cut(&cluster, &[1], &[2, 3]);
+    let current = provable(&ask_all(&reader, FIRST, KEY, None).await);
     for [from, to] in [[2, 3], [3, 2]] {
         cluster.network.delay_one_way(NodeId(from), NodeId(to), Duration::from_millis(10));
     }
