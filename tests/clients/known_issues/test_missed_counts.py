@@ -60,7 +60,7 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
         (300, True),
         (120, False),
         (600, False),
-        pytest.param(20, True, marks=open_bug("wrong-clock-hides-reads", strict=False)),
+        pytest.param(20, True, marks=open_bug("wrong-clock-hides-reads")),
     ],
 )
 def test_a_read_counts_though_every_clock_was_behind_since_the_founding(

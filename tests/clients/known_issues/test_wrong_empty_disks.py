@@ -72,8 +72,7 @@ def is_acknowledged(lab: Lab, bucket: Bucket, method: str, key: str, body: bytes
     return any(bucket.through(name).send(method, key, body).status < 300 for name in names)
 
 
-# A busy machine can keep the request from succeeding in time.
-RENAMED = pytest.param(rename_folder, marks=open_bug("two-stand-in-disks", strict=False))
+RENAMED = pytest.param(rename_folder, marks=open_bug("two-stand-in-disks"))
 
 
 @pytest.mark.parametrize("slip", [mount_wrong_disk, mistype_data_dir, RENAMED])

@@ -34,12 +34,12 @@ MISHAPS = (
 )
 
 
-def open_bug(name: str, *, strict: bool = True) -> pytest.MarkDecorator:
+def open_bug(name: str) -> pytest.MarkDecorator:
     """Remove this mark with the fix, and the test guards it.
 
-    A marked test that passes fails the run. Only a bug that shows by chance may turn `strict` off.
+    A marked test that passes fails the run. So it must force the order in which its bug shows.
     """
-    return pytest.mark.xfail(raises=BugShown, strict=strict, reason=f"journal/bugs/{name}.md")
+    return pytest.mark.xfail(raises=BugShown, strict=True, reason=f"journal/bugs/{name}.md")
 
 
 def need(present: object, what: str) -> None:
