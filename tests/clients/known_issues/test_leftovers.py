@@ -38,6 +38,7 @@ def revoke_a_lost_key(lab: Lab) -> None:
     restore(lab, backup, backup, backup)
     lab.dev("up")
     require(within(30, lambda: lab.order("key", "revoke", "acme", "--yes")), "orders are refused")
+    lab.order("sweep", "resume", "acme", "--without-backup")
 
 
 def test_a_drain_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> None:

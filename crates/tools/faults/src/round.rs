@@ -263,10 +263,18 @@ impl Round {
             stop_load.cancel();
             destroyed
         };
+        // A watch ends its own job, whose sweep waits for a backup.
+        let stop_backups = CancellationToken::new();
+        let watches = async {
+            let overwritten = watch::run(context, &stop_load).await;
+            stop_load.cancelled().await;
+            stop_backups.cancel();
+            overwritten
+        };
         let (mut destroyed, overwritten, (), ()) = tokio::join!(
             torment,
-            watch::run(context, &stop_load),
-            backups::keep_up_to_date(context, &stop_load),
+            watches,
+            backups::keep_up_to_date(context, &stop_backups),
             context.recorder.send_load(&options.load, self.seed, &stop_load)
         );
 
