@@ -14,6 +14,9 @@
 //!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
+#[cfg(test)]
+extern crate keyfall_replay; // Seeds the tests' randomness.
+
 mod activity;
 mod class;
 mod metrics;
