@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use keyfall_disk::{MemoryDisk, RealDisk};
+use keyfall_proto::view::{Group, GroupMember};
 use keyfall_store::{all_records, inspect, segments_dir};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, NodeId, TenantId};
 use proptest::prelude::*;
 
 use crate::fixture::*;
@@ -122,4 +123,21 @@ async fn a_real_directory_is_inspected_while_in_use_and_loads_again() {
     for record in &records[1..] {
         assert!(store.read(GROUP, record.header.chunk.id).await.as_ref() == Ok(record));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_15_the_halves_that_have_copies_here_are_found_though_they_have_moved_away() {
+    let node = Node::new().await;
+    node.fill(32, 1).await;
+    let [first_half, second_half] = GROUP.halves().unwrap();
+    let [third_quarter, last_quarter] = second_half.halves().unwrap();
+    node.store.drop_group(last_quarter).await;
+    let mut later = view(1);
+    later.groups.remove(&GROUP);
+    for id in [first_half, third_quarter, last_quarter] {
+        let others = [2, 3, 4].map(|node| GroupMember { node: NodeId(node), filled: true });
+        later.groups.insert(id, Group::new(others));
+    }
+    let found = BTreeSet::from_iter(node.store.groups_in(&later));
+    assert_eq!(found, [first_half, third_quarter].into());
 }
