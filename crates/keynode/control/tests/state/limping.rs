@@ -9,7 +9,7 @@ use keyfall_control::state::Command;
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::limping::{Observations, PeerWaits, Symptom};
 use keyfall_proto::view::Membership;
-use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use keyfall_types::{NodeId, Timestamp};
 
 use crate::world::{TENANT, World};
 
