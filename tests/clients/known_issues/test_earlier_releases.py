@@ -3,24 +3,15 @@
 from __future__ import annotations
 
 import json
-import os
 import shutil
-import subprocess
-from dataclasses import replace
-from pathlib import Path
-from typing import Any
 
 import pytest
-from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
 
 from cluster import run
 
-from .faults import drop_packets
 from .lab import Lab
 from .scenes import insist
 from .stored import unpack_and_renew, unpack_left_by
-from .test_log_floods import expect_a_record_to_outlast
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)

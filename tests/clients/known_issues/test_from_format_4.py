@@ -4,15 +4,12 @@ from __future__ import annotations
 
 import shutil
 import time
-import tomllib
-from pathlib import Path
 
 import pytest
 
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import insist, problems
 from .stored import FOURTH_VOTER, start_without_fourth_voter, unpack_and_renew, unpack_left_by
-from .test_procedures import back_up
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)

@@ -14,7 +14,7 @@ from .stored import unpack_left_by
 from .test_audit_evidence import audited
 from .test_former_key_nodes import evict
 from .test_status_page import await_text, page_of
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, open_bug, within
 
 pytestmark = pytest.mark.time_limit(240)
 

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from .lab import VOTERS, Lab
-from .scenes import acme, insist, with_new_key
+from .scenes import acme, with_new_key
 from .stored import unpack_left_by
 from .verdicts import within
 
