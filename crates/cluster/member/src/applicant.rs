@@ -10,7 +10,7 @@ use keyfall_proto::lease::{DiskMark, Register, Registered, WhichProcess};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Disks;
@@ -236,11 +236,7 @@ impl Applicant {
         member.spawn(|shared| async move { shared.follow_view(revision, &addresses).await });
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
-        // A leader of an earlier release may register a node in a format that this one does not run.
-        if member.view().format < FormatVersion::OLDEST {
-            tracing::warn!("waiting for the cluster's format to rise; migrate the key voters");
-            _ = member.watch().wait_for(|view| view.format >= FormatVersion::OLDEST).await;
-        }
+        self.await_rise(&member, found).await;
         member.follow_format(self.volumes().clone()).await;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
         if self.config.kind == NodeKind::Storage {
@@ -250,6 +246,18 @@ impl Applicant {
             member.get_sealing_key(self.config.disk.clone()).await?;
         }
         Ok(member)
+    }
+
+    /// A leader of an earlier release may have registered this start in a format that it does not run.
+    async fn await_rise(&self, member: &Member, found: Option<DiskMark>) {
+        while member.view().format < FormatVersion::OLDEST {
+            tracing::warn!("waiting for the cluster's format to rise; stop and migrate every node");
+            // Control only repeats its answer, but a migrated leader counts the voters that ask.
+            _ = self.register(self.nonce, found, Some(Start(u64::MAX))).await;
+            let mut views = member.watch();
+            _ = timeout(CALL_PATIENCE, views.wait_for(|it| it.format >= FormatVersion::OLDEST))
+                .await;
+        }
     }
 
     async fn register_disk(&self) -> Result<Registered, JoinError> {
