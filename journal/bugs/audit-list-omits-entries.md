@@ -34,3 +34,5 @@ A voter that runs the release of format 4 calls any copy complete. Not believing
 **The full voter did not show a silent listing,** in one try each. With three voters and with five, `audit list` exited 1 and named the full disks. Once a new voter had joined, that one wrote the `audit-gap`. So it has no expected failure.
 
 **Expected failure.** `an_emptied_voter_that_runs_the_release_of_format_4_vouches_for_no_listing` shows the voter of format 4. The tests do not run that release, so a stand-in answers for it: it has no entries, and calls its copies complete.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

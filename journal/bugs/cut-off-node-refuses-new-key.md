@@ -15,3 +15,5 @@ Found by an independent check of the promises under faults.
 **Test.** The scenarios in `new_keys.rs`. The three that expect 503 got 403 before the fix. The change of settings has no test of its own.
 
 **Expected failure.** `test_a_node_that_is_cut_off_does_not_deny_that_the_upgrade_has_ended` shows the same mistake with the cluster's format, which had only been suspected. Just after an upgrade from format 4 has ended, a node that is cut off answers 501 to `PutBucketCors`. One that must first fetch the access key's secret answers 503.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

@@ -24,3 +24,5 @@ A first version passed on the earlier code too. By reading, a range with a dead 
 **Open.** Control marks nobody at format 4.
 
 **Expected failure.** `a_node_that_takes_no_calls_is_marked_in_format_4` shows what is left. It has the missing mark, and not the evictions that follow from it.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

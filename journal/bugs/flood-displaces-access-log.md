@@ -20,3 +20,5 @@ A model found it by reading the code, and it was a stated limit before a test sh
 **Tests.** `test_strangers_requests_do_not_push_a_tenants_records_out_of_the_log` and `a_flood_of_refusals_displaces_no_record_and_is_noted_for_those_whom_it_concerns`.
 
 **Expected failure.** `test_refused_requests_do_not_push_a_tenants_records_out_of_the_log_in_format_5` shows that strangers still displace records until the format is 6.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

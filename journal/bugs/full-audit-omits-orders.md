@@ -11,3 +11,5 @@ A model-run test of keys and evidence found it, with `repro/open/keys-full_audit
 **The cost.** One call to control for each listing. A leader of 0.2 does not know that call, so it is made only from format 6.
 
 **The test.** `test_an_audit_on_full_disks_lists_a_revocation_or_says_that_it_cannot`.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

@@ -13,3 +13,5 @@ A model-run review of the design found it. Its script is `repro/open/design-insp
 **The test.** `test_inspect_fails_on_a_folder_that_it_may_not_read`, `inspect_refuses_a_missing_folder` and `test_migrate_does_not_take_a_bare_mount_point_for_current_data`.
 
 **Expected failure.** `test_inspect_refuses_the_bare_mount_point_of_segments_of_format_4` shows the disk from before format 5.
+
+**Since format 7.** A `segments/` of format 4 or earlier counts as mounted only if it has some file. `test_inspect_refuses_the_bare_mount_point_of_segments_of_format_4` guards that.

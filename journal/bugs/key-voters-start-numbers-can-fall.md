@@ -44,3 +44,5 @@ The earlier release cannot read such a record, but passes over other files in th
 `a_key_voters_copy_outranks_its_original_in_format_4` was expected to fail, and passes. A voter that still runs the release of format 4 stores nothing, and no later release can change that.
 
 **Expected failure.** `a_key_voters_copy_outranks_its_original_under_the_release_of_format_4` shows that. It runs today's Raft, and stands in for that release by deleting the stored numbers at the power cut.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

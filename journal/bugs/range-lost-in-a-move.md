@@ -19,3 +19,5 @@ A model-run test of the catalog found it, with `repro/open/catalog-range_lost_in
 **The tests.** `a_range_is_rebuilt_from_its_best_replica_exactly_if_it_can_elect_no_leader` tries 3,000 random histories of changes, missed entries and lost disks.
 `a_range_that_loses_most_old_voters_in_a_change_is_rebuilt` and `a_range_that_loses_most_new_voters_in_a_change_is_shown_and_an_abandonment_mends_it` force the order in the simulation.
 `test_a_range_that_loses_its_majority_in_a_move_is_rebuilt` races for it with real processes, and could pass by luck without the fix.
+
+**Since format 7.** No node serves in format 4 or 5, so what was left of this in those formats cannot happen, and its expected failure is gone (`../two-formats.md`).

@@ -13,3 +13,5 @@ A and B now have the same bytes as after an honest restart. Any rule that lets A
 The proof would have to be written by the process that stops, which is the released one.
 
 **What was done.** The upgrade steps now begin with starting or evicting each node that is down. With b3f03b15 as the old release, which does leave a proof, the script holds.
+
+**Since format 7.** It is the same in a migration. `test_a_migration_beside_a_dead_key_voter_serves` is the expected failure, and the test beside it shows that `skip-recovery` ends the wait.

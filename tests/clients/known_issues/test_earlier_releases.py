@@ -9,9 +9,9 @@ import pytest
 
 from cluster import run
 
-from .lab import Lab
+from .lab import STORAGE, VOTERS, Lab
 from .scenes import insist
-from .stored import unpack_and_renew, unpack_left_by
+from .stored import FOURTH_VOTER, unpack_and_renew, unpack_left_by
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(180)
@@ -93,3 +93,16 @@ def test_a_certificate_lists_keys_that_were_swapped_and_refilled_before_format_4
     insist(lab, "certificate", "show", "paused")
     disks = lab.admin("certificate", "show", "paused")["disks_outstanding"]
     expect(any(it["node"] == "key-2" for it in disks), "the volume with the key is not listed")
+
+
+def test_a_migration_from_format_5_ends_once_its_dead_key_voter_is_abandoned(lab: Lab) -> None:
+    """The stored cluster has no restart proofs, so its voters start as after a power cut."""
+    unpack_and_renew(lab, 5)
+    for name in (*VOTERS, *STORAGE):
+        lab.dev("start", name, "--no-wait")
+
+    insist(lab, "node", "abandon", FOURTH_VOTER, "--yes")
+
+    assert within(60, lambda: all(map(lab.is_ready, (*VOTERS, *STORAGE))))
+    assert lab.admin("status")["format"] > 6
+    lab.bucket("acme").store(1)

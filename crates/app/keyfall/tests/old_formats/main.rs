@@ -417,7 +417,11 @@ fn renewed_identities_of_the_first_release_ask_for_further_signatures() {
 async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
     let insist = |line: &str| eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
-    // No storage node runs, so none stores a view, as none did before format 4.
+    // No storage node runs, so none stores a view, as none did before format 4. Each withdrawal says so.
+    let withdraw = |line: &str| {
+        let is_unstored = |(code, said): &(i32, String)| *code == 3 && said.contains("is in force");
+        eventually(line, || Some(cluster.try_run(line)).filter(is_unstored));
+    };
     for node in cluster.key_nodes() {
         cluster.dev(&format!("start {} --no-wait", node.name));
     }
@@ -441,17 +445,17 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let mut old = Backup::load(&state).unwrap().unwrap();
     old.0.view.format = FormatVersion::V3;
     old.save(&state).unwrap();
-    cluster.run(&revoke);
+    withdraw(&revoke);
     cluster.run("admin-token add fay --dir .");
     fs::copy(cluster.dir().join("admin-fay.toml"), cluster.dir().join("kept-fay.toml")).unwrap();
     let file_with_fay = fs::read_to_string(file("key-1")).unwrap();
-    cluster.run("admin-token remove fay --dir .");
-    cluster.run("admin-token remove dana --dir .");
-    cluster.run("admin-token remove eve --dir .");
+    for name in ["fay", "dana", "eve"] {
+        withdraw(&format!("admin-token remove {name} --dir ."));
+    }
     // The folder of such a release kept no record of a removal.
     cluster.forget_removed_tokens();
     cluster.dev("stop key-4 --kill");
-    insist("node evict key-4 --yes");
+    withdraw("node evict key-4 --yes");
     cluster.dev("down");
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();

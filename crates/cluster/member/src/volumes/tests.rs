@@ -339,11 +339,12 @@ fn a_power_cut_at_any_step_of_the_rise_from_format_4_costs_no_volume() {
     volumes.advance(None).unwrap();
     let mark = volumes.mark();
     // As the earlier release left it.
-    before
-        .files()
-        .keys()
-        .filter(|it| it.ends_with(SUPERBLOCK_FILE))
-        .for_each(|it| before.remove(it).unwrap());
+    for file in before.files().keys() {
+        if let Some(folder) = file.strip_suffix(SUPERBLOCK_FILE) {
+            before.remove(file).unwrap();
+            before.at(folder.trim_end_matches('/')).sync_dir().unwrap();
+        }
+    }
     let kinds = [VolumeKind::Segments, VolumeKind::CatalogLog];
     let rise = |disk: &MemoryDisk, steps| {
         let volumes = open(disk);
