@@ -46,6 +46,7 @@ The plan was to make three more into conditions that `migrate` checks. None can 
 ## What failed
 
 - The first version refused an unmigrated node as each disk was claimed. A node with several disks goes on without its first, so it ran, and its further disks tried to register. The test of the refusal hung on the fixture of format 5. Such a node is now checked before any disk starts.
+- A trial migrated the voters one by one while a third still led on 0.3.0, in format 5. That leader registered them, so they waited for the rise and never asked again. Once all were migrated, the new leader saw no majority, for good. A waiting node now repeats its registration, and the same trial ends in format 7. No kept test has this, since it needs the old binary.
 - A test that migrated the fixture of format 5 without one of its four voters did not serve. A fixture has no restart proofs, so that start counts as a power cut. `node abandon` ends the wait, and that is the test now.
 
 ## Tests that changed

@@ -76,7 +76,7 @@ pub struct ListAudit {
     pub limit: u32,
 }
 
-/// One page of the chunks that clients have read under a tenant's revoked keys. From format 5.
+/// One page of the chunks that clients have read under a tenant's revoked keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReadChunks {
     pub tenant: TenantId,

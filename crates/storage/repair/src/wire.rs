@@ -64,7 +64,7 @@ pub struct ListCopies {
     pub slices: Vec<u8>,
 }
 
-/// Lists only sound copies. Needs format 5.
+/// Lists only sound copies.
 #[derive(Serialize, Deserialize)]
 pub struct LocateCopies {
     pub group: GroupId,

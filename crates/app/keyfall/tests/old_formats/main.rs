@@ -455,7 +455,7 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     // The folder of such a release kept no record of a removal.
     cluster.forget_removed_tokens();
     cluster.dev("stop key-4 --kill");
-    withdraw("node evict key-4 --yes");
+    insist("node evict key-4 --yes");
     cluster.dev("down");
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();

@@ -115,7 +115,7 @@ pub struct CertificateSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CertifiedHeads;
 
-/// Succeeds once the audit has every action that control has committed so far. From format 6.
+/// Succeeds once the audit has every action that control has committed so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRecorded {
     /// Only this tenant's actions count.

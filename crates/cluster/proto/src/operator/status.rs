@@ -150,7 +150,7 @@ pub struct ClusterStatus {
     pub stall_us: u32,
 }
 
-/// Replies with a warning if a restore could undo an order that was given before. Needs format 5.
+/// Replies with a warning if a restore could undo an order that was given before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindUnstoredOrders {
     /// The id of the last order that matters, if later ones do not.

@@ -43,7 +43,6 @@ pub struct JobLatency {
     pub unmeasured_s: u64,
 }
 
-/// Needs format 5.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetTimeline {
     pub tenant: String,

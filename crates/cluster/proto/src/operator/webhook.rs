@@ -1,4 +1,4 @@
-//! The webhook, and the events that wait for it. All of it needs format 5.
+//! The webhook, and the events that wait for it.
 
 use keyfall_net::requests;
 use keyfall_types::{JobId, KeyVersion, Timestamp};
