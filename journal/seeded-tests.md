@@ -7,7 +7,7 @@
 | An attribute of our own in place of `#[tokio::test]` | An edit to each test, and a new test can forget it |
 | A cargo feature of a crate that all use | Features are unified, so the debug binary would have no real randomness |
 | A runner that preloads a library | Children inherit it, and any other runner replaces it |
-| **The test program links `keyfall-replay`** | Chosen: one line in each of 23 programs, through a dev-dependency. One test finds a program that lacks the line, and another that the product does not depend on the crate |
+| **The test program links `keyfall-replay`** | Chosen: one line in each of 24 programs, through a dev-dependency. One test finds a program that lacks the line, and another that the product does not depend on the crate |
 
 Every thread used to start from seed 0, which would give a runtime's workers the same ids. A thread's seed now comes from `KEYFALL_TEST_SEED`, its name, and how many threads had that name before it. The harness names a test's thread after the test.
 

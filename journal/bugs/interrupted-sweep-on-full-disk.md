@@ -21,4 +21,4 @@ Each of the Rust tests failed with the fix switched off, and passes with it.
 The disk, the limit, the awaited state and the time limits are the same, and it is still the cluster's first job. A crash now always meets an unsealed part, where it could fall between two parts before.
 With the test delayed by 35 s before its first look, both old cases failed in their set-up, and both new ones passed. Holding a write did not work, as writes do not go through the C library.
 
-Today that test passes with parts and holes switched off, with either set-up. The likely cause is the space that [the ledger](../space-ledger.md) has kept since. So it no longer guards this fix by itself.
+Today that test passes with parts and holes switched off, with either set-up. The likely cause is the space that [the ledger](../space-ledger.md) has kept since. So the test now [takes most of that space too](../checks-that-proved-less.md#two-tests), and fails without the fix.
