@@ -62,7 +62,7 @@ def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) ->
 def test_a_newer_backup_counts_though_its_voter_is_down_at_skip_recovery(lab: Lab) -> None:
     acme(lab, 1)
     older = back_up(lab, "older")
-    lab.order("reprotect", "acme", "--yes")
+    lab.order("reprotect", "acme", "--yes", "--without-backup")
     restore(lab, older, older, back_up(lab, "newer"))
     for name in (*VOTERS[:2], *STORAGE):
         lab.dev("start", name, "--no-wait")
