@@ -56,3 +56,14 @@ Five had this release *make* old data in that way. The real old binaries made it
 
 `keyfall-faults run --upgrade` had four excuses for format 4, which went: a missing exposure list, names in the clear until the end, no lifecycle rules, and no further disks or zones.
 It demanded nothing of clients' answers without `--single`. A step of an upgrade now may cost no client of another node a request. `tests/upgrade/run` builds the previous release and runs it.
+
+## The upgrade from the real 0.3.0
+
+Two rounds ran, with unoptimised builds of both releases on 32 cores that other work shared. Each made 15 upgrades and 7 downgrades of nodes beside 26 or 27 jobs. In both, the history was linearizable, the format rose only at the end, no disk was taken for a new one, and 0.3.0 refused the disks afterwards. **Neither passed.**
+
+| Seed | Load average | Load | Checked operations | Errors at running nodes | What failed |
+|---|---|---|---|---|---|
+| 157677 | About 165 | `--rate 100` | 75,479 | One 503, while the last node was killed, and none in a step of the upgrade | That error, and waits of up to 11 s. With no fault at all, waits reached 6 s |
+| 120032 | About 70 | `--rate 40 --clients 10` | 33,132 | None, and the longest wait was 534 ms | One revocation took 7.2 s, against a limit of 6 s |
+
+That revocation ran through four restarts in six seconds: a storage node's, and then each key voter's. The limit is a lease and a second, which allows for one. Whether that is the whole cause was not shown, so the limit stays. The round has yet to be run with release builds on a quiet machine.
