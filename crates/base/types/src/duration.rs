@@ -43,9 +43,11 @@ pub fn parse(text: &str) -> Result<Duration, DurationError> {
         return Ok(Duration::ZERO);
     }
     loop {
-        let number = take_while(&mut rest, |c| c.is_ascii_digit() || c == '.');
+        // Spaces may group a number's digits, as in `86 400s`.
+        let number = take_while(&mut rest, |c| c.is_ascii_digit() || c == '.' || c.is_whitespace());
+        let number = number.replace(char::is_whitespace, "");
         let unit = take_while(&mut rest, char::is_alphabetic);
-        sum = sum.saturating_add(nanoseconds(number, unit)?);
+        sum = sum.saturating_add(nanoseconds(&number, unit)?);
         if rest.is_empty() {
             let seconds = u64::try_from(sum / SECOND).map_err(|_| DurationError::TooLong)?;
             return Ok(Duration::new(seconds, (sum % SECOND) as u32));
@@ -130,6 +132,7 @@ mod tests {
             ("30m1h", 5400, 0),
             ("1.5h 2 µs", 5400, 2000),
             (" 2 days 1 s ", 172_801, 0),
+            ("86 400s", 86_400, 0),
             ("1.05d", 90_720, 0),
             ("0.25s", 0, 250_000_000),
             ("1y 1M 1w", 31_557_600 + 2_630_016 + 604_800, 0),
