@@ -48,7 +48,7 @@ pub struct Options {
     /// Storage nodes at the start
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(5..=100))]
     pub nodes: u16,
-    /// Disks of each storage node. With several, faults also befall single disks
+    /// Disks of each storage node. With several, faults also befall single disks, and a round lasts until one has
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=12))]
     pub disks: u8,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..=5))]
@@ -242,6 +242,8 @@ impl Round {
         let ranges_at_first = context.cluster.range_count().await?;
         let wind_down = async {
             let _ = timeout(options.duration, context.winding_down.cancelled()).await;
+            let awaited = nemesis::await_fault_of_one_disk(context);
+            context.winding_down.run_until_cancelled(awaited).await;
             context.winding_down.cancel();
         };
         let faults = async {

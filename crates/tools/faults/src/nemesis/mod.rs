@@ -36,6 +36,7 @@ use crate::history::now_us;
 
 /// Of each role. Three new key nodes may replace all the founders.
 const MAX_ADDED_NODES: usize = 3;
+const SINGLE_DISKS: &str = "single disks with a fault";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Overlap {
@@ -80,6 +81,18 @@ pub async fn run(context: &Context<'_>, overlap: Overlap, kinds: &[Kind]) {
     lanes.retain(|lane| !lane.roles.is_empty());
     let whole_cluster = RwLock::new(());
     join_all(lanes.into_iter().map(|lane| lane.run(&whole_cluster))).await;
+}
+
+/// Returns once a fault has befallen a single disk, or at once if none can. On a slow machine, the
+/// faults of whole nodes could otherwise take up a short round.
+pub async fn await_fault_of_one_disk(context: &Context<'_>) {
+    let options = &context.round.options;
+    let can_strike =
+        |kind: &Kind| kind.applies_to(Role::Storage) && kind.chance_of_one_disk() > 0.0;
+    let is_due = options.disks > 1 && options.kinds().iter().any(can_strike);
+    while is_due && !context.report.lock().covered.contains_key(SINGLE_DISKS) {
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 impl Lane<'_> {
@@ -171,7 +184,7 @@ impl Lane<'_> {
             let mut disks = victim.disks();
             if disks.len() > 1 && self.rng.random_bool(kind.chance_of_one_disk()) {
                 *victim = disks.swap_remove(self.rng.random_range(0..disks.len()));
-                context.tally("single disks with a fault", 1);
+                context.tally(SINGLE_DISKS, 1);
             }
         }
         let nodes = match kind {
