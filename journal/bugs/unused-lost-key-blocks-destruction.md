@@ -10,6 +10,9 @@ Script: `restore-unused_lost_key_blocks_destruction`.
 A repair during the wait may have put one copy of a chunk under the lost key, which held that job up in turn. The sweep gives such copies up as it does unreadable segments, once a survey has found every chunk on two other nodes.
 A backup that lacks only lost keys ends sweeps' waits and takes a new key at once. It still does not pass for whole.
 
+**A loss that the first version caused.** Two nodes had rewritten under version 2, which was then lost, and the third still had version 1. Its sweep could mint no key, took that for the loss of version 1, and asked for the survey. That counted the copies under version 2, so the node dropped the only ones that a key opened: all ten objects, in two runs of two. Control's answer needs rule 5 too, as a destruction does. The test is `rule_5_no_node_gives_up_its_copies_while_the_others_are_under_a_lost_key`.
+A scheduled rotation also revoked lost versions, though only the operator knows whether a backup has them.
+
 **Not chosen.** To leave a lost key out of rule 5: the survey would count copies that nothing opens. To have the walk say which versions a disk uses: a repair can move a copy between two disks' walks.
 
 **Cost.** If the key comes back after all, its data is rewritten once more, and counts as exposed.

@@ -160,6 +160,26 @@ async fn a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_waiver_of_the_backup_neither_fails_a_job_nor_is_lost_beside_an_open_one() {
+    let (cluster, _, nodes) = with_an_object().await;
+    cluster.run("admin-token add responder --role responder --dir .");
+    let by_responder = "--config admin-responder.toml reprotect acme --without-backup --yes";
+    let (code, said) = cluster.try_run(by_responder);
+    assert!(code == 0 && said.contains("despite --without-backup"), "{said}");
+
+    let beta = cluster.tenant("beta");
+    beta[0].create_bucket("data").await.unwrap();
+    write(&beta[0], "theirs").await;
+    create(&cluster, "disk", &nodes[0]);
+    let (code, said) = cluster.try_run(by_responder);
+    assert!(code == 3 && said.contains("[backup-needed]"), "{said}");
+
+    let (code, said) = cluster.try_run("reprotect acme beta --without-backup --yes");
+    assert!(code == 3 && said.contains("[job-open]"), "{said}");
+    cluster.run("reprotect acme beta --attach");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_root_key_is_lost_gets_a_new_one_and_fetches_the_keys_again() {
     let (cluster, s3, nodes) = with_an_object().await;
     for node in &nodes {

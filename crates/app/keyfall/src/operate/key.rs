@@ -95,8 +95,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::List { tenant } => report_keys(&keys(&api, &tenant).await?, out),
         Command::Rotate { tenants, every: None, unschedule: false } => {
             let changes: Vec<_> = api.post("/rotate", &Rotate { tenants: tenants.which() }).await?;
-            report_changes(&tenants, &changes, out, |_| {
-                "Older versions still open their data.".into()
+            report_changes(&tenants, &changes, out, |change| match &change.revoked_versions[..] {
+                [] => "Older versions still open their data.".into(),
+                revoked => format!("The open job covers the revoked {}.", versions(revoked)),
             })
         }
         Command::Rotate { tenants, every, .. } => {

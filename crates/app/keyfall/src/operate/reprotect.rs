@@ -82,6 +82,15 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let ordered = order(&api, &args).await;
     // An order that is refused for some tenants has revoked the others' keys.
     let has_revoked = ordered.is_ok() || not_safe_yet(&ordered).is_some();
+    let has_jobs = ordered.is_ok() || has_revoked && tenants.single().is_none();
+    // The revocation stands whatever comes of this, and the job may need no backup.
+    if args.without_backup
+        && has_jobs
+        && let Err(error) = super::sweep::waive_backup(&api, tenants.which()).await
+    {
+        let why = output::plain(format!("{error:#}").lines().next().unwrap_or_default());
+        eprintln!("Warning: the job may wait for a backup despite --without-backup: {why}");
+    }
     let outcome = follow(&api, session.naming_blockers("reprotect", ordered), &args, out).await;
     if tenants.all && has_revoked {
         keys_at_risk::warn(&api).await;
@@ -97,9 +106,6 @@ async fn follow(
 ) -> Result<()> {
     let (changes, tenants) = (ordered?, &args.tenants);
     announce(&changes);
-    if args.without_backup {
-        super::sweep::waive_backup(api, tenants.which()).await?;
-    }
     changes.iter().for_each(warn_of_kept_versions);
     if tenants.all && !args.no_wait && !args.attach {
         eprintln!("Access keys still work. Meanwhile, see `keyfall access-key at-risk`.");

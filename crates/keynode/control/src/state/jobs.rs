@@ -369,6 +369,7 @@ impl State {
     }
 
     /// A further revocation ends the survey, so it speaks for every version that is revoked now.
+    /// It counts a copy under any unrevoked key as good, so none of those may be lost (rule 5).
     pub fn is_all_rewritten(&self, asked: &IsAllRewritten) -> bool {
         let early = self.jobs.get(&asked.tenant).and_then(|job| job.early_survey);
         early.is_some_and(|(survey, began)| {
@@ -376,6 +377,7 @@ impl State {
             began > asked.after
                 && asked.versions.is_subset(&revoked)
                 && self.surveys[&survey].has_passed()
+                && self.new_key_gaps(asked.tenant).next().is_none()
         })
     }
 

@@ -7,7 +7,7 @@ use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Act, KeyState, LiveKey};
 use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
-use super::{About, FreshKey, KeyOrder, State, VersionRecord, invalid};
+use super::{About, CLUSTER_ACTOR, FreshKey, KeyOrder, State, VersionRecord, invalid};
 
 impl State {
     /// The version that `change` would make, if any. Its key must be prepared before the command.
@@ -138,9 +138,10 @@ impl State {
 
     /// An open job cannot end while the tenant has an unrevoked key that is lost (rule 5). So the
     /// job takes such keys along, and its proof shows whether anything needs them.
+    /// Only the operator knows that no backup has them, so a scheduled rotation revokes nothing.
     fn rotate(&mut self, order: &Order, id: TenantId, fresh: FreshKey) {
         let lost = self.lost_keys_in_the_way(id);
-        if lost.is_empty() {
+        if lost.is_empty() || order.actor == CLUSTER_ACTOR {
             return self.add_version(order, id, fresh);
         }
         self.revoke(order, id, &lost, fresh);

@@ -275,7 +275,7 @@ impl State {
 
     /// The keys that the tenant's data is now under must be on a majority of voters, and on every
     /// one that is fit (rule 5).
-    fn new_key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
+    pub(super) fn new_key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
         let made = self.tenants[&tenant].active().created_revision;
         let holds = |voter: &NodeId| {
             let mut keys = self.view.tenants[&tenant].live_keys.iter();

@@ -1,7 +1,7 @@
 //! A sweep's wait for a backup of its new key, and the keys that no backup got.
 
-use keyfall_control::state::{Command, KeyCommand, KeyOrder};
-use keyfall_proto::control::{KeyGaps, KeyReport, NodeLoad, SweepProgress};
+use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder};
+use keyfall_proto::control::{IsAllRewritten, KeyGaps, KeyReport, NodeLoad, SweepProgress};
 use keyfall_proto::operator::{BackupStep, NodeChange, Order, RecordBackup, Steer};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
@@ -190,4 +190,31 @@ fn a_rotation_revokes_no_lost_key_without_an_open_job() {
     lose_version_2(&mut world);
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
     assert_eq!(world.key_states(), [Retired, Retired, Active]);
+}
+
+/// A revocation cannot be undone, and the operator may be fetching the backup that has the key.
+#[test]
+fn a_scheduled_rotation_revokes_no_lost_key() {
+    let mut world = World::new(3);
+    world.reprotect();
+    lose_version_2(&mut world);
+    world.change_keys(Order::by(CLUSTER_ACTOR), KeyOrder::Rotate).unwrap();
+    assert_eq!(world.key_states(), [Revoked, Retired, Active]);
+}
+
+/// Node 13 has the only copies that a key opens, though the survey finds two others of each chunk.
+#[test]
+fn rule_5_no_node_gives_up_its_copies_while_the_others_are_under_a_lost_key() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let after = world.state.view.revision;
+    let asked = IsAllRewritten { tenant: TENANT, versions: [KeyVersion::FIRST].into(), after };
+    world.apply(Command::Fenced { tenants: vec![TENANT], revision: after }).unwrap();
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&[11, 12]);
+    world.apply(Command::SurveyEarly((TENANT, after))).unwrap();
+    world.pass_surveys();
+    assert!(world.state.is_all_rewritten(&asked));
+    lose_version_2(&mut world);
+    assert!(!world.state.is_all_rewritten(&asked));
 }
