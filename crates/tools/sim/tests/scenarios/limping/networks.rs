@@ -8,9 +8,11 @@ use keyfall_types::NodeId;
 
 use super::*;
 
+const OBJECTS: u32 = 10;
+
 async fn with_objects(storage_nodes: u32, zones: Option<u32>) -> Scene {
     let scene = Scene::shaped(Shape { zones, ..Shape::of(storage_nodes) }).await;
-    for key in 0..10 {
+    for key in 0..OBJECTS {
         scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
     }
     sleep(TEN_SECONDS).await;
@@ -150,6 +152,13 @@ fn a_range_whose_majority_needs_a_voter_that_takes_no_calls_is_named_with_its_wa
     simulate(async {
         let scene = with_objects(9, None).await;
         let voters = &voters_of_a_range(&scene)[..3];
+        // An object whose copies all lie on those three would be lost with them, and stop the job.
+        for object in (0..OBJECTS).map(|key| name(PLAIN_BUCKET, &key.to_string())) {
+            let (members, _) = scene.placement(scene.chunks_of(&object).await[0].group);
+            if members.iter().all(|member| voters.iter().any(|it| it.id == member.id)) {
+                scene.clients.delete(&scene.gateway(), &object).await.unwrap();
+            }
+        }
         voters[..2].iter().for_each(|node| node.crash(&scene.cluster, Crash::Kill));
         let _affliction = deafen(&scene, &voters[2..]);
         scene.reprotect().await;
