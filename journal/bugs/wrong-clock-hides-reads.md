@@ -25,6 +25,8 @@ Comparing the steady clock with the wall clocks was rejected: a power cut looks 
 **All clocks behind, and never set.** Nothing in the cluster knows the true time, but the operator's machine does, and sends it with each request. From format 7 an incident keeps how far the cluster was behind, if by over 2 s. The search begins earlier by that and 30 s, and a read that it finds only there makes `read` null.
 A margin for every leak was rejected. With right clocks, a read just before the leak must stay `false`, and a busy tenant always has one.
 
+**During the upgrade.** A model-run test found that format 6 took the operator's word for the time, though it cannot record the difference. With the cluster ten minutes behind, a leak that 0.3.0 refused as being in the future gave `read: false`. Format 6 refuses it again: `a_leak_far_ahead_of_the_cluster_is_refused_unless_the_difference_is_recorded`.
+
 **Left open.** A correction between the leak and the order is not noted if it is under 30 s, or comes while control has no leader. Noting smaller steps would take each stall of renewals for one. Records from before the upgrade keep their dates.
 
 **Cost.** One more lock and one more reading of a clock for each request.

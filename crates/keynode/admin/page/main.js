@@ -200,7 +200,9 @@ async function saveExposure(tenant, serial) {
   element("a", { href, download: `exposure-${tenant}-${serial ? `certificate-${serial}` : "newest"}.jsonl` }).click();
   return [
     views.exposureSentence(lines, serial),
-    lines.some(({ read }) => read === null) ? "The access log has gaps, so more may have been read." : [],
+    lines.some(({ read }) => read === null)
+      ? "The access log has gaps, or the cluster's clocks may have been behind, so more may have been read."
+      : [],
     predates_restore ? "Control was restored since, so the audit may have lost reads." : [],
     `Only ${command} checks a list against its certificate's hashes.`,
   ]

@@ -58,7 +58,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let Totals { versions, unknown } = write(&session.api()?, &args, session.out, show).await?;
     if unknown > 0 {
         eprintln!(
-            "The access log has gaps, so {unknown} may or may not have been read; see `keyfall access-log`."
+            "The access log has gaps, or the cluster's clocks may have been behind, so {unknown} may \
+             or may not have been read; see `keyfall access-log`."
         );
     }
     if !output::is_reader_gone() {

@@ -58,14 +58,13 @@ pub async fn reprotect(
         let (member, date) = (caller.member()?, callers_clock(&headers));
         let checked = match attach {
             true => Err("`attach` records no reason, and no time of a leak".into()),
-            false => incident.check(Timestamp::now().max(date.unwrap_or_default())),
+            false => {
+                date_incident(&mut incident, member.view().format, date, member.common_clock())
+            }
         };
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
         })?;
-        if member.view().format >= FormatVersion::V7 {
-            incident.compare_clocks(date, member.common_clock());
-        }
         caller.order.incident = Some(incident.into());
     }
     match (again, attach) {
@@ -154,6 +153,21 @@ pub async fn destroy(
         .await
 }
 
+/// Only a format that records how far the cluster is behind may take the caller's word for the time.
+/// An earlier one would miss the reads that the cluster has dated before the leak.
+fn date_incident(
+    incident: &mut Incident,
+    format: FormatVersion,
+    of_caller: Option<Timestamp>,
+    of_cluster: Timestamp,
+) -> Result<(), String> {
+    if format < FormatVersion::V7 {
+        return incident.check(Timestamp::now());
+    }
+    incident.compare_clocks(of_caller, of_cluster);
+    incident.check(Timestamp::now().max(of_caller.unwrap_or_default()))
+}
+
 fn callers_clock(headers: &HeaderMap) -> Option<Timestamp> {
     let date = headers.get(header::DATE)?.to_str().ok()?;
     httpdate::parse_http_date(date).ok().map(Timestamp::from)
@@ -168,4 +182,24 @@ pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Do
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };
     caller.control(steer).await.map(|_| Json(Done {}))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_leak_far_ahead_of_the_cluster_is_refused_unless_the_difference_is_recorded() {
+        let (now, behind) = (Timestamp::now(), Duration::from_hours(1));
+        let dated = |format| {
+            let mut incident =
+                Incident { leaked_at: Some(now.plus(behind)), ..Incident::default() };
+            let checked = date_incident(&mut incident, format, Some(now.plus(behind)), now);
+            checked.ok().map(|()| incident.cluster_behind)
+        };
+        assert_eq!(dated(FormatVersion::V6), None);
+        assert_eq!(dated(FormatVersion::V7), Some(Some(behind)));
+    }
 }
