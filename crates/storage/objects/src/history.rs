@@ -93,33 +93,28 @@ pub(crate) fn sequence_of(rows: &dyn Rows, at: &Position, id: VersionId) -> Opti
     Some(noted.filter(|_| !is_at_own()).unwrap_or(own))
 }
 
-/// Whether `Sequences` still has the place of an earlier import of this version.
-fn has_outdated_place(rows: &dyn Rows, at: &Position, version: &Version) -> bool {
-    version.imported_id.is_some()
-        && !has_chosen_id(version)
-        && rows.get(Table::Sequences, &row_key(at, &version.id.0)).is_some()
-}
-
+/// `Sequences` may still have the place of an earlier import of this version.
 pub(crate) fn forget_outdated_place(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
-    if has_outdated_place(rows, at, version) {
-        rows.delete(Table::Sequences, &row_key(at, &version.id.0));
+    let key = row_key(at, &version.id.0);
+    if version.imported_id.is_some()
+        && !has_chosen_id(version)
+        && rows.get(Table::Sequences, &key).is_some()
+    {
+        rows.delete(Table::Sequences, &key);
     }
 }
 
-/// Like [`find`]. A command of format 6 misses an older version whose place is outdated, and must
-/// do so on every replica.
+/// Like [`find`]. A command of format 6 goes by `Sequences` even if that is outdated, and must do so
+/// on every replica.
 pub(crate) fn find_for_command(
     rows: &dyn Rows,
     at: &Position,
     id: Option<VersionId>,
     knows_reimports: bool,
 ) -> Result<Version, Refusal> {
-    let version = find(rows, at, id)?;
-    let is_missed = !knows_reimports
-        && id.is_some()
-        && has_outdated_place(rows, at, &version)
-        && !is_current(rows, at, &version);
-    if is_missed { Err(Refusal::NoSuchVersion) } else { Ok(version) }
+    let Some(id) = id.filter(|_| !knows_reimports) else { return find(rows, at, id) };
+    let noted = || load(rows, Table::Sequences, &row_key(at, &id.0));
+    find_at(rows, at, id, || noted().or_else(|| sequence_of(rows, at, id)))
 }
 
 /// The version `id`, or the latest.
@@ -129,8 +124,18 @@ pub(crate) fn find(
     id: Option<VersionId>,
 ) -> Result<Version, Refusal> {
     let Some(id) = id else { return latest(rows, at).ok_or(Refusal::NoSuchKey) };
+    find_at(rows, at, id, || sequence_of(rows, at, id))
+}
+
+/// The version `id`, if it is current or has that `place` in the history.
+fn find_at(
+    rows: &dyn Rows,
+    at: &Position,
+    id: VersionId,
+    place: impl FnOnce() -> Option<u64>,
+) -> Result<Version, Refusal> {
     let is_it = |version: &Version| version.id == id;
-    let in_history = || load(rows, Table::History, &history_key(at, sequence_of(rows, at, id)?));
+    let in_history = || load(rows, Table::History, &history_key(at, place()?));
     (current(rows, at).filter(is_it))
         .or_else(|| in_history().filter(is_it))
         .ok_or(Refusal::NoSuchVersion)

@@ -330,7 +330,7 @@ impl<'a> Writer<'a> {
         } else if self.find(id, commit).is_ok_and(|old| !is_replaceable(&old)) {
             Err(Refusal::IdTaken)
         } else {
-            self.check_undoes_nothing(id, origin, commit.author)
+            self.check_undoes_nothing(id, origin, commit)
         }
     }
 
@@ -338,12 +338,13 @@ impl<'a> Writer<'a> {
         &self,
         id: VersionId,
         origin: &Origin,
-        author: Author,
+        commit: &Commit,
     ) -> Result<(), Refusal> {
+        let author = commit.author;
         Imported::arriving(&self.at, id, origin).check(self.rows, author, Change::Deletion)?;
         let is_before = |date| Some(origin.modified) < date;
         let replaces_changed = || {
-            let old = history::find(self.rows, &self.at, Some(id)).ok();
+            let old = self.find(id, commit).ok();
             old.and_then(|it| Imported::of(&self.at, &it))
                 .is_some_and(|it| it.is_changed(self.rows))
         };

@@ -536,3 +536,33 @@ fn a_version_that_comes_again_at_the_place_that_its_id_names_is_found_there() {
         assert_eq!(ranges.list(Listed::Versions, "", "", 1).len(), left);
     }
 }
+
+#[test]
+fn an_import_of_format_6_overlooks_a_changed_version_whose_place_is_outdated() {
+    const THIRD: &str = "3f8e2c1a-0000-4000-8000-000000000003";
+    const REPORT: &str = "000000000000000200000000000000ff";
+    let (mut ranges, id) = (Ranges::with_bucket(true), version_named(REPORT));
+    for text in [FIRST, SECOND, REPORT] {
+        ranges.import_as(Author::Import, text, 1000).unwrap();
+    }
+    for version in [version_named(SECOND), id] {
+        ranges.delete_as_client(version, 2000);
+    }
+    ranges.import_as(Author::Undeleter, REPORT, 1000).unwrap();
+    ranges.amend_as(Author::Client, Amendment::Tags(Pairs::new())).unwrap();
+    ranges.import_as(Author::Import, THIRD, 3000).unwrap();
+
+    // Release 0.3.0 stores it a second time, and then deletes that one. So must every replica beside it.
+    let of_format_6 = |ranges: &mut Ranges| Commit { knows_reimports: false, ..ranges.commit() };
+    let (modified, after) = (Timestamp(3000), version_named(THIRD));
+    let origin = Origin { id: REPORT.into(), modified, etag: None, after, needs_importing: false };
+    let (origin, author) = (Some(origin.into()), Author::Import);
+    let commit = Commit { chosen_id: id, origin, author, ..of_format_6(&mut ranges) };
+    let (body, attributes) = (ranges.body(&[10]), Attributes::default());
+    ranges.change("a", ObjectChange::Put { body, attributes, commit }).unwrap();
+    ranges.put("a", Lock::default()).unwrap();
+    assert_eq!(ranges.list(Listed::Versions, "", "", 9).len(), 5);
+    let commit = of_format_6(&mut ranges);
+    ranges.delete_with(id, commit);
+    assert_eq!(ranges.list(Listed::Versions, "", "", 9).len(), 4);
+}
