@@ -27,6 +27,8 @@ async fn format_6_serves_and_revokes_until_the_last_node_has_come_and_then_rises
     let client = cluster.tenant("finished").remove(0);
     cluster.run("key revoke finished --yes");
     client.put_held(BUCKET, "between", body("in mid-upgrade")).await.unwrap();
+    let (code, said) = cluster.try_run("sweep resume finished --without-backup");
+    assert!(code == 0 && said.contains("has no effect"), "{said}");
     let objects = read_objects(&cluster).await;
     assert_eq!(cluster.json("status")["format"], 6);
     cluster.dev("down");

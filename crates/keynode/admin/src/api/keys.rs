@@ -177,7 +177,7 @@ pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Do
     let steer = match body.action {
         SweepAction::Pause => Steer::Pause,
         SweepAction::Resume => Steer::Resume,
-        SweepAction::WithoutBackup => Steer::WithoutBackup(()),
+        SweepAction::WithoutBackup => caller.refuse_during_upgrade().map(Steer::WithoutBackup)?,
         SweepAction::Limit => Steer::Limit(body.bytes_per_s),
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };
