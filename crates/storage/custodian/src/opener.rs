@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use keyfall_crypto::digest;
+use keyfall_crypto::check_shard;
 use keyfall_disk::Queue;
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::Member;
@@ -17,7 +17,7 @@ use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
 use keyfall_proto::store::{OpenSealed, ReadChunk, ReadSealed, StoreError};
-use keyfall_proto::view::KeyState;
+use keyfall_proto::view::{KeyState, ShardId};
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
@@ -81,14 +81,15 @@ fn envelope_of(header: &RecordHeader) -> Envelope {
 
 fn open(key: &DataKey, Record { header, ciphertext }: Record) -> Option<Bytes> {
     let mut buffer = BytesMut::from(ciphertext);
-    let len = keyfall_crypto::open_in_place(key, &header, &mut buffer).ok()?.len();
+    let len = keyfall_crypto::open_in_place(key, &header, ShardId::WHOLE, &mut buffer).ok()?.len();
     buffer.truncate(len);
     Some(buffer.freeze())
 }
 
 /// The plaintext, if it has the record's digest.
 fn open_to_digest(key: &DataKey, record: &Record) -> Option<Bytes> {
-    keyfall_crypto::open(key, record).ok().filter(|it| digest(it) == record.header.chunk.digest)
+    let plaintext = keyfall_crypto::open(key, record, ShardId::WHOLE).ok()?;
+    check_shard(&record.header.chunk, ShardId::WHOLE, &plaintext).is_ok().then_some(plaintext)
 }
 
 impl Opener {
@@ -195,7 +196,7 @@ impl Opener {
                 other => other,
             };
             match key.map(|key| open(&key, record)) {
-                Ok(Some(plaintext)) if digest(&plaintext) == chunk.digest => {
+                Ok(Some(plaintext)) if check_shard(chunk, ShardId::WHOLE, &plaintext).is_ok() => {
                     return Ok(Some(plaintext));
                 }
                 Err(KeyError::Lost(())) => return Err(StoreError::KeyLost(())),

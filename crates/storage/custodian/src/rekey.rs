@@ -1,9 +1,10 @@
 //! Moves copies from their old data keys to fresh ones, and checks the result (rule 2).
 
-use keyfall_crypto::{digest, open_in_place, open_into, rekeyed, seal_in_place};
+use keyfall_crypto::{check_shard, open_in_place, open_into, rekeyed, seal_in_place};
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, Purpose};
+use keyfall_proto::view::ShardId;
 use keyfall_types::TenantId;
 
 /// What `fetch_keys` makes.
@@ -65,9 +66,9 @@ pub async fn fetch_each_key(
 impl Rekey {
     /// Turns the old ciphertext into the new, in place. Returns the new header.
     pub fn reseal(&self, header: RecordHeader, body: &mut [u8]) -> Result<RecordHeader, Flaw> {
-        open_in_place(&self.old, &header, body).map_err(|_| Flaw::OldRecord)?;
+        open_in_place(&self.old, &header, ShardId::WHOLE, body).map_err(|_| Flaw::OldRecord)?;
         let header = rekeyed(header, &self.new);
-        seal_in_place(&self.new.key, &header, body);
+        seal_in_place(&self.new.key, &header, ShardId::WHOLE, body);
         Ok(header)
     }
 
@@ -83,8 +84,8 @@ impl Rekey {
         if stored != (self.new.chunk, self.new.version, self.new.wrapped) {
             return Err(Flaw::NewRecord);
         }
-        let plaintext =
-            open_into(&self.check, header, ciphertext, scratch).map_err(|_| Flaw::NewRecord)?;
-        if digest(plaintext) == header.chunk.digest { Ok(()) } else { Err(Flaw::OldRecord) }
+        let plaintext = open_into(&self.check, header, ShardId::WHOLE, ciphertext, scratch)
+            .map_err(|_| Flaw::NewRecord)?;
+        check_shard(&header.chunk, ShardId::WHOLE, plaintext).map_err(|_| Flaw::OldRecord)
     }
 }

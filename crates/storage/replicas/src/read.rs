@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use keyfall_crypto::check_shard;
 use keyfall_net::{Ask, Lane, Miss, RpcError, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::FindHolders;
 use keyfall_proto::store::{OpenSealed, ReadChunk, StoreError};
+use keyfall_proto::view::ShardId;
 use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -88,7 +90,7 @@ impl Inner {
             let asked_in = search.lock().ask(node);
             let is_former = search.lock().former_members().any(|former| former == node);
             match self.read_at(node, is_former, read, left.min(CALL_TIMEOUT)).await {
-                Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => {
+                Ok(Ok(content)) if check_shard(chunk, ShardId::WHOLE, &content).is_ok() => {
                     return Ok(content);
                 }
                 Ok(Ok(_)) => {

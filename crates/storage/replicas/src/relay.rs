@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keyfall_crypto::check_shard;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
+use keyfall_proto::view::ShardId;
 use keyfall_types::NodeId;
 
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
@@ -83,7 +85,7 @@ impl Inner {
             }
             let request = RelayChunk(read.clone());
             let content = self.net.call(relay, request, CALL_TIMEOUT).await.ok().flatten();
-            let content = content.filter(|content| keyfall_crypto::digest(content) == chunk.digest);
+            let content = content.filter(|it| check_shard(chunk, ShardId::WHOLE, it).is_ok());
             content.map(Ok).ok_or(Miss::Elsewhere(()))
         };
         let row = self.square.get(&self.member.view(), self.net.me()).map_or(1, |it| it.rows());

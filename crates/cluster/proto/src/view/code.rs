@@ -42,6 +42,37 @@ impl Code {
     pub const fn safe(self) -> usize {
         self.needed() + self.seats() - self.majority()
     }
+
+    /// The different shards, with the data shards first. All copies are one and the same shard.
+    pub fn shards(self) -> impl ExactSizeIterator<Item = ShardId> {
+        let count = if self == Self::Copies { 1 } else { self.seats() as u8 };
+        (0..count).map(move |number| ShardId { code: self, number })
+    }
+
+    /// The shard that a seat keeps. `None` if the code has no such seat.
+    pub fn shard_at(self, seat: usize) -> Option<ShardId> {
+        self.shards().nth(seat % self.shards().len()).filter(|_| seat < self.seats())
+    }
+}
+
+/// Says which of a chunk's shards a record holds. Its number is always one that its code has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ShardId {
+    code: Code,
+    number: u8,
+}
+
+impl ShardId {
+    /// A copy of the whole chunk.
+    pub const WHOLE: Self = Self { code: Code::Copies, number: 0 };
+
+    pub fn code(self) -> Code {
+        self.code
+    }
+
+    pub fn number(self) -> usize {
+        self.number.into()
+    }
 }
 
 const FIRST_SEATS: usize = Code::Copies.seats();
@@ -158,6 +189,13 @@ mod tests {
     fn any_majority_can_read_what_is_safe() {
         let counts = CODES.map(|code| (code.needed(), code.majority(), code.safe()));
         assert_eq!(counts, [(1, 2, 2), (3, 4, 5), (4, 4, 6)]);
+    }
+
+    #[test]
+    fn each_seat_has_its_own_shard_unless_all_have_copies() {
+        let numbers = |code: Code| (0..9).map_while(move |seat| Some(code.shard_at(seat)?.number));
+        let numbers = CODES.map(|code| Vec::from_iter(numbers(code)));
+        assert_eq!(numbers, [vec![0; 3], Vec::from_iter(0..6), Vec::from_iter(0..6)]);
     }
 
     #[test]

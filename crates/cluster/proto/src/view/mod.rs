@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use clocks::{ClockHistory, ClockStep, Credential, LEAST_CORRECTION};
-pub use code::{Code, Seats};
+pub use code::{Code, Seats, ShardId};
 pub use delta::{ViewDelta, ViewUpdate, changes};
 pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};
