@@ -173,12 +173,14 @@ def report(options: argparse.Namespace) -> None:
     even_s = sum(work.values()) / sum(rates[it.name] for it in storage)
     print(f"The job took {ended - began:.1f} s, for {sum(work.values()) / 1e9:.0f} GB.")
     print(f"Plain copies would take {even_s:.1f} s if each disk had work by its speed.\n")
+    # A machine that others have relieved of all its data had nothing to copy.
+    copy_s = [work[name] / rates[name] for name in work if rates[name]]
     print_table(
         ["Seconds from the order", "Half", "90%", "Last", "Tail"],
         [
             spread("The sweep began", [it[0] - began for it in sweeps.values()]),
             spread("It ended", [it[1] - began for it in sweeps.values()]),
-            spread("A plain copy would end", [work[name] / rates[name] for name in work]),
+            spread("A plain copy would end", copy_s),
         ],
     )
     most_ended = quantile((it[1] for it in sweeps.values()), 0.9)
