@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
@@ -21,7 +22,6 @@ pub struct Metrics {
     pub harm_by_disk: Seconds,
     pub harm_by_lag: Seconds,
     pub allowed_bytes_per_s: Gauge,
-    pub sweep_allowance: Gauge,
     pub transfer_bytes: Gauge,
     pub seek: Gauge<f64, AtomicU64>,
 }
@@ -40,8 +40,9 @@ impl Metrics {
         registry.register("harm_by_lag_seconds", help, self.harm_by_lag.clone());
         let help = "Its limit beside clients, or 0 without any";
         registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
-        let help = "Control's limit on this node's sweeps, or 0 without any";
-        registry.register("sweep_allowance_bytes_per_second", help, self.sweep_allowance.clone());
+        // Dashboards that were made for 0.3.0 read this, where 0 meant no limit.
+        let help = "Always 0, since control sets no limit on sweeps";
+        registry.register("sweep_allowance_bytes_per_second", help, ConstGauge::new(0_i64));
         let help = "What a seek takes on a hard disk, or 0 on any other";
         registry.register("seek_seconds", help, self.seek.clone());
         registry.register(

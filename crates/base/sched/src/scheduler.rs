@@ -45,8 +45,8 @@ struct State {
     throttle: Throttle,
     pace: Pace,
     classes: [ClassState; Class::ALL.len()],
-    sweep_allowance: Option<u64>,
     most_rebuild_bytes_per_s: f64,
+    rebuild_ceiling: Throttle,
     seen: Observation,
     observed_at: Instant,
     has_observer: bool,
@@ -54,7 +54,6 @@ struct State {
 
 #[derive(Default)]
 struct ClassState {
-    ceiling: Throttle,
     needed_bytes_per_s: f64,
     asked_at: Option<Instant>,
 }
@@ -82,16 +81,6 @@ impl State {
         least.max(wanted.min(self.pace.safe_bytes_per_s()))
     }
 
-    /// Beside clients. What a deadline needs comes before control's allowance.
-    fn most_bytes_per_s(&self, class: Class) -> Option<f64> {
-        let least = class.least_bytes_per_s().max(self.classes[class as usize].needed_bytes_per_s);
-        match class {
-            Class::Rebuild => Some(self.most_rebuild_bytes_per_s),
-            Class::Sweep => self.sweep_allowance.map(|allowed| least.max(allowed as f64)),
-            _ => None,
-        }
-    }
-
     fn wake_first(&self) {
         if let Some((_, waiter)) = self.queue.first().filter(|_| self.turns < TURNS_AT_ONCE) {
             waiter.notify_one();
@@ -108,7 +97,7 @@ impl Default for Scheduler {
             throttle: Throttle::default(),
             pace: Pace::new(cores),
             classes: Default::default(),
-            sweep_allowance: None,
+            rebuild_ceiling: Throttle::default(),
             most_rebuild_bytes_per_s: MOST_REBUILD_BYTES_PER_S * cores.clamp(2, 4) as f64 / 4.0,
             seen: Observation::default(),
             observed_at: Instant::now(),
@@ -155,20 +144,9 @@ impl Scheduler {
         self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
     }
 
-    /// Control's limit on sweeps, in bytes a second. It holds while the node has clients.
-    pub fn set_sweep_allowance(&self, bytes_per_s: Option<u64>) {
-        self.0.state.lock().sweep_allowance = bytes_per_s;
-        self.0.metrics.sweep_allowance.set(bytes_per_s.unwrap_or(0) as i64);
-    }
-
     pub fn set_position(&self, is_behind: bool, shares_machine: bool) {
         let pace = &mut self.0.state.lock().pace;
         (pace.is_behind, pace.shares_machine) = (is_behind, shares_machine);
-    }
-
-    /// Of all the class's turns so far.
-    pub fn bytes_served(&self, class: Class) -> u64 {
-        self.0.metrics.bytes.get_or_create(&[("class", class.name())]).get()
     }
 
     /// How much to take a turn for.
@@ -219,8 +197,10 @@ impl Scheduler {
     /// When the turn may be asked for, if not at once.
     fn book_under_ceiling(&self, class: Class, bytes: usize) -> Option<Instant> {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        let most = state.most_bytes_per_s(class).filter(|_| state.pace.has_clients())?;
-        Some(state.classes[class as usize].ceiling.book(now, bytes, most)).filter(|at| *at > now)
+        let most = state.most_rebuild_bytes_per_s;
+        (class == Class::Rebuild && state.pace.has_clients())
+            .then(|| state.rebuild_ceiling.book(now, bytes, most))
+            .filter(|at| *at > now)
     }
 
     fn join(&self, class: Class, bytes: usize, waiter: Arc<Notify>) -> Ticket {

@@ -204,14 +204,3 @@ async fn rule_12_a_deadline_raises_the_sweeps_share_and_compaction_does_not_eat_
     let shares = shares(&scheduler, &classes, Duration::from_secs(1)).await;
     assert!((100..115).contains(&shares[0]) && (12..15).contains(&shares[1]), "{shares:?}");
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_sweep_keeps_to_controls_allowance_unless_its_deadline_needs_more() {
-    let scheduler = Scheduler::default();
-    scheduler.set_sweep_allowance(Some(150_000_000));
-    for (need, rate) in [(0.0, 150), (300e6, 300)] {
-        scheduler.set_need(Class::Sweep, need);
-        let shares = shares(&scheduler, &[Class::Sweep], Duration::ZERO).await;
-        assert!(shares[0].abs_diff(rate) < 10, "{shares:?}");
-    }
-}

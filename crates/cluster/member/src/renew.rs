@@ -145,13 +145,12 @@ impl Shared {
                 steady,
                 common_time,
                 least_time,
-                sweep_bytes_per_s,
+                sweep_bytes_per_s: _,
                 most_at_work,
                 needs_no_curbs,
             } => {
                 *self.most_at_work.lock() = most_at_work;
                 *self.needs_no_curbs.lock() = needs_no_curbs;
-                self.scheduler.set_sweep_allowance(sweep_bytes_per_s);
                 self.check_clock(common_time);
                 if let Some(time) = common_time {
                     self.take_common_time(time);

@@ -386,7 +386,7 @@ pub struct SweepMeter {
     /// These three count from the node's start.
     pub at: std::time::Duration,
     pub bytes_done: u64,
-    /// Includes the dead space between copies, as the node's allowance does.
+    /// Only a leader of 0.3.0 reads this, to pace the nodes of its release.
     pub bytes_read: u64,
     /// Without the sweeps that an operator steers, or that something holds up.
     pub bytes_left: u64,

@@ -197,7 +197,7 @@ pub enum Grant {
         common_time: Option<Timestamp>,
         /// A time that has surely come: the steady clock, plus the downtime that nodes have measured.
         least_time: Option<Timestamp>,
-        /// The most that the node may sweep beside clients, until its next lease.
+        /// Unused. A node of 0.3.0 would keep its sweep to this rate.
         #[serde(default, with = "keyfall_types::since_v5")]
         sweep_bytes_per_s: Option<u64>,
         /// The most requests that its gateway may work on, while the cluster is congested.

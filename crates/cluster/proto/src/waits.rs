@@ -56,11 +56,6 @@ impl Histogram {
         self.0.iter().map(|(bucket, count)| (upper_bound(*bucket), *count))
     }
 
-    /// Includes all requests in the bucket of `limit`.
-    pub fn count_over(&self, limit: Duration) -> u64 {
-        self.0.range(bucket_of(limit)..).map(|(_, count)| count).sum()
-    }
-
     /// Zero if nothing was recorded.
     pub fn percentile(&self, percent: u64) -> Duration {
         let (all, mut seen) = (self.count(), 0);

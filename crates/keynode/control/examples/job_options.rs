@@ -1,5 +1,4 @@
-//! Compares a job with and without pacing and relief, in a model. It prints the first table of
-//! `journal/one-finish-line.md`, and takes a few minutes.
+//! Compares a job with and without relief, in a model. It takes a few minutes.
 //!
 //! `cargo run --release -p keyfall-control --example job_options`
 
@@ -9,7 +8,7 @@ mod job_model;
 #[path = "../tests/state/world.rs"]
 mod world;
 
-use job_model::{Case, LONG, Outcome, SENSITIVE, SHORT, SLOW_ANYWAY, run};
+use job_model::{Case, LONG, Outcome, SHORT, run};
 
 fn main() {
     let tenth = |case: Case| Case {
@@ -20,18 +19,14 @@ fn main() {
     for (length, case) in [("12 GB", SHORT), ("800 GB", LONG)] {
         for (name, case) in [
             ("calm", case),
-            ("sensitive", Case { slow_shares: SENSITIVE, ..case }),
-            ("slow anyway", Case { slow_shares: SLOW_ANYWAY, ..case }),
             ("spells of 30 s", Case { spell_s: 30.0, ..case }),
             ("spells of 10 minutes", Case { spell_s: 600.0, ..case }),
             ("30 nodes", Case { nodes: 30, ..case }),
             ("a tenth is the tenant's", tenth(case)),
         ] {
             let options = [
-                Case { paces: false, relieves: false, ..case },
                 Case { relieves: false, ..case },
-                Case { paces: false, copies_from_quick_members: false, ..case },
-                Case { paces: false, ..case },
+                Case { copies_from_quick_members: false, ..case },
                 case,
             ];
             let cells = std::thread::scope(|scope| {
@@ -42,7 +37,7 @@ fn main() {
     }
 }
 
-/// Minutes for 800 GB (median and worst), slow requests in percent (mean and worst 10 s), and moves.
+/// Minutes for 800 GB (median and worst), and moves.
 fn summary(case: Case) -> String {
     let outcomes = Vec::from_iter((0..5).map(|seed| run(case, seed)));
     let sorted = |figure: fn(&Outcome) -> f64| {
@@ -51,8 +46,6 @@ fn summary(case: Case) -> String {
         figures
     };
     let minutes = |rank: usize| sorted(|it| it.seconds)[rank] * 800e9 / case.tenant_bytes / 60.0;
-    let mean = sorted(|it| it.mean_slow_share)[2] * 100.0;
-    let worst = sorted(|it| it.worst_slow_share_in_10_s)[2] * 100.0;
     let moves = sorted(|it| it.moves as f64)[2];
-    format!("{:.0} ({:.0}); {mean:.1}, {worst:.1}; {moves}", minutes(2), minutes(4))
+    format!("{:.0} ({:.0}); {moves}", minutes(2), minutes(4))
 }

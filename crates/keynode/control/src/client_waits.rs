@@ -4,10 +4,9 @@
 //! it stood, and a job's estimate assumes that its usual requests waited meanwhile. The cluster's own
 //! p99 has only timed requests. Nothing is assumed of a silent node, since a dead one keeps nobody waiting.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keyfall_proto::view::ClusterView;
 use keyfall_proto::waits::{ClientWaits, Histogram};
 use keyfall_types::NodeId;
 
@@ -21,7 +20,6 @@ const STEPS_OF_A_STALL: u32 = 16;
 #[derive(Default)]
 pub struct WaitLog {
     reports: BTreeMap<NodeId, LastReport>,
-    limping: BTreeSet<NodeId>,
     open: Second,
     opened_at: Duration,
     /// The newest comes first.
@@ -33,8 +31,6 @@ pub struct WaitLog {
 #[derive(Default)]
 struct Second {
     timed: ClientWaits,
-    /// Timed on nodes that limp, whose clients gain nothing if the others sweep more slowly.
-    limping: ClientWaits,
     stalls: Histogram,
 }
 
@@ -82,8 +78,7 @@ impl WaitLog {
 
     /// `waits` are those since the node's last renewal.
     pub fn note(&mut self, node: NodeId, waits: &ClientWaits, now: Duration) {
-        let Second { timed, limping, .. } = &mut self.open;
-        if self.limping.contains(&node) { limping } else { timed }.merge(waits);
+        self.open.timed.merge(waits);
         self.new.merge(waits);
         let last = self.reports.get(&node);
         let elapsed = last.map_or(SECOND, |last| now.saturating_sub(last.at));
@@ -101,9 +96,7 @@ impl WaitLog {
     }
 
     /// Call this several times a second. Returns whether a second has ended.
-    pub fn advance(&mut self, view: &ClusterView, now: Duration) -> bool {
-        let limping = view.conditions.iter().filter(|(_, it)| it.limp.is_some());
-        self.limping = limping.map(|(id, _)| *id).collect();
+    pub fn advance(&mut self, now: Duration) -> bool {
         let has_ended = now.as_secs() > self.opened_at.as_secs();
         if has_ended {
             self.closed.push_front(std::mem::take(&mut self.open));
@@ -118,15 +111,9 @@ impl WaitLog {
         std::mem::take(&mut self.new)
     }
 
-    /// What gateways have timed in each of the last ten seconds, from the newest back.
-    pub fn timed(&self) -> impl Iterator<Item = &ClientWaits> + Clone {
-        self.closed.iter().map(|second| &second.timed)
-    }
-
     pub fn recent(&self) -> RecentWaits {
         let mut all = ClientWaits::default();
-        let limping = self.closed.iter().map(|second| &second.limping);
-        self.timed().chain(limping).for_each(|waits| all.merge(waits));
+        self.closed.iter().for_each(|second| all.merge(&second.timed));
         let seconds = [&self.open].into_iter().chain(&self.closed);
         let stalls = seconds.take(1 + SECONDS_OF_A_STALL).map(|it| &it.stalls);
         RecentWaits {

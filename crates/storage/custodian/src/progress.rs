@@ -67,9 +67,8 @@ impl ProgressReports {
             let (since, before) = samples[0];
             let bytes_per_s =
                 (swept - before) as f64 / (now - since).max(PUBLISH_EVERY).as_secs_f64();
-            let bytes_read = member.scheduler().bytes_served(Class::Sweep);
             let meter =
-                SweepMeter { at: now - began, bytes_done: swept, bytes_read, bytes_left: 0 };
+                SweepMeter { at: now - began, bytes_done: swept, bytes_read: swept, bytes_left: 0 };
             if self.publish(member, bytes_per_s as u64, meter) {
                 sleep(PUBLISH_AT_MOST_EVERY).await;
                 timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();

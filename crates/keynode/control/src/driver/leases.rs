@@ -206,7 +206,6 @@ impl Service {
             for (node, _) in &renewals {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
             }
-            let nodes = Vec::from_iter(renewals.iter().map(|(node, _)| *node));
             let outcome = self.propose(Command::Renew(renewals)).await;
             let (serving, voters): (Vec<_>, Vec<_>) = self.replica.with(|state| {
                 let serving = state.storage_members().filter(|(_, node)| node.up);
@@ -226,7 +225,7 @@ impl Service {
                             steady: self.replica.steady_clock(),
                             common_time,
                             least_time,
-                            sweep_bytes_per_s: self.sweep_allowance(nodes[index]),
+                            sweep_bytes_per_s: None,
                             most_at_work,
                             needs_no_curbs,
                         })

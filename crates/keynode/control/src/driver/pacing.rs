@@ -1,4 +1,4 @@
-//! Feeds the leader's record of what clients wait, and the limits on sweeps and requests.
+//! Feeds the leader's record of what clients wait, the limit on requests, and the finish line.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::service::Service;
 use crate::client_waits::WaitLog;
 use crate::congestion::Congestion;
-use crate::planner::{FinishLine, slow_share};
+use crate::planner::FinishLine;
 use crate::state::{Command, Step};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -50,9 +50,9 @@ impl Service {
     pub(super) async fn keep_pace(&self) -> ControlResult<()> {
         sleep(LOOK_EVERY).await;
         let state = self.replica.state();
-        let (mut line, slow_share, now) = {
+        let (mut line, now) = {
             let Pacing { began, waits, congestion, line } = &mut *self.pacing.lock();
-            if !waits.advance(&state.view, began.elapsed()) {
+            if !waits.advance(began.elapsed()) {
                 return Ok(());
             }
             let before = congestion.most_at_work();
@@ -63,11 +63,11 @@ impl Service {
                 _ => {}
             }
             line.is_cluster_congested = congestion.most_at_work().is_some();
-            (line.clone(), slow_share(waits.timed()), began.elapsed())
+            (line.clone(), began.elapsed())
         };
         // Renewals go on with the old line meanwhile.
         let loads = self.loads.lock().clone();
-        let advance = move || (line.advance(&state, &loads, slow_share, now), line);
+        let advance = move || (line.advance(&state, &loads, now), line);
         let (steps, line) = self.replica.compute(advance).await;
         self.pacing.lock().line = line;
         let groups = steps.iter().filter(|step| matches!(step, Step::StartMove(..))).count();
@@ -75,10 +75,5 @@ impl Service {
             tracing::info!(groups, "moving groups off nodes whose sweeps are behind");
         }
         if steps.is_empty() { Ok(()) } else { self.commit(Command::Plan(steps)).await }
-    }
-
-    pub(super) fn sweep_allowance(&self, node: NodeId) -> Option<u64> {
-        let load = self.loads.lock().get(&node)?.clone();
-        self.pacing.lock().line.allowance(node, &load)
     }
 }

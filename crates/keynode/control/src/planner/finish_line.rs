@@ -1,6 +1,5 @@
-//! A job ends with its slowest node, so the others gain nothing by hurrying. All are paced to end
-//! with the median node, at the *finish line*. A node that will miss it is *behind*: others take its
-//! clients' work, and its groups if that ends the job sooner.
+//! A job ends with its slowest node. The median node's end is the *finish line*, and a node that will
+//! miss it is *behind*: others take its clients' work, and its groups if it crawls.
 //!
 //! Only the leader keeps this, and the caller brings the time. Nothing here bears on a proof.
 
@@ -8,12 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use keyfall_proto::control::{NodeLoad, SweepMeter};
-use keyfall_proto::view::Group;
+use keyfall_proto::control::SweepMeter;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 
 use super::Loads;
-use super::common_rate::{CommonRate, GENTLE_BYTES_PER_S};
 use super::relief::{self, Outlook};
 use crate::state::{State, Step};
 
@@ -29,11 +26,6 @@ const RELIEF_AIMS_AT: f64 = 1.2;
 const LEAST_SECONDS_BEHIND: f64 = 2.0;
 /// The rest must carry what these shed.
 const NODES_PER_NODE_BEHIND: usize = 4;
-/// A node with little left keeps this part of the common rate, as it may yet have a slow spell.
-const LEAST_SHARE_OF_RATE: f64 = 0.5;
-const RESTING_BYTES_PER_S: u64 = 24_000_000;
-/// Reports are about this old, which near the line is more than the nodes differ by.
-const REPORT_AGE_S: f64 = 2.0;
 /// A relieved node stays behind until the proof should be over too, or its groups would move back.
 const TIME_FOR_PROOF: Duration = Duration::from_secs(5);
 
@@ -41,12 +33,7 @@ const TIME_FOR_PROOF: Duration = Duration::from_secs(5);
 pub struct FinishLine {
     /// Moves would then only add to the load.
     pub is_cluster_congested: bool,
-    rate: CommonRate,
     sweeping: BTreeMap<NodeId, Sweeper>,
-    /// Since none was.
-    most_sweeping: usize,
-    /// `None` once most nodes have finished.
-    median_bytes_left: Option<f64>,
     relieved_until: BTreeMap<NodeId, Duration>,
     relief_moves: BTreeMap<GroupId, GroupEpoch>,
 }
@@ -57,8 +44,6 @@ struct Sweeper {
     readings: VecDeque<SweepMeter>,
     first_reading_at: Duration,
     behind_since: Option<Duration>,
-    /// All its groups are moving off it, so to sweep them would only slow its clients.
-    rests: bool,
     /// By the latest plan that has it shed its groups.
     relief_ends_at: Option<Duration>,
 }
@@ -88,39 +73,23 @@ impl Sweeper {
         self.last().at - self.first_reading_at
     }
 
-    fn rate(&self, window: Duration, bytes: fn(&SweepMeter) -> u64) -> f64 {
+    fn rate(&self, window: Duration) -> f64 {
         let (last, readings) = (self.last(), self.readings.iter().rev().skip(1));
         let first = readings.min_by_key(|first| (last.at - first.at).abs_diff(window));
         first.map_or(0.0, |first| {
-            bytes(last).saturating_sub(bytes(first)) as f64 / (last.at - first.at).as_secs_f64()
+            (last.bytes_done - first.bytes_done) as f64 / (last.at - first.at).as_secs_f64()
         })
     }
 
     /// A node that has just sped up is judged by its new rate.
     fn seconds_left(&self) -> f64 {
         let window = (self.watched_for() / 4).clamp(*RATE_WINDOW.start(), *RATE_WINDOW.end());
-        let [long, short] =
-            [window, window / 3].map(|window| self.rate(window, |it| it.bytes_done));
+        let [long, short] = [window, window / 3].map(|window| self.rate(window));
         self.last().bytes_left as f64 / long.max(short).max(1.0)
     }
 }
 
 impl FinishLine {
-    /// How fast the node may sweep beside clients. `None` leaves that to the node and the operator.
-    pub fn allowance(&self, node: NodeId, load: &NodeLoad) -> Option<u64> {
-        let Some(sweeper) = self.sweeping.get(&node) else {
-            let has_only_steered_jobs = load.meter.bytes_left == 0 && !load.sweeps.is_empty();
-            return (!has_only_steered_jobs).then_some(GENTLE_BYTES_PER_S as u64);
-        };
-        if sweeper.rests {
-            return Some(RESTING_BYTES_PER_S);
-        }
-        let common = self.rate.bytes_per_s();
-        let [own, usual] = [sweeper.last().bytes_left as f64, self.median_bytes_left?]
-            .map(|bytes| bytes + common * REPORT_AGE_S);
-        Some((common * (own / usual).max(LEAST_SHARE_OF_RATE)) as u64)
-    }
-
     /// In how long the nodes that are to shed their groups should be rid of them.
     /// A plan counts bytes alone, and moves may stall, so one that is overdue is given as long again.
     pub fn reliefs(&self, now: Duration) -> BTreeMap<NodeId, Duration> {
@@ -128,14 +97,8 @@ impl FinishLine {
         sweepers.filter_map(|(id, it)| Some((*id, it.relief_ends_at?.abs_diff(now)))).collect()
     }
 
-    /// Call this each second, with the share of clients' requests that were slow.
-    pub fn advance(
-        &mut self,
-        state: &State,
-        loads: &Loads,
-        slow_share: f64,
-        now: Duration,
-    ) -> Vec<Step> {
+    /// Call this each second.
+    pub fn advance(&mut self, state: &State, loads: &Loads, now: Duration) -> Vec<Step> {
         let members = state.storage_members().map(|(id, _)| id);
         let fit =
             members.filter(|id| state.view.is_fit(*id) && !state.view.condition(*id).catalog_only);
@@ -145,7 +108,6 @@ impl FinishLine {
         for (id, meter) in meters.iter().filter(|(_, meter)| meter.bytes_left > 0) {
             self.sweeping.entry(*id).or_default().note(*meter);
         }
-        self.adjust_rate(slow_share);
 
         let seconds_left = |id| self.sweeping.get(id).map_or(0.0, Sweeper::seconds_left);
         let line_s = median(meters.keys().map(seconds_left));
@@ -156,29 +118,7 @@ impl FinishLine {
             steps.extend(self.relieve(state, loads, line_s, now));
         }
         steps.extend(self.marks(state, now));
-        for (id, sweeper) in &mut self.sweeping {
-            let is_leaving = |group: &Group| group.moving.is_some_and(|step| step.from == *id);
-            let mut its = state.view.groups.values().filter(|it| it.nodes().any(|on| on == *id));
-            sweeper.rests = self.relieved_until.contains_key(id) && its.all(is_leaving);
-        }
         steps
-    }
-
-    fn adjust_rate(&mut self, slow_share: f64) {
-        let count = self.sweeping.len();
-        self.most_sweeping = if count == 0 { 0 } else { self.most_sweeping.max(count) };
-        let sweepers = || self.sweeping.values();
-        self.median_bytes_left = (count * 2 > self.most_sweeping)
-            .then(|| median(sweepers().map(|sweeper| sweeper.last().bytes_left as f64)));
-        // One reading gives no rate, and to wait for the next would cost every job a second.
-        let used = |sweeper: &Sweeper| match sweeper.readings.len() {
-            1 => GENTLE_BYTES_PER_S,
-            _ => sweeper.rate(Duration::from_secs(1), |it| it.bytes_read),
-        };
-        match self.median_bytes_left {
-            Some(_) => self.rate.adjust(slow_share, median(sweepers().map(used))),
-            None => self.rate.idle(slow_share),
-        }
     }
 
     fn find_nodes_behind(&mut self, line_s: f64, most: usize, now: Duration) {

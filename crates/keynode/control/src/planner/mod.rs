@@ -1,7 +1,6 @@
 //! Where groups and ranges should be. Only proposes: the state machine checks every step again.
 
 mod balance;
-mod common_rate;
 mod finish_line;
 mod limping;
 mod moves;
@@ -23,7 +22,6 @@ use keyfall_proto::control::NodeLoad;
 use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
-pub use common_rate::slow_share;
 pub use finish_line::FinishLine;
 pub use limping::{LimpJudge, silences};
 pub use new_groups::{first_groups, forgotten_groups};

@@ -1,16 +1,12 @@
 use std::time::Duration;
 
 use keyfall_control::client_waits::{RecentWaits, WaitLog};
-use keyfall_control::state::{Command, Step};
-use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::waits::{ClientWaits, Histogram};
 use keyfall_types::NodeId;
 
-use crate::world::World;
-
 /// After twelve seconds on twelve nodes, of which some send nothing in the last three.
 fn recent(is_silent: impl Fn(u32) -> bool) -> RecentWaits {
-    let (view, mut log) = (World::new(12).state.view, WaitLog::default());
+    let mut log = WaitLog::default();
     for quarter in 0..48 {
         let now = Duration::from_millis(250 * quarter);
         for id in (11..23).filter(|id| quarter % 4 == 0 && (quarter < 36 || !is_silent(*id))) {
@@ -19,7 +15,7 @@ fn recent(is_silent: impl Fn(u32) -> bool) -> RecentWaits {
             waits.writes.record(Duration::from_millis(if id == 12 { 30 } else { 10 }), 50);
             log.note(NodeId(id), &waits, now);
         }
-        log.advance(&view, now);
+        log.advance(now);
     }
     log.recent()
 }
@@ -37,30 +33,16 @@ fn a_node_that_falls_silent_adds_no_wait() {
 }
 
 #[test]
-fn the_clients_of_a_node_that_limps_count_for_p99_but_not_for_the_pace() {
-    let (mut world, mut log) = (World::new(3), WaitLog::default());
-    let limp = Limp { symptom: Symptom::LateAnswers, is_sickness: false };
-    world.apply(Command::Plan(vec![Step::SetLimping([(NodeId(11), limp)].into())])).unwrap();
-    let mut waits = ClientWaits::default();
-    waits.reads.record(Duration::from_millis(300), 200);
-    log.advance(&world.state.view, Duration::ZERO);
-    log.note(NodeId(11), &waits, Duration::ZERO);
-    log.advance(&world.state.view, Duration::from_secs(1));
-    assert!(log.recent().read_p99_us >= 300_000);
-    assert!(log.timed().all(|second| second.reads.count() == 0));
-}
-
-#[test]
 fn a_stall_counts_once_for_a_jobs_estimate_and_not_as_a_timed_wait() {
     for (stall_ms, renewed_in_quarter) in [(500, 4), (4000, 16)] {
-        let (view, mut log) = (World::new(3).state.view, WaitLog::default());
+        let mut log = WaitLog::default();
         let (mut waits, mut stalls) = (ClientWaits::default(), Histogram::default());
         waits.reads.record(Duration::from_millis(5), 1000);
         stalls.record(Duration::from_millis(stall_ms), 1);
         log.note(NodeId(11), &waits, Duration::ZERO);
         for now in (0..=renewed_in_quarter).map(|quarter| Duration::from_millis(250 * quarter)) {
             (12..14).for_each(|id| log.note(NodeId(id), &ClientWaits::default(), now));
-            log.advance(&view, now);
+            log.advance(now);
         }
         log.note_stalls(NodeId(11), &stalls);
         let (reads, about_the_stall) = (log.take_new().reads, stall_ms..stall_ms * 5 / 4);

@@ -6,7 +6,7 @@ use keyfall_proto::control::{NodeLoad, SweepMeter};
 use keyfall_proto::view::Move;
 use keyfall_types::{GroupId, NodeId};
 
-use crate::job_model::{Case, LONG, SENSITIVE, SHORT, SLOW_ANYWAY, run, run_watched};
+use crate::job_model::{Case, LONG, SHORT, run, run_watched};
 use crate::world::{TENANT, World};
 
 #[test]
@@ -49,23 +49,6 @@ fn slow_spells_in_a_short_job_move_few_groups() {
     assert!(moves.iter().all(|moves| *moves <= 60), "{moves:?}");
 }
 
-#[test]
-fn rule_12_all_sweeps_slow_down_while_they_make_the_clusters_clients_wait() {
-    let case = Case { nodes: 30, tenant_bytes: 100e9, slow_shares: SENSITIVE, ..SHORT };
-    let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
-    assert!(free.worst_slow_share_in_10_s > 0.01, "{free:?}");
-    assert!(paced.worst_slow_share_in_10_s < 0.01, "{paced:?}");
-}
-
-#[test]
-fn clients_that_are_slow_anyway_hardly_hold_a_job_back() {
-    for slow_shares in [SLOW_ANYWAY, [0.016, 0.045]] {
-        let case = Case { nodes: 30, tenant_bytes: 200e9, slow_shares, ..SHORT };
-        let [paced, free] = [true, false].map(|paces| run(Case { paces, ..case }, 0));
-        assert!(paced.seconds < 1.1 * free.seconds, "{paced:?}, {free:?}");
-    }
-}
-
 /// The megabytes that each node has left.
 const ONE_STRAGGLER: [u64; 8] = [6000, 0, 0, 0, 0, 0, 0, 0];
 
@@ -97,7 +80,7 @@ impl Job {
                     NodeLoad { meter, stored_bytes, free_bytes, ..Default::default() }.into(),
                 )
             });
-            let steps = self.line.advance(&self.world.state, &loads.collect(), 0.0, at);
+            let steps = self.line.advance(&self.world.state, &loads.collect(), at);
             self.world.apply(Command::Plan(steps)).unwrap();
         }
         (11..19).filter(|id| self.world.state.view.condition(NodeId(*id)).behind).collect()
@@ -112,10 +95,6 @@ impl Job {
     fn moves(&self) -> Vec<(GroupId, Move)> {
         self.world.state.view.groups.iter().filter_map(|(id, it)| Some((*id, it.moving?))).collect()
     }
-
-    fn allowance(&self, id: u32) -> Option<u64> {
-        self.line.allowance(NodeId(id), &NodeLoad::default())
-    }
 }
 
 #[test]
@@ -124,17 +103,6 @@ fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
     assert_eq!(behind([1000, 1200, 1000, 2000, 900, 1000, 1000, 1000]), [14]);
     assert_eq!(behind([500, 600, 700, 0, 0, 0, 0, 0]), [12, 13]);
     assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), [0; 0]);
-}
-
-#[test]
-fn sweeps_begin_gently_then_follow_what_is_left_and_the_last_run_free() {
-    let mut job = Job::begin();
-    assert_eq!(job.allowance(11), Some(200_000_000));
-    job.report([7000, 10_000, 11_000, 10_000, 10_000, 10_000, 10_000, 10_000]);
-    assert!(job.allowance(11) < job.allowance(12) && job.allowance(12) < job.allowance(13));
-    assert!(job.allowance(12) <= Some(400_000_000), "an unused rate must not grow on");
-    job.report([0, 0, 100, 0, 0, 0, 0, 0]);
-    assert_eq!((job.allowance(11), job.allowance(13)), (Some(200_000_000), None));
 }
 
 #[test]
@@ -173,16 +141,13 @@ fn moves_end_if_their_node_finishes_or_catches_up_first() {
 }
 
 #[test]
-fn a_straggler_sheds_every_group_and_rests_meanwhile() {
+fn a_straggler_sheds_every_group() {
     let mut job = Job::begin();
-    let mut has_rested = false;
     for _ in 0..8 {
         job.report(ONE_STRAGGLER);
-        has_rested |= job.allowance(11) == Some(24_000_000);
         job.moves().iter().for_each(|(id, step)| _ = job.world.fill(*id, step.to).unwrap());
     }
     assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
-    assert!(has_rested);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A job on 150 nodes under control's real decisions, with bytes that flow like a liquid.
 //!
-//! The spread of the nodes' rates is the measured one. How clients suffer from a rate is assumed.
+//! The spread of the nodes' rates is the measured one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,16 +20,11 @@ use crate::world::{TENANT, World};
 const STEPS_PER_S: u32 = 5;
 const STEP_S: f64 = 1.0 / STEPS_PER_S as f64;
 const GROUPS_PER_NODE: f64 = 30.0;
-const MEDIAN_BYTES_PER_S: f64 = 640e6;
 /// A byte that is sent or received costs as much as this many that are swept.
 const COST_OF_COPYING: f64 = 2.0;
 /// A node reports its rate over this many.
 const RATE_STEPS: usize = 30 * STEPS_PER_S as usize;
 const HAND_OVER_S: f64 = 1.0;
-
-const CALM: [f64; 2] = [0.001, 0.004];
-pub const SENSITIVE: [f64; 2] = [0.002, 0.015];
-pub const SLOW_ANYWAY: [f64; 2] = [0.03, 0.042];
 
 pub const SHORT: Case = Case {
     nodes: 150,
@@ -37,8 +32,6 @@ pub const SHORT: Case = Case {
     other_bytes: 1.5e9,
     speed: 1.0,
     spell_s: f64::INFINITY,
-    slow_shares: CALM,
-    paces: true,
     relieves: true,
     copies_from_quick_members: true,
 };
@@ -54,9 +47,6 @@ pub struct Case {
     pub speed: f64,
     /// The mean time for which a node keeps its speed.
     pub spell_s: f64,
-    /// The share of requests that are slow with no sweep, and beside one at the median rate.
-    pub slow_shares: [f64; 2],
-    pub paces: bool,
     /// Otherwise no node has space for another group.
     pub relieves: bool,
     /// Otherwise a move copies from any one member, which may be the slow one.
@@ -66,16 +56,12 @@ pub struct Case {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
     pub seconds: f64,
-    #[allow(dead_code, reason = "only the example `job_options` reads it")]
-    pub mean_slow_share: f64,
-    pub worst_slow_share_in_10_s: f64,
     pub moves: usize,
 }
 
 #[derive(Default)]
 struct Node {
     most_bytes_per_s: f64,
-    allowance: Option<u64>,
     /// The part of each of `unswept`'s groups that is still to be rewritten.
     part_left: f64,
     /// Each with the time at which the node drops it.
@@ -141,9 +127,7 @@ impl Model {
         }
     }
 
-    /// Returns the mean square of the nodes' work, where a sweep at the median rate is 1.
-    fn sweep(&mut self) -> f64 {
-        let mut harm = 0.0;
+    fn sweep(&mut self) {
         for node in self.nodes.values_mut() {
             if self.rng.random_bool(STEP_S / self.case.spell_s) {
                 node.most_bytes_per_s = draw_speed(&mut self.rng) * self.case.speed;
@@ -155,15 +139,12 @@ impl Model {
             let copying = node.copying_bytes_per_s * COST_OF_COPYING;
             let able = (node.most_bytes_per_s * self.rng.random_range(0.8..1.2) - copying) / cost;
             let own_pace = 100e6 * (self.now_s / 0.7).exp2();
-            let allowed = node.allowance.map_or(own_pace, |it| own_pace.min(it as f64));
             let left = node.part_left * live * self.case.tenant_bytes;
-            let swept = left.min(able.clamp(0.0, allowed) * STEP_S);
+            let swept = left.min(able.clamp(0.0, own_pace) * STEP_S);
             node.part_left *= if swept < left { 1.0 - swept / left } else { 0.0 };
             node.bytes_done += swept;
             node.swept_by_step.push(swept);
-            harm += ((swept / STEP_S + copying) / MEDIAN_BYTES_PER_S).powi(2);
         }
-        harm / f64::from(self.case.nodes)
     }
 
     fn load(&self, node: &Node) -> NodeLoad {
@@ -205,32 +186,21 @@ pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) 
     });
     let nodes = nodes.collect();
     let mut model = Model { case, world, rng, nodes, copied_bytes: BTreeMap::new(), now_s: 0.0 };
-    let (mut line, mut loads, [idle, busy]) =
-        (FinishLine::default(), Loads::new(), case.slow_shares);
-    (0..10).for_each(|_| _ = line.advance(&model.world.state, &loads, idle, Duration::ZERO));
-    let first = line.allowance(NodeId(11), &NodeLoad::default()).filter(|_| case.paces);
-    model.nodes.values_mut().for_each(|node| node.allowance = first);
-
-    let (mut shares, mut harm, mut moves) = (Vec::new(), 0.0, 0);
+    let (mut line, mut loads, mut moves) = (FinishLine::default(), Loads::new(), 0);
     for step in 1.. {
         model.copy();
-        harm += model.sweep() * STEP_S;
+        model.sweep();
         model.now_s = f64::from(step) * STEP_S;
         if model.nodes.values().all(|node| node.part_left == 0.0) {
             break;
         }
         // Nodes renew in cohorts.
         for id in (11..11 + case.nodes).filter(|id| (id + step) % STEPS_PER_S == 0).map(NodeId) {
-            let load = model.load(&model.nodes[&id]);
-            model.nodes.get_mut(&id).unwrap().allowance =
-                line.allowance(id, &load).filter(|_| case.paces);
-            loads.insert(id, Arc::new(load));
+            loads.insert(id, Arc::new(model.load(&model.nodes[&id])));
         }
         if step % STEPS_PER_S == 0 {
-            let chance = model.rng.random_range(0.5..1.5);
-            let share = (idle + (busy - idle) * std::mem::take(&mut harm)) * chance;
             let now = Duration::from_secs_f64(model.now_s);
-            let steps = line.advance(&model.world.state, &loads, share, now);
+            let steps = line.advance(&model.world.state, &loads, now);
             for step in &steps {
                 if let Step::StartMove(id, epoch, _) = step {
                     model.copied_bytes.insert((*id, epoch.next()), 0.0);
@@ -240,22 +210,12 @@ pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) 
             if !steps.is_empty() {
                 model.world.apply(Command::Plan(steps)).unwrap();
             }
-            shares.push(share);
-            if shares.len() % 10 == 0 {
+            if step % (10 * STEPS_PER_S) == 0 {
                 let reliefs = line.reliefs(now);
                 let (now, loads) = (model.world.now.plus(now), loads.clone());
                 watch(model.now_s, Reporter { now, loads, reliefs, ..model.world.reporter() });
             }
         }
     }
-    let mean = |shares: &[f64]| shares.iter().sum::<f64>() / shares.len() as f64;
-    Outcome {
-        seconds: model.now_s,
-        mean_slow_share: mean(&shares),
-        worst_slow_share_in_10_s: shares
-            .windows(shares.len().min(10))
-            .map(mean)
-            .fold(0.0, f64::max),
-        moves,
-    }
+    Outcome { seconds: model.now_s, moves }
 }
