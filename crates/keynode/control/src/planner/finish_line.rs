@@ -20,8 +20,6 @@ const SHORTEST_SWEEP_JUDGED: Duration = Duration::from_millis(1500);
 /// How much longer than the median node one must need to count as behind, and to stay so.
 const FALLS_BEHIND_AT: f64 = 1.2;
 const CATCHES_UP_AT: f64 = 1.1;
-/// Copying slows the others, so relief cannot end a job right at the line.
-const RELIEF_AIMS_AT: f64 = 1.2;
 /// Leaderships and groups take a few seconds to move.
 const LEAST_SECONDS_BEHIND: f64 = 2.0;
 /// The rest must carry what these shed.
@@ -162,10 +160,7 @@ impl FinishLine {
             let behind_for = now - sweeper.behind_since?;
             Some((*id, Outlook { seconds_left: sweeper.seconds_left(), behind_for }))
         });
-        let left = self.sweeping.iter().map(|(id, it)| (*id, it.seconds_left())).collect();
-        let Some(plan) =
-            relief::plan(state, loads, &behind.collect(), &left, line_s * RELIEF_AIMS_AT)
-        else {
+        let Some(plan) = relief::plan(state, loads, &behind.collect(), line_s) else {
             return Vec::new();
         };
         for (_, sweeper) in self.sweeping.iter_mut().filter(|(id, _)| plan.nodes.contains(id)) {
