@@ -305,7 +305,7 @@ pub struct Condition {
     pub barred: bool,
     /// Groups of which it lacks copies.
     pub groups_short: BTreeSet<GroupId>,
-    /// Only the release of format 4 sets this, or acts on it.
+    /// Unused. Only the replay of a log of format 4 or earlier sets it.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub ahead: bool,
     /// An operator has given it up for good, so nobody waits for it and its Raft replicas never vote

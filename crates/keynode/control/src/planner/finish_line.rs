@@ -176,8 +176,8 @@ impl FinishLine {
         steps
     }
 
-    /// Those that would change a mark.
-    fn marks(&mut self, state: &State, now: Duration) -> impl Iterator<Item = Step> + use<> {
+    /// `None` if no mark changes.
+    fn marks(&mut self, state: &State, now: Duration) -> Option<Step> {
         self.relieved_until.retain(|id, until| {
             now < *until && !state.jobs.is_empty() && state.nodes.contains_key(id)
         });
@@ -186,9 +186,6 @@ impl FinishLine {
             trailing.map(|(id, _)| id).chain(self.relieved_until.keys()).copied().collect();
         let conditions = &state.view.conditions;
         let marked = conditions.iter().filter(|(_, it)| it.behind).map(|(id, _)| id);
-        let change = (!marked.eq(&behind)).then_some(Step::SetBehind(behind));
-        // A leader of format 4 may have left this mark, which only its release acts on.
-        let outdated = conditions.values().any(|it| it.ahead);
-        change.into_iter().chain(outdated.then(|| Step::SetAhead(BTreeSet::new())))
+        (!marked.eq(&behind)).then_some(Step::SetBehind(behind))
     }
 }

@@ -247,7 +247,6 @@ impl State {
             return;
         }
         let Some(proof) = self.complete_proof(id) else { return };
-        self.time_sweeps(id);
         for (job, versions) in self.split_by_job(id, versions) {
             let serial = self.keep_facts(id, job, &versions, proof);
             for version in versions {

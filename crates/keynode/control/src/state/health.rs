@@ -8,12 +8,9 @@ use std::time::Duration;
 use keyfall_proto::limping::Limp;
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Condition;
-use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
 
 use super::{Reason, State};
-
-/// The time of a smaller sweep says little about a node's speed.
-const LEAST_BYTES_TO_TIME: u64 = 1 << 30;
 
 impl State {
     /// Tells the state, before a command, what control's steady clock read as that was proposed.
@@ -156,37 +153,6 @@ impl State {
             self.view.conditions.remove(&id);
         } else {
             self.view.conditions.insert(id, condition);
-        }
-    }
-
-    /// Compares the nodes that ran through the whole of a large job. Only a leader of format 4
-    /// places groups by that, but its state must stay the same on every voter.
-    pub(super) fn time_sweeps(&mut self, tenant: TenantId) {
-        if self.format() >= FormatVersion::V5 {
-            return;
-        }
-        let job = &self.jobs[&tenant];
-        // A pause, or a wait for keys, would count against the nodes that had yet to finish.
-        let was_unfit = |id| self.nodes[&id].interrupted_at >= job.started_at;
-        if self.format() >= FormatVersion::V4
-            && (job.held_back || self.view.key_voters().any(was_unfit))
-        {
-            return;
-        }
-        let timed = job.reports.iter().filter(|(id, report)| {
-            self.format() >= FormatVersion::V2
-                && report.totals.bytes >= LEAST_BYTES_TO_TIME
-                && self.nodes[*id].interrupted_at < job.started_at
-        });
-        let rates = timed.map(|(id, report)| {
-            let elapsed_ms = report.time.since(job.started_at).as_millis().max(1) as u64;
-            ((report.totals.bytes / elapsed_ms).max(1), *id)
-        });
-        let mut rates: Vec<_> = rates.collect();
-        rates.sort_unstable();
-        for (rate, id) in &rates {
-            let median = rates[rates.len() / 2].0;
-            self.nodes[id].slower_by_percent = 100 - (rate * 100 / median).min(100) as u8;
         }
     }
 }

@@ -66,9 +66,9 @@ pub struct NodeRecord {
     /// Zero if that is not known.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub capacity_bytes: u64,
-    /// Than the median node, in its last large job.
+    /// Unused. It keeps its place in stored records.
     #[serde(default, with = "keyfall_types::since_v2")]
-    pub slower_by_percent: u8,
+    slower_by_percent: u8,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub(super) tokens: super::tokens::UsedTokens,
     /// The format rose while it was evicted, and its present start is not known to read the new one.
