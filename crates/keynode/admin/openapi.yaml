@@ -413,6 +413,7 @@ paths:
                 attach: { type: boolean, default: false, description: "Change nothing, and name each tenant's newest job" }
                 reason: { type: string, maxLength: 256, description: Goes into the audit and the certificate }
                 leaked_at: { type: string, format: date-time, description: "Likewise. Send your clock in the `Date` header, so that a cluster whose clocks are behind calls no later read unread" }
+                deadline_s: { type: integer, minimum: 1, maximum: 31536000, description: "The jobs should end within this many seconds. They go before jobs with a later deadline, or with none of their own" }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/sweep:
     post:
@@ -1012,6 +1013,7 @@ components:
         key_calls: { type: integer }
         bytes_per_s: { type: integer, description: Of all nodes together }
         seconds_left: { type: [integer, "null"], description: Until the last node has swept its copies or handed them over. The proof follows }
+        urgent: { type: boolean, description: The open job has a deadline of its own }
         deadline_at_risk: { type: boolean }
         latency: { $ref: "#/components/schemas/JobLatency" }
         foreground_p99_us: { type: integer, description: On the worst node }

@@ -12,6 +12,8 @@
 //!
 //! A hard disk gets long transfers instead, so that it spends little of its time on `seeks`.
 //!
+//! Jobs wait for each other in a [`Lane`].
+//!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
 #[cfg(test)]
@@ -19,6 +21,7 @@ extern crate keyfall_replay; // Seeds the tests' randomness.
 
 mod activity;
 mod class;
+mod lane;
 mod metrics;
 mod pace;
 mod queue;
@@ -29,7 +32,8 @@ mod throttle;
 
 pub use activity::Activity;
 pub use class::{Class, MOST_REBUILD_BYTES_PER_S};
-pub use scheduler::{Scheduler, Turn};
+pub use lane::{Lane, Place, Rank, Way};
+pub use scheduler::{Scheduler, TURNS_AT_ONCE, Turn};
 pub use seeks::SeekSample;
 pub use task::{Next, Task};
 pub use throttle::Throttle;

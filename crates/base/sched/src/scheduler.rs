@@ -16,7 +16,7 @@ use crate::seeks::{Finding, SeekSample, judge};
 use crate::{Activity, Class, MOST_REBUILD_BYTES_PER_S, Throttle};
 
 /// One block is being read, one written, and the others are with the ciphers.
-const TURNS_AT_ONCE: usize = 4;
+pub const TURNS_AT_ONCE: usize = 4;
 const OBSERVE_EVERY: Duration = Duration::from_millis(10);
 const OBSERVE_EVERY_WITHOUT_CLIENTS: Duration = Duration::from_millis(100);
 /// A class has work for this long after it has asked for a turn.

@@ -327,6 +327,18 @@ impl KeyReport {
     }
 }
 
+/// A disk is nearly full once it stores more than this for each byte that it has to spare.
+pub const STORED_PER_SPARE_BYTE: u64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillProgress {
+    pub epoch: GroupEpoch,
+    /// How many the node has fetched in this epoch, since it started.
+    pub copies: u64,
+    /// How long it has tried since the last of them, while it had a lease.
+    pub stalled_for: std::time::Duration,
+}
+
 /// Sent with each renewal. For display and placement; never part of a proof.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLoad {
@@ -371,6 +383,9 @@ pub struct NodeLoad {
     pub stopped_replicas: Vec<crate::operator::ReplicaReport>,
     #[serde(default, with = "keyfall_types::since_v7")]
     pub trusted_cas: Option<TrustedCas>,
+    /// The groups that it is filling.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub fills: std::collections::BTreeMap<GroupId, FillProgress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ impl Ages for Calm {
         Duration::ZERO
     }
 
-    fn move_age(&self, _: GroupId) -> Duration {
+    fn move_stall(&self, _: GroupId) -> Duration {
         Duration::ZERO
     }
 }

@@ -176,7 +176,7 @@ impl Node {
         let mut view =
             view(|tenant| KeyVersion(self.active(tenant).0 + u32::from(tenant.0 <= count)));
         for tenant in tenants().take(count as usize) {
-            let job = Job { id: JobId(rand::random()), deadline: Timestamp(u64::MAX) };
+            let job = Job::new(JobId(rand::random()), Timestamp(u64::MAX));
             Arc::make_mut(&mut view.tenants[&tenant]).job = Some(job);
         }
         let before = self.control.clean_reports();

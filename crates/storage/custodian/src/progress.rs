@@ -84,7 +84,7 @@ impl ProgressReports {
         let unfinished = self.unfinished.lock();
         let now = member.control_clock().unwrap_or_else(Timestamp::now);
         let view = member.view();
-        let (margin, mut need, mut sweeps) = (view.settings.job_deadline / 2, 0.0, Vec::new());
+        let (mut need, mut sweeps) = (0.0, Vec::new());
         let all = unfinished.values().filter_map(Weak::upgrade);
         let all: Vec<_> = all.map(|sweep| (sweep.progress(), sweep)).collect();
         let any_lacks_keys = all.iter().any(|(progress, _)| progress.lacks_keys);
@@ -94,6 +94,7 @@ impl ProgressReports {
                 any_lacks_keys && progress.trouble.is_none() && sweep.waits_for_turn_or_keys();
             if !sweep.steered.is_paused() {
                 // Aimed at half time, which leaves time for the proof and for a rebuild.
+                let margin = orders.job.time_allowed.unwrap_or(view.settings.job_deadline) / 2;
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);
                 need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }

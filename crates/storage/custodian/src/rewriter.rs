@@ -263,6 +263,7 @@ impl Rewriter {
             Err(RewriteError::Paused) if !pending.is_empty() => true,
             allowed => allowed.map(|()| false)?,
         };
+        let at_disk = self.during(Activity::Pace, pending.steered.place_for_block()).await;
         let turn =
             self.during(Activity::Pace, store.scheduler().turn(class, block.span.len())).await;
         let (mut buffers, reader) = (self.buffers.take(), store.clone());
@@ -288,6 +289,7 @@ impl Rewriter {
             move || output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers));
         self.during(Activity::Transfer, store.disk().run(store.queue_for_bulk_writes(), write))
             .await?;
+        drop(at_disk);
         let Outcome { records, suspects, new_keys } = outcome;
         store.keep_data_keys(place.segment, &new_keys);
         for copy in suspects {

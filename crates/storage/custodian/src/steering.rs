@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_proto::view::Steering;
-use keyfall_sched::Throttle;
+use keyfall_sched::{Lane, Place, Rank, Throttle};
 use keyfall_store::Amount;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -36,6 +36,9 @@ impl ByteCounts {
 #[derive(Default)]
 pub struct Steered {
     pub steering: watch::Sender<Steering>,
+    pub rank: watch::Sender<Rank>,
+    /// Where the blocks of all jobs wait for the disk.
+    pub blocks: Option<Lane>,
     /// Held while waiting for the limit.
     pub limit: tokio::sync::Mutex<Throttle>,
     /// Whether the present pass began under a limit. Only then may its runs wait for one.
@@ -50,6 +53,28 @@ pub struct Steered {
 }
 
 impl Steered {
+    /// Gives up the `last` place, and waits for the next. A job that becomes urgent moves up.
+    pub async fn place_in(&self, lane: &Lane, mut last: Option<Place>) -> Place {
+        let mut rank = self.rank.subscribe();
+        loop {
+            let mut place = lane.join(*rank.borrow_and_update());
+            drop(last.take());
+            tokio::select! {
+                biased;
+                () = place.served() => return place,
+                _ = rank.changed() => {}
+            }
+        }
+    }
+
+    pub async fn place_for_block(&self) -> Option<Place> {
+        Some(self.place_in(self.blocks.as_ref()?, None).await)
+    }
+
+    pub fn yields_to_urgent_job(&self) -> bool {
+        self.blocks.as_ref().is_some_and(|lane| lane.serves_more_urgent(*self.rank.borrow()))
+    }
+
     pub fn waits_for_space(&self) -> bool {
         Arc::strong_count(&self.awaiting_space) > 1
     }

@@ -13,11 +13,11 @@ use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Job, Steering};
-use keyfall_sched::{Activity, Class, Next, Task};
+use keyfall_sched::{Activity, Class, Lane, Next, Rank, TURNS_AT_ONCE, Task, Way};
 use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
 use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::opener::Opener;
@@ -59,6 +59,12 @@ pub struct Orders {
     pub revoked: BTreeSet<KeyVersion>,
 }
 
+impl Orders {
+    fn rank(&self) -> Rank {
+        Rank { deadline: self.job.own_deadline(), order: self.job.order_number() }
+    }
+}
+
 /// What the sweeps of a node share.
 pub struct AllSweeps {
     pub rewriter: Rewriter,
@@ -66,17 +72,21 @@ pub struct AllSweeps {
     walks: Walks,
     /// These bound the keys in memory. Each kind of job has a lane of
     /// its own, as a large run takes long, and one under a limit may take days.
-    small_runs: Semaphore,
-    large_runs: Semaphore,
-    limited_runs: Semaphore,
+    small_runs: Lane,
+    large_runs: Lane,
+    limited_runs: Lane,
+    /// The scheduler serves a class in the order of arrival, so no more blocks ask it than it serves at once.
+    blocks: Lane,
 }
 
 impl AllSweeps {
     pub fn new(rewriter: Rewriter) -> Self {
         let [small_runs, large_runs, limited_runs] =
-            [SMALL_RUNS_AT_ONCE, LARGE_RUNS_AT_ONCE, LIMITED_RUNS_AT_ONCE].map(Semaphore::new);
+            [SMALL_RUNS_AT_ONCE, LARGE_RUNS_AT_ONCE, LIMITED_RUNS_AT_ONCE]
+                .map(|places| Lane::with_way(places, Way::Overtakes));
         let (reports, walks) = Default::default();
-        Self { rewriter, reports, walks, small_runs, large_runs, limited_runs }
+        let blocks = Lane::with_way(TURNS_AT_ONCE, Way::HoldsOthersBack);
+        Self { rewriter, reports, walks, small_runs, large_runs, limited_runs, blocks }
     }
 }
 
@@ -192,7 +202,8 @@ impl Sweep {
         steering: Steering,
     ) -> Arc<Self> {
         let (steering, counts) = (watch::Sender::new(steering), all.reports.counts.clone());
-        let steered = Steered { steering, counts, ..Steered::default() };
+        let (rank, blocks) = (watch::Sender::new(orders.rank()), Some(all.blocks.clone()));
+        let steered = Steered { steering, rank, blocks, counts, ..Steered::default() };
         let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
         let began = all.rewriter.opener.member.view().revision;
         Arc::new(Self { all, tenant, orders, steered, began, pass, state, waiting: Arc::default() })
@@ -216,6 +227,8 @@ impl Sweep {
     }
 
     pub fn give_orders(&self, orders: Orders, steering: Steering) {
+        let rank = orders.rank();
+        self.steered.rank.send_if_modified(|old| std::mem::replace(old, rank) != rank);
         self.orders.send_if_modified(|old| std::mem::replace(old, orders.clone()) != orders);
         self.steered.steering.send_if_modified(|old| std::mem::replace(old, steering) != steering);
     }
@@ -279,7 +292,9 @@ impl Sweep {
             stuck: stuck.map(|(_, chunk)| chunk.clone()).collect(),
             trouble: state.trouble(),
             lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
-            is_queued: self.waits_for_turn_or_keys() || self.steered.waits_for_space(),
+            is_queued: self.waits_for_turn_or_keys()
+                || self.steered.waits_for_space()
+                || self.steered.yields_to_urgent_job(),
         }
     }
 
@@ -471,10 +486,10 @@ impl Sweep {
 
     /// Several of these overlap one run's key calls, sync and unlink with another's copying.
     async fn work(&self, is_limited: bool) {
-        let mut retry = BACKOFF;
+        let (mut retry, mut last) = (BACKOFF, None);
         loop {
             let (steps, is_small) = self.claim_run();
-            // A job takes its turn for each run, so that jobs share evenly.
+            // A job takes its turn for each run, so that an urgent one soon has every place.
             let runs = match (is_limited, is_small) {
                 (true, _) => &self.all.limited_runs,
                 (false, true) => &self.all.small_runs,
@@ -487,18 +502,18 @@ impl Sweep {
             let turn = tokio::select! {
                 biased;
                 () = self.steered.pass_ended() => return,
-                turn = runs.acquire() => turn,
+                turn = self.steered.place_in(runs, last.take()) => turn,
             };
             drop(waiting);
             let outcome = self.rewrite_run(steps, is_small).await;
-            drop(turn);
             match outcome {
                 Ok(()) => {
                     self.forget_trouble();
-                    retry = BACKOFF;
+                    (retry, last) = (BACKOFF, Some(turn));
                 }
                 Err(RewriteError::Paused) => return,
                 Err(error) => {
+                    drop(turn);
                     self.note_failed_run(&error);
                     sleep(retry.next_pause()).await;
                 }

@@ -89,7 +89,11 @@ impl Repair {
             Ok(record) if Content::from(record.header.chunk) != wanted => Ok(Some(wanted.chunk)),
             // A sound copy has come meanwhile, and only its range's word may remove that.
             Ok(_) if self.store.has(group, wanted.chunk) => Ok(None),
-            Ok(record) => self.store.admit(record, admission).await.map(|()| None),
+            Ok(record) => {
+                self.store.admit(record, admission).await?;
+                self.note_fetched(group);
+                Ok(None)
+            }
             Err(StoreError::NotHere) => Ok(None),
             Err(StoreError::Damaged) => Ok(Some(wanted.chunk)),
             Err(error) => Err(error),

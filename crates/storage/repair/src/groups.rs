@@ -59,6 +59,9 @@ impl Task for GroupTask {
     async fn step(&mut self) -> Result<Next, RepairError> {
         let (repair, id, view) = (&self.repair, self.id, self.repair.member.view());
         self.seen = view.groups.get(&id).cloned();
+        if self.seen.as_ref().is_none_or(|group| duty(repair.net.me(), group) != Duty::Fill) {
+            repair.forget_fill(id);
+        }
         let Some(group) = &self.seen else {
             return Ok(if heirs(&view, id).next().is_some() { Next::Done } else { Next::Wait });
         };
@@ -81,7 +84,11 @@ impl Task for GroupTask {
                 let before = repair.store.summary(id);
                 let stuck = self.stuck.filter(|(epoch, _)| *epoch == group.epoch);
                 let began = Instant::now();
-                let filled = repair.fill(id, group, stuck.map(|(_, since)| since)).await;
+                let filled = tokio::select! {
+                    biased;
+                    never = repair.time_fill(id, group.epoch) => match never {},
+                    filled = repair.fill(id, group, stuck.map(|(_, since)| since)) => filled,
+                };
                 let failure = filled.as_ref().err().filter(|_| repair.store.summary(id) == before);
                 self.stuck = failure.map(|_| stuck.unwrap_or((group.epoch, began)));
                 repair.member.report_fill_failure(id, failure.map(|error| error.to_string()));

@@ -15,6 +15,7 @@ mod compare;
 mod copy;
 mod damage;
 mod duty;
+mod fills;
 mod groups;
 mod last_copies;
 mod mend;

@@ -136,7 +136,7 @@ impl SpaceKeeper {
     /// that, so that control can end them before they are refused.
     pub fn keep_from_moves(&self, stored_bytes: u64, spare_bytes: u64) -> bool {
         self.kept_from_moves.store(stored_bytes / 32, Ordering::Relaxed);
-        spare_bytes < stored_bytes / 20
+        spare_bytes < stored_bytes / keyfall_proto::control::STORED_PER_SPARE_BYTE
     }
 
     pub fn check_space_for_records(&self, need: Need, bytes: u64) -> io::Result<()> {

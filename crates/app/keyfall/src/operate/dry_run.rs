@@ -14,30 +14,51 @@ use crate::output::{self, Output, bytes};
 
 const DRY_RUNS_AT_ONCE: usize = 32;
 
-pub async fn run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
+pub async fn run(
+    api: &Api,
+    tenants: &TenantsArg,
+    deadline: Option<Duration>,
+    out: Output,
+) -> Result<()> {
     let names: Vec<_> = tenants.summaries(api).await?.into_iter().map(|t| t.tenant).collect();
     let count =
         async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
     let reports: Vec<_> =
         stream::iter(&names).map(count).buffered(DRY_RUNS_AT_ONCE).try_collect().await?;
     let total = (reports.len() > 1).then(|| total(&reports));
-    let text = || reports.iter().map(in_words).chain(total).collect::<Vec<_>>().join("\n\n");
+    let verdict = deadline.map(|deadline| judge(time_of_all(&reports), deadline));
+    let text =
+        || Vec::from_iter(reports.iter().map(in_words).chain(total).chain(verdict)).join("\n\n");
     tenants.report(out, &reports, text)
 }
 
+fn judge(time: Duration, deadline: Duration) -> String {
+    let verdict = match time < deadline {
+        true => {
+            "leaves time for the rewrite. The proof, and any job with an earlier deadline, come on top"
+        }
+        false => "IS AT RISK: the rewrite alone would take that long, or longer",
+    };
+    format!("The deadline of {} {verdict}.", output::duration(deadline))
+}
+
 /// The jobs share the nodes, so the time is that of the node with the most in all.
-fn total(reports: &[DryRunReport]) -> String {
+fn time_of_all(reports: &[DryRunReport]) -> Duration {
     let mut milliseconds = BTreeMap::<_, u64>::new();
     for node in reports.iter().flat_map(|report| &report.nodes) {
         *milliseconds.entry(&node.node).or_default() += node.milliseconds;
     }
     let alone = reports.iter().map(|report| report.estimated_seconds);
     let seconds = milliseconds.values().map(|sum| sum.div_ceil(1000)).chain(alone).max();
+    Duration::from_secs(seconds.unwrap_or(0))
+}
+
+fn total(reports: &[DryRunReport]) -> String {
     format!(
         "All {} tenants: {} to rewrite, in about {}",
         reports.len(),
         bytes(reports.iter().map(|report| report.bytes_to_rewrite).sum()),
-        output::duration(Duration::from_secs(seconds.unwrap_or(0)))
+        output::duration(time_of_all(reports))
     )
 }
 

@@ -41,6 +41,10 @@ pub struct Args {
     /// read since
     #[arg(long, value_name = "TIME", value_parser = super::parse_past_time, conflicts_with = "attach")]
     leaked_at: Option<Timestamp>,
+    /// How soon the job should end, such as 10m. It takes the disks before jobs with a later deadline,
+    /// or with none of their own
+    #[arg(long, value_name = "TIME", value_parser = keyfall_types::duration::parse, conflicts_with = "attach")]
+    deadline: Option<Duration>,
     /// Rewrite even if no backup has the new key. Losing every key node then loses the data
     #[arg(long, conflicts_with = "dry_run")]
     without_backup: bool,
@@ -53,7 +57,7 @@ pub struct Args {
 }
 
 pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChange>> {
-    start_for(api, tenants, again, &Incident::default()).await
+    start_for(api, tenants, again, &Incident::default(), None).await
 }
 
 async fn start_for(
@@ -61,15 +65,25 @@ async fn start_for(
     tenants: Which,
     again: bool,
     incident: &Incident,
+    deadline: Option<Duration>,
 ) -> Result<Vec<KeyChange>> {
     let Incident { reason, leaked_at, .. } = incident.clone();
-    api.post("/reprotect", &Reprotect { tenants, again, attach: false, reason, leaked_at }).await
+    let deadline_s = deadline.map(|time| time.as_secs());
+    let order = Reprotect { tenants, again, attach: false, reason, leaked_at, deadline_s };
+    api.post("/reprotect", &order).await
 }
 
 async fn attach(api: &Api, tenants: Which) -> Result<Vec<KeyChange>> {
     api.post(
         "/reprotect",
-        &Reprotect { tenants, again: false, attach: true, reason: None, leaked_at: None },
+        &Reprotect {
+            tenants,
+            again: false,
+            attach: true,
+            reason: None,
+            leaked_at: None,
+            deadline_s: None,
+        },
     )
     .await
 }
@@ -77,7 +91,7 @@ async fn attach(api: &Api, tenants: Which) -> Result<Vec<KeyChange>> {
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     let (api, out, tenants) = (session.api()?, session.out, &args.tenants);
     if args.dry_run {
-        return dry_run::run(&api, tenants, out).await;
+        return dry_run::run(&api, tenants, args.deadline, out).await;
     }
     let ordered = order(&api, &args).await;
     // An order that is refused for some tenants has revoked the others' keys.
@@ -127,7 +141,7 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     let tenants = &args.tenants;
     let incident =
         Incident { reason: args.reason.clone(), leaked_at: args.leaked_at, cluster_behind: None };
-    let start = |api, which, again| start_for(api, which, again, &incident);
+    let start = |api, which, again| start_for(api, which, again, &incident, args.deadline);
     if args.attach {
         return attach(api, tenants.which()).await;
     }
@@ -156,7 +170,7 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     match &*output::ask(&question, "--yes with --again, or --attach")? {
         "again" => start(api, tenants.which(), true).await,
         "attach" if matches!(tenants.which(), Which::All) => {
-            start_all_but(api, &busy, &incident).await
+            start_all_but(api, &busy, &incident, args.deadline).await
         }
         "attach" => {
             let started = start(api, Which::Named(free), false).await?;
@@ -167,8 +181,13 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
 }
 
 /// The order must be for all tenants, since only that one replaces the credential key too.
-async fn start_all_but(api: &Api, busy: &[String], incident: &Incident) -> Result<Vec<KeyChange>> {
-    let started = start_for(api, Which::All, false, incident).await;
+async fn start_all_but(
+    api: &Api,
+    busy: &[String],
+    incident: &Incident,
+    deadline: Option<Duration>,
+) -> Result<Vec<KeyChange>> {
+    let started = start_for(api, Which::All, false, incident, deadline).await;
     let Some(refusal) = not_safe_yet(&started) else { return started };
     let mut changes = attach(api, Which::All).await?;
     changes.iter_mut().for_each(|change| change.attached = busy.contains(&change.tenant));

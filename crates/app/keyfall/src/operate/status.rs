@@ -235,6 +235,7 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
         }
         Some(left) => format!("; deadline in {}", duration(left)),
     };
+    let deadline = if s.urgent { format!("; urgent{deadline}") } else { deadline };
     let (done, rate) = (bytes(s.bytes_done), bytes(s.bytes_per_s));
     let left = amount_left(s.bytes_left, s.nodes_unknown);
     let mut lines = vec![

@@ -147,3 +147,28 @@ async fn an_export_of_many_tenants_gives_each_its_own_files_and_has_their_caveat
     }
     assert_eq!(cluster.json("evidence verify saved --ca ca.pem")["exposure_lists"], names.len());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deadline_makes_a_job_urgent_and_outlasts_a_restart() {
+    let cluster = Cluster::up(3);
+    let client = &cluster.tenant("acme")[0];
+    client.create_bucket("files").await.unwrap();
+    client.put("files", "one", vec![7; 100].into()).await.unwrap();
+    let order = |rest: &str| cluster.try_run(&format!("reprotect acme --yes {rest}"));
+    assert_says(order("--deadline 0s"), 1, &["nothing was revoked"]);
+    assert_says(order("--deadline 1h --attach"), 2, &["--attach"]);
+    assert_says(order("--deadline 1s --dry-run"), 0, &["AT RISK"]);
+    assert_says(order("--deadline 1h --dry-run"), 0, &["leaves time"]);
+
+    cluster.run("sweep pause acme");
+    cluster.run("reprotect acme --yes --no-wait --deadline 1h");
+    let deadline = cluster.json("status acme")["deadline"].clone();
+    assert_says((0, cluster.run("audit list acme")), 0, &["due by"]);
+    cluster.dev("down");
+    cluster.dev("up");
+    let status = cluster.json("status acme");
+    assert_eq!((&status["urgent"], &status["deadline"]), (&json!(true), &deadline));
+    cluster.run("sweep resume acme");
+    cluster.run("reprotect acme --attach");
+    assert_eq!(cluster.json("status acme")["urgent"], false);
+}

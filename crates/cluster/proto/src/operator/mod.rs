@@ -60,6 +60,9 @@ pub struct Order {
     /// then have been read.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub suspects_key_node: bool,
+    /// The jobs that it begins are urgent, and should end within this time.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub time_allowed: Option<std::time::Duration>,
 }
 
 impl Order {

@@ -71,6 +71,9 @@ pub struct TenantStatus {
     /// A name that no later tenant takes over.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub lasting_name: Option<String>,
+    /// The open job has a deadline of its own, and goes before others.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub urgent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

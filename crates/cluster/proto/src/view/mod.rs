@@ -543,6 +543,28 @@ impl Tenant {
 pub struct Job {
     pub id: JobId,
     pub deadline: Timestamp,
+    /// The id of the order that began it. The jobs of one order take their turns as one.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub order: Option<u64>,
+    /// The time that its order gave it, which makes it urgent.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub time_allowed: Option<std::time::Duration>,
+}
+
+impl Job {
+    pub fn new(id: JobId, deadline: Timestamp) -> Self {
+        Self { id, deadline, order: None, time_allowed: None }
+    }
+
+    /// Only an urgent job has one.
+    pub fn own_deadline(&self) -> Option<Timestamp> {
+        self.time_allowed.map(|_| self.deadline)
+    }
+
+    /// Jobs that name no order were begun together if they have one deadline.
+    pub fn order_number(&self) -> u64 {
+        self.order.unwrap_or(self.deadline.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

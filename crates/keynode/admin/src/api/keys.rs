@@ -1,5 +1,7 @@
 //! The life of a tenant's key.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use axum::Json;
@@ -51,8 +53,15 @@ pub async fn prune(
 pub async fn reprotect(
     mut caller: Caller,
     headers: HeaderMap,
-    Json(bodies::Reprotect { tenants, again, attach, reason, leaked_at }): Json<bodies::Reprotect>,
+    Json(body): Json<bodies::Reprotect>,
 ) -> Answer<Vec<KeyChange>> {
+    let bodies::Reprotect { tenants, again, attach, reason, leaked_at, deadline_s } = body;
+    if let Some(time) = deadline_s.map(Duration::from_secs) {
+        check_deadline(time, attach, caller.member()?.view().format).map_err(|why| {
+            ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
+        })?;
+        caller.order.time_allowed = Some(time);
+    }
     let mut incident = Incident { reason, leaked_at, cluster_behind: None };
     if incident != Incident::default() {
         let (member, date) = (caller.member()?, callers_clock(&headers));
@@ -78,6 +87,18 @@ pub async fn reprotect(
             let Json(changes) = caller.control(order).await?;
             ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
         }
+    }
+}
+
+fn check_deadline(time: Duration, attach: bool, format: FormatVersion) -> Result<(), &'static str> {
+    if attach {
+        Err("`attach` sets no deadline, but `again` does")
+    } else if time.is_zero() || time > Duration::from_hours(365 * 24) {
+        Err("a deadline is between a second and 365 days away")
+    } else if format < FormatVersion::V7 {
+        Err("a job has no deadline of its own until every node is upgraded, so leave it out")
+    } else {
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the leader does unasked. Each chore waits for work, does one piece, and is called again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,14 +12,14 @@ use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::{MAX_TENANTS_PER_CALL, Order};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupEpoch, GroupId, NodeId, Revision, TenantId, Timestamp, until_bytes};
+use keyfall_types::{GroupId, NodeId, Revision, TenantId, Timestamp, until_bytes};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::replica::Renewals;
 use super::restore::Staged;
 use super::service::Service;
-use crate::planner::{self, Ages};
+use crate::planner::{self, Ages, Stalls};
 use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -43,17 +43,19 @@ async fn repeat<F: Future<Output = ControlResult<()>>>(name: &str, chore: impl F
     }
 }
 
-/// What the planner last saw, and when it first saw each running move.
+/// What the planner last saw, and when.
 #[derive(Default)]
 struct Planning {
     view: ClusterView,
     shares: BTreeMap<NodeId, u64>,
-    moves: BTreeMap<GroupId, (GroupEpoch, Instant)>,
+    without_room: BTreeSet<NodeId>,
+    stalls: Stalls,
+    at: Option<Instant>,
 }
 
 struct Timings {
     renewals: Renewals,
-    moves: BTreeMap<GroupId, (GroupEpoch, Instant)>,
+    stalls: Stalls,
     now: Instant,
 }
 
@@ -62,8 +64,8 @@ impl Ages for Timings {
         self.now - self.renewals.last(node)
     }
 
-    fn move_age(&self, group: GroupId) -> Duration {
-        self.moves.get(&group).map_or(Duration::ZERO, |(_, since)| self.now - *since)
+    fn move_stall(&self, group: GroupId) -> Duration {
+        self.stalls.of(group)
     }
 }
 
@@ -220,11 +222,13 @@ impl Service {
         });
         let unchanged = timeout(TICK, changed).await.is_err();
         let ((state, renewals), now) = (self.replica.state_and_renewals(), Instant::now());
-        let earlier = planning.lock().moves.clone();
+        let (earlier, loads) = (planning.lock().stalls.clone(), self.loads.lock().clone());
         // Time alone matters only to moves, refills and nodes that are down or sick.
-        let shares = planner::shares(&state);
+        let (shares, without_room) =
+            (planner::shares(&state), planner::without_room(&state, &loads));
         if unchanged
             && earlier.is_empty()
+            && without_room == planning.lock().without_room
             && state.view.degraded_groups().next().is_none()
             && state.staying_storage().all(|(id, _)| state.view.is_fit(id))
             && !state.storage_members().any(|(id, _)| state.is_drain_stuck(id))
@@ -232,14 +236,11 @@ impl Service {
         {
             return Ok(());
         }
-        let moving = state.view.groups.iter().filter(|(_, group)| group.moving.is_some());
-        let moves = moving.map(|(id, group)| {
-            let running = earlier.get(id).filter(|(epoch, _)| *epoch == group.epoch);
-            (*id, running.copied().unwrap_or((group.epoch, now)))
-        });
-        let timings = Timings { renewals, moves: moves.collect(), now };
-        let planned = Planning { view: state.view.clone(), shares, moves: timings.moves.clone() };
-        let loads = self.loads.lock().clone();
+        let elapsed = planning.lock().at.map_or(Duration::ZERO, |at| now - at);
+        let stalls = earlier.after(elapsed, &state.view, &loads);
+        let timings = Timings { renewals, stalls: stalls.clone(), now };
+        let planned =
+            Planning { view: state.view.clone(), shares, without_room, stalls, at: Some(now) };
         let steps = self.replica.compute(move || planner::plan(&state, &timings, &loads)).await;
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;

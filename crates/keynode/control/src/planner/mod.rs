@@ -11,6 +11,7 @@ mod relief;
 mod retired;
 mod space;
 mod splits;
+mod stalls;
 mod triples;
 mod zones;
 
@@ -27,14 +28,18 @@ pub use limping::{LimpJudge, silences};
 pub use new_groups::{first_groups, forgotten_groups};
 pub use outages::Outages;
 pub use ranges::place_range;
+pub use space::without_room;
+pub use stalls::Stalls;
 pub use zones::{
     crowds_zones_without, most_in_a_zone, outlast_a_zone, voters_wanted, zones_too_small_for_five,
 };
 
 use crate::state::{State, Step, Without};
 
-/// A move that has lasted this many times `evict_after` is tried afresh.
+/// A move that has stalled for this many times `evict_after` is tried afresh.
 const STUCK_AFTER_EVICTIONS: u32 = 6;
+/// One fetch may take 30 s, and wait as long for its turn, so a shorter stall means nothing.
+const LEAST_STALL: Duration = Duration::from_mins(1);
 
 /// What each node last told the leader.
 pub type Loads = BTreeMap<NodeId, Arc<NodeLoad>>;
@@ -42,7 +47,7 @@ pub type Loads = BTreeMap<NodeId, Arc<NodeLoad>>;
 /// What this key node has timed since it started.
 pub trait Ages {
     fn silence(&self, node: NodeId) -> Duration;
-    fn move_age(&self, group: GroupId) -> Duration;
+    fn move_stall(&self, group: GroupId) -> Duration;
 }
 
 pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
@@ -84,7 +89,7 @@ fn aborts(state: &State, outages: &Outages, ages: &impl Ages) -> Vec<Step> {
             is_due_back && state.view.is_fit(step.from)
                 || !can_fill(state, step.to)
                 || !outages.has_sources(group, step.from)
-                || ages.move_age(**id) > stuck_after
+                || ages.move_stall(**id) > stuck_after.max(LEAST_STALL)
         })
     });
     hopeless.map(|(id, group)| Step::AbortMove(*id, group.epoch)).collect()

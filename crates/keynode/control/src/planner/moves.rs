@@ -11,7 +11,7 @@ use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, count_node
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
-use super::space::groups_that_fit;
+use super::space::{groups_that_fit, most_groups};
 use super::zones::{Zones, most_in_a_zone, shuffle, without};
 use super::{Loads, Outages, can_fill, can_wait, keeps_groups_for_backup};
 use crate::state::{State, Step};
@@ -37,13 +37,15 @@ struct Mover<'a> {
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
     moves_allowed: usize,
+    /// How many more groups each node has space for, if it has told its space.
+    room: BTreeMap<NodeId, u64>,
     /// Only copies that are of no use where they are may move.
     keeps_groups: bool,
     planned: BTreeMap<GroupId, Move>,
 }
 
 pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
-    let mut mover = Mover::new(state);
+    let mut mover = Mover::new(state, loads);
     mover.rebuild(outages, loads);
     if !mover.keeps_groups {
         mover.move_back();
@@ -57,7 +59,7 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
 }
 
 impl<'a> Mover<'a> {
-    fn new(state: &'a State) -> Self {
+    fn new(state: &'a State, loads: &Loads) -> Self {
         let members = state.view.groups.values().flat_map(|group| group.members);
         let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
         let staying = state.staying_disks().map(|(id, _)| id);
@@ -71,6 +73,7 @@ impl<'a> Mover<'a> {
             givers,
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
+            room: most_groups(state, loads),
             keeps_groups: keeps_groups_for_backup(state),
             planned: BTreeMap::new(),
         };
@@ -92,7 +95,12 @@ impl<'a> Mover<'a> {
         self.moves_allowed > 0 && self.busy.get(&node).copied().unwrap_or(0) < limit
     }
 
+    fn room_on(&self, node: NodeId) -> u64 {
+        self.room.get(&node).copied().unwrap_or(u64::MAX)
+    }
+
     fn start(&mut self, id: GroupId, step: Move) {
+        self.room.entry(step.to).and_modify(|count| *count = count.saturating_sub(1));
         self.occupy(step);
         self.balance.shift(self.state, id, step);
         self.planned.insert(id, step);
@@ -159,8 +167,11 @@ impl<'a> Mover<'a> {
             }
             let (cohort, from) = (cohort_of(self.state, *id), member.node);
             let staying = without(group.nodes(), from);
+            let has_copies = |node| view.condition(node).groups_due_back.contains_key(id);
+            let has_room = |node| self.room_on(node) > 0 || has_copies(node);
             let free = self.ready.iter().copied().filter(|node| {
                 !group.has_member(*node)
+                    && has_room(*node)
                     && node.is_apart_from(&staying)
                     && self.may_move(*node, MAX_REBUILDS_PER_NODE)
             });
@@ -173,15 +184,18 @@ impl<'a> Mover<'a> {
             }
             let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
                 true => state.staying_disks().any(|(node, _)| fits(node)),
-                false => self.ready.iter().copied().any(fits),
+                // What has arrived of a running move counts twice, so a busy node may have room yet.
+                false => self
+                    .ready
+                    .iter()
+                    .any(|node| fits(*node) && (has_room(*node) || self.busy.contains_key(node))),
             };
             let has_space = |node: &NodeId| {
                 !early.contains(&from) || fitting.get(node).is_some_and(|count| *count > 0)
             };
             let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
             let best = best.min_by_key(|node| {
-                let has_copies = view.condition(*node).groups_due_back.contains_key(id);
-                (!has_copies, self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
+                (!has_copies(*node), self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
             });
             if let Some(to) = best {
                 fitting.entry(to).and_modify(|count| *count = count.saturating_sub(1));

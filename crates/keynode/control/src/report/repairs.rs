@@ -21,7 +21,7 @@ impl Ages for Reporter {
         Reporter::silence(self, node)
     }
 
-    fn move_age(&self, _: GroupId) -> Duration {
+    fn move_stall(&self, _: GroupId) -> Duration {
         Duration::ZERO
     }
 }
@@ -94,7 +94,10 @@ impl Reporter {
     fn groups_without_target(&self, outages: &Outages) -> Option<Blocker> {
         let (state, overdue) = (&self.state, outages.overdue());
         let staying = state.staying_storage().map(|(id, _)| id);
-        let takers: Vec<_> = staying.filter(|id| planner::can_fill(state, *id)).collect();
+        let without_room = planner::without_room(state, &self.loads);
+        let takers =
+            staying.filter(|id| planner::can_fill(state, *id) && !without_room.contains(id));
+        let takers = Vec::from_iter(takers);
         let is_lost = |node: NodeId| {
             let leaves = state.view.nodes[&node].membership != Membership::Member;
             overdue.contains(&node) || leaves && !state.view.is_fit(node)
@@ -102,7 +105,7 @@ impl Reporter {
         let stuck = state.view.groups.values().filter(|group| {
             let (lost, kept): (Vec<_>, Vec<_>) = group.nodes().partition(|node| is_lost(*node));
             let can_take = |node: &NodeId| node.is_apart_from(&kept) && !lost.contains(node);
-            !lost.is_empty() && !takers.iter().any(can_take)
+            !lost.is_empty() && group.moving.is_none() && !takers.iter().any(can_take)
         });
         let count = Some(stuck.count()).filter(|count| *count > 0)?;
         let advice = format!(

@@ -186,6 +186,7 @@ impl Reporter {
             rotate_every_s: state.tenants[&id].rotate_every_s,
             started_at,
             deadline: tenant.job.map(|job| job.deadline),
+            urgent: tenant.job.is_some_and(|job| job.time_allowed.is_some()),
             destroy_at: revoked.filter_map(|key| key.destroy_at).min(),
             bytes_left: sum(|progress| progress.bytes_left),
             copies_left: sum(|progress| progress.copies_left),

@@ -96,7 +96,14 @@ impl Reporter {
         if blockers.is_empty() {
             let staying = || self.state.staying_storage().map(|(id, _)| id);
             blockers = self.unfit(staying());
-            blockers.extend(staying().filter_map(|id| self.fill_failure(id)));
+            let without_room = planner::without_room(&self.state, &self.loads);
+            let advice = "It has no space for another group. Delete objects, or add a node: \
+                          `keyfall node add`.";
+            let lacks_room =
+                |id| without_room.contains(&id).then(|| self.on_node(id, "fill-failing", advice));
+            blockers.extend(
+                staying().filter_map(|id| self.fill_failure(id).or_else(|| lacks_room(id))),
+            );
         }
         blockers
     }

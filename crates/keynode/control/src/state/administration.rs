@@ -115,7 +115,9 @@ impl State {
         settings.check_logged().map_err(ControlError::Invalid)?;
         for tenant in self.jobs.clone().keys().filter(|_| change.job_deadline.is_some()) {
             let deadline = self.job_timed_from(*tenant).plus(settings.job_deadline);
-            if let Some(open) = &mut self.tenant_mut(*tenant).job {
+            if let Some(open) = &mut self.tenant_mut(*tenant).job
+                && open.time_allowed.is_none()
+            {
                 open.deadline = deadline;
             }
         }

@@ -8,7 +8,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::control::{IsAllRewritten, SurveyCounts, SweepTotals};
 use keyfall_proto::exposure::{Exposure, ExposureList};
 use keyfall_proto::lease::CleanReport;
-use keyfall_proto::operator::EventKind;
+use keyfall_proto::operator::{EventKind, Order};
 use keyfall_proto::view::{Code, Job, Steering, Survey};
 use keyfall_types::{
     FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp,
@@ -79,7 +79,9 @@ impl State {
             let earlier = (job.id, job.started_at);
             self.void_catalog_proof(tenant);
             if self.format() >= FormatVersion::V4 {
-                self.tenant_mut(tenant).job = Some(Job { id: earlier.0, deadline });
+                // A further revocation makes no job less urgent.
+                let urgent = self.view.tenants[&tenant].job.filter(|it| it.time_allowed.is_some());
+                self.tenant_mut(tenant).job = urgent.or(Some(Job::new(earlier.0, deadline)));
             }
             earlier
         } else {
@@ -88,7 +90,7 @@ impl State {
                 self.last_job = self.last_job.max(self.least_start.0);
             }
             self.last_job += 1;
-            self.tenant_mut(tenant).job = Some(Job { id: JobId(self.last_job), deadline });
+            self.tenant_mut(tenant).job = Some(Job::new(JobId(self.last_job), deadline));
             (JobId(self.last_job), self.now)
         };
         let (revoked_revision, reports) = (self.next_revision(), OrdMap::new());
@@ -112,6 +114,19 @@ impl State {
         self.note_heir(tenant);
         if self.format() >= FormatVersion::V2 {
             self.tenant_mut(tenant).exposure = Some(self.exposure(tenant, id));
+        }
+    }
+
+    /// Gives the open job its place among the others.
+    pub(super) fn rank_job(&mut self, order: &Order, tenant: TenantId) {
+        let now = self.now;
+        if self.format() >= FormatVersion::V7
+            && let Some(job) = &mut self.tenant_mut(tenant).job
+        {
+            if let Some(time) = order.time_allowed {
+                (job.deadline, job.time_allowed, job.order) = (now.plus(time), Some(time), None);
+            }
+            job.order.get_or_insert(order.id);
         }
     }
 

@@ -166,7 +166,8 @@ impl State {
             .map(|(version, _)| *version)
             .partition(|version| chosen.is_empty() || chosen.contains(version));
         for version in revoked {
-            let detail = format!("version {} is now active", fresh.version);
+            let mut detail = format!("version {} is now active", fresh.version);
+            detail.extend(order.time_allowed.map(|it| format!("; due by {}", self.now.plus(it))));
             self.mark_revoked(order, id, version, &detail);
         }
         let record = self.record_mut(id);
@@ -174,6 +175,7 @@ impl State {
             (kept.is_empty().then_some(fresh.version), false);
         self.add_version(order, id, fresh);
         self.open_job(id);
+        self.rank_job(order, id);
         self.await_backup(id);
     }
 

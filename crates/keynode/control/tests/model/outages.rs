@@ -16,7 +16,7 @@ impl Ages for LongAgo {
         Duration::from_hours(1)
     }
 
-    fn move_age(&self, _: GroupId) -> Duration {
+    fn move_stall(&self, _: GroupId) -> Duration {
         Duration::ZERO
     }
 }

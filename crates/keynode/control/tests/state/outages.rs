@@ -303,8 +303,8 @@ fn rule_15_both_halves_of_a_group_are_due_back() {
 
 #[test]
 fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
-    // Each node has 30 groups, and would have 45.
-    for (disk_bytes, moves) in [(43, 0), (48, 0), (50, 120)] {
+    // Each node has 30 groups, and would have 45. The smallest disk is nearly full with 41.
+    for (disk_bytes, moves, later) in [(43, 0, 88), (48, 0, 120), (50, 120, 0)] {
         let mut world = World::in_zones(12, 3);
         world.disk_bytes = disk_bytes;
         world.reprotect();
@@ -312,7 +312,7 @@ fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
         world.pass(MINUTE * 9);
         assert_eq!(world.finish_group_moves(), moves, "on disks of {disk_bytes}");
         world.pass(MINUTE);
-        assert_eq!(world.finish_group_moves(), 120 - moves, "an eviction does not wait");
+        assert_eq!(world.finish_group_moves(), later, "an eviction does not wait");
     }
 }
 

@@ -29,7 +29,7 @@ pub struct World {
     pub state: State,
     pub now: Timestamp,
     pub disks: BTreeMap<u32, DiskMark>,
-    /// How long every node that is down has been silent, and every move has run.
+    /// How long every node that is down has been silent, and every move has stalled.
     pub waited: Duration,
     /// What each node says with its renewals, if it has anything to say.
     pub standings: BTreeMap<u32, Standing>,
@@ -45,7 +45,7 @@ impl Ages for World {
         self.waited
     }
 
-    fn move_age(&self, _: GroupId) -> Duration {
+    fn move_stall(&self, _: GroupId) -> Duration {
         self.waited
     }
 }

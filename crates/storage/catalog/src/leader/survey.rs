@@ -21,6 +21,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_proto::view::{Survey, changes};
+use keyfall_sched::Rank;
 use keyfall_types::{Backoff, ChunkId, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
@@ -176,6 +177,14 @@ impl Surveyor<'_> {
         self.server.member.view().exposure_to_note(tenant).cloned()
     }
 
+    /// The surveys that belong to no job take their turns as one.
+    fn rank(&self) -> Rank {
+        let view = self.server.member.view();
+        let job = self.survey.span.start.tenant().and_then(|id| view.tenants.get(&id)?.job);
+        job.map(|job| Rank { deadline: job.own_deadline(), order: job.order_number() })
+            .unwrap_or_default()
+    }
+
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {
         self.announce().await?;
         if self.survey.span == Span::everything() {
@@ -196,14 +205,15 @@ impl Surveyor<'_> {
         let leaders = &self.server.leaders;
         let large =
             if self.survey.copies_needed > 0 { &leaders.large_batches } else { &leaders.counts };
-        let mut turn = leaders.small_batches.acquire().await;
+        let mut turn = leaders.small_batches.join(self.rank());
+        turn.served().await;
         let (mut start, mut batch) = (span.start.clone(), Census::default());
         self.read_into(&mut batch, &mut scanned.list, &reader, span, FIRST_SLICE_CHUNKS).await?;
         loop {
             if batch.rest.is_some() {
-                // The permits bound the batches in memory on this node.
-                drop(turn);
-                turn = large.acquire().await;
+                // The places bound the batches in memory on this node.
+                turn = large.join(self.rank());
+                turn.served().await;
                 self.fill(&mut batch, &mut scanned.list, &reader).await?;
             }
             let Census { chunks, counts, record_bytes, rest } = batch;

@@ -36,7 +36,7 @@ pub const DISK_BYTES: u64 = 16 << 20;
 /// Versions below `active` are revoked, in one job.
 pub fn view(active: u32) -> ClusterView {
     let mut view = FakeKeyService::view(&KEY_NODES, TENANT, active);
-    let job = Job { id: JobId(1), deadline: Timestamp(u64::MAX) };
+    let job = Job::new(JobId(1), Timestamp(u64::MAX));
     Arc::make_mut(&mut view.tenants[&TENANT]).job = (active > 1).then_some(job);
     let members = [1, 2, 3].map(|node| GroupMember { node: NodeId(node), filled: true });
     view.groups.insert(GROUP, Group::new(members));

@@ -493,3 +493,27 @@ async fn the_metric_of_swept_bytes_leaves_out_failed_tries() {
     let done = node.progress();
     assert_eq!((done.copies_left, swept_bytes(&node)), (1, done.bytes_done));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_beside_a_mass_job_ends_early_if_it_has_an_order_or_a_deadline_of_its_own() {
+    for (order, time_allowed) in [(Some(1), None), (None, Some(A_WHILE))] {
+        let node = Node::start(MemoryDisk::new(64 << 20), with_small(view(1), 1)).await;
+        node.fill(3, 500).await;
+        for tenant in small_tenants() {
+            let chunk = Chunk { tenant, ..Chunk::new(tenant.0 << 32, 500) };
+            node.put(chunk.sealed(1)).await.unwrap();
+        }
+        // Each run holds its place while it waits for keys.
+        node.network.set_delay(Duration::from_millis(50), Duration::from_millis(51));
+        node.set_view(with_small(view(1), 2)).await;
+        until(|| !node.control.clean_reports().is_empty()).await;
+        let mut both = with_small(view(2), 2);
+        let job = Arc::make_mut(&mut both.tenants[&TENANT]).job.as_mut().unwrap();
+        (job.order, job.time_allowed) = (order, time_allowed);
+        node.set_view(both).await;
+        until(|| node.is_clean(TENANT, 2)).await;
+        let ended = node.control.clean_reports().len();
+        assert!(ended < 100, "{ended} of 300 jobs went first");
+        until(|| node.control.clean_reports().len() == 301).await;
+    }
+}

@@ -197,3 +197,46 @@ async fn a_fill_asks_in_file_order_for_many_copies_at_once_and_for_revoked_ones_
     BulkCopy::new(&repair, GROUP).take_from(NodeId(2), GroupEpoch(1)).await.unwrap();
     assert_eq!(*fetches.borrow(), [Vec::from_iter((0..150).rev().chain((150..200).rev()))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_target_reports_its_copies_and_how_long_it_has_waited_for_the_next() {
+    let ((repair, control, network), (donor, ..)) = (start().await, start().await);
+    let chunk = store_one_chunk(&donor).await;
+    let (entry, record) = (donor.store.entry(GROUP, chunk), donor.store.read(GROUP, chunk).await);
+    let source = network.join(NodeId(2), Role::Storage);
+    source.handle(|_, _: CompareCopies| async {
+        Ok(Comparison {
+            slices: vec![1],
+            has_unread_segments: false,
+            start: None,
+            has_recovered: true,
+        })
+    });
+    source.handle(move |_, _: LocateCopies| async move {
+        let (content, place) = (entry.unwrap().into(), Place { segment: SegmentId(1), offset: 0 });
+        vec![LocatedCopy { content, place, bytes: 5, is_revoked: false }]
+    });
+    source.handle(move |_, _: FetchCopies| {
+        let record = record.clone();
+        async move {
+            sleep(Duration::from_millis(10_500)).await;
+            vec![record].into()
+        }
+    });
+    source.handle(|_, _: ListCopies| std::future::pending());
+    let mut view = ClusterView::clone(&repair.member.view());
+    let moving = Some(Move { from: NodeId(4), to: ME });
+    view.groups[&GROUP] = Group { moving, ..group(2, [2, 3, 4]) };
+    control.set_view(view.clone()).await.unwrap();
+    tokio::spawn(repair.clone().tend(GROUP));
+    sleep(Duration::from_millis(250)).await;
+    for expected in [(0, 5), (0, 10), (1, 5), (1, 10)] {
+        sleep(Duration::from_secs(5)).await;
+        let fill = control.load().fills[&GROUP];
+        assert_eq!((fill.copies, fill.stalled_for.as_secs()), expected);
+    }
+    view.groups[&GROUP] = group(3, [2, 3, 4]);
+    control.set_view(view).await.unwrap();
+    sleep(SLOW_CALL * 10).await;
+    assert!(control.load().fills.is_empty());
+}

@@ -63,7 +63,9 @@ impl Mover<'_> {
     }
 
     fn is_able(&self, node: NodeId) -> bool {
-        self.ready.binary_search(&node).is_ok() && self.state.view.condition(node).limp.is_none()
+        self.ready.binary_search(&node).is_ok()
+            && self.room_on(node) > 0
+            && self.state.view.condition(node).limp.is_none()
     }
 
     fn takes_more(&self, node: NodeId) -> bool {
@@ -106,6 +108,7 @@ impl Mover<'_> {
                     true => GROUPS_PER_TRIPLE,
                     false => self.batch_size(giver, to, Some(to) == emptiest),
                 };
+                let size = u64::from(size).min(self.room_on(to));
                 let groups = Vec::from_iter(ids.iter().copied().take(size as usize));
                 (size > 0).then_some(Batch { groups, triple, step })
             })

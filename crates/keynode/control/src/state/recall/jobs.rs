@@ -42,7 +42,8 @@ impl State {
         mine.exposure = theirs.exposure.clone();
         let Some(newest) = &theirs.exposure else { return };
         if let Some(job) = &mut mine.job {
-            (job.id, job.deadline) = (newest.job, theirs.job.unwrap_or(*job).deadline);
+            *job = theirs.job.unwrap_or(*job);
+            job.id = newest.job;
             self.jobs[&id].id = newest.job;
         }
         self.last_job = JobId(self.last_job).max(newest.job).0;
