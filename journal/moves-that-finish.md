@@ -38,7 +38,7 @@ Three nodes joined six, with reads of 500 ms and `evict_after=1500ms`. These are
 | | Groups that arrived in 90 s, of 60 | Bytes sent, over those due |
 |---|---|---|
 | 0.3.0 | 26 | 1.61 |
-| Now | 40 | 1.01 |
+| Now | 40, 50 | 1.01, 1.00 |
 | Now, with the default `evict_after` | 43 | 0.98 |
 
 Those moves take under a minute, so the least stall alone would give the same figures. Only the tests show moves of hours: `long_moves.rs` for control, and a test in paused time for the target's report. The check of space was tried only on control's state, not on full disks.

@@ -34,7 +34,7 @@ Three nodes, with reads of 100 ms. The builds were unoptimised, on a machine of 
 | First design, just after the mass order | 1.7, 1.8 | 4.3, 4.4 | 51.1, 51.7 |
 | The same, later in the mass job | 1.6 to 1.9 | 3.9, 2.7, 2.3 | |
 | The same, with `--deadline` | | 2.3, 2.4, 2.6 | |
-| Final design, just after the mass order | 1.8 | 4.5 | 50.9 |
+| Final design, just after the mass order | 1.8, 1.4 | 4.5, 4.4 | 50.9, 51.0 |
 
 ## What failed
 
@@ -45,6 +45,7 @@ With overtaking for runs and holding back for blocks, it took 60 s. The two were
 ## What is left
 
 - That is still nearly twice the time alone. Probably the others take all four places whenever the urgent job has no block under way.
+- The aim for a tiny job is three times its time alone. Just after the mass order it took 2.4 to 3.1 times, so one run of four missed that.
 - A large job without a deadline still waits for the end of another's run.
 - A tenant's responder may give a deadline, and so leave other tenants' jobs an eighth of the turns.
 - The time left in `status` uses the node's rate for all jobs, so it is too short for a job that shares the disk.
