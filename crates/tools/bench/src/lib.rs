@@ -4,7 +4,6 @@
 //! objects and contents, and a start time. Each writes a small file of histograms for `report` to merge.
 
 mod args;
-mod histogram;
 mod jobs;
 mod load;
 mod report;
@@ -32,10 +31,10 @@ async fn run_command(args: Args, jobs: &dyn Jobs) -> anyhow::Result<()> {
             if let Some(path) = &args.out {
                 results.save(path)?;
             }
-            report::publish(&results, &args.output)
+            report::publish(&results, &args.output, false)
         }
         Command::Report(args) => {
-            report::publish(&results::Results::load_all(&args.files)?, &args.output)
+            report::publish(&results::Results::load_all(&args.files)?, &args.output, true)
         }
         Command::Time(args) => timing::run(&args).await,
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keyfall_histogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::Histogram;
 use crate::jobs::Job;
 
 const MARKER: &[u8] = b"keyfall-bench 2\n";

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_histogram::Histogram;
 use keyfall_s3_client::{Client, Content, ContentCheck, Marker, Method, Request};
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::args::{TimeArgs, Timed};
-use crate::histogram::Histogram;
 use crate::load::checked_download;
 use crate::target::Target;
 

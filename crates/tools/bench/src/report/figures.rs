@@ -27,6 +27,9 @@ pub struct Report<'a> {
     pub errors: &'a BTreeMap<String, u64>,
     pub checks: &'a Checks,
     pub cpu_s: f64,
+    /// Percentiles do not add up, so the floor's report needs these for a span of its own choice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub histograms: Option<&'a [Second]>,
 }
 
 #[derive(Serialize)]
@@ -103,6 +106,7 @@ impl<'a> Report<'a> {
             errors: &results.errors,
             checks: &results.checks,
             cpu_s: results.cpu_s,
+            histograms: None,
         }
     }
 }

@@ -13,8 +13,9 @@ use crate::results::Results;
 use figures::Report;
 
 /// Prints the report, then fails if an answer was wrong or a job did not finish.
-pub fn publish(results: &Results, output: &OutputArgs) -> Result<()> {
-    let report = Report::new(results);
+pub fn publish(results: &Results, output: &OutputArgs, with_histograms: bool) -> Result<()> {
+    let histograms = with_histograms.then_some(&results.seconds[..]);
+    let report = Report { histograms, ..Report::new(results) };
     let text =
         if output.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(text.as_bytes())?;
