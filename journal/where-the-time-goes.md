@@ -10,7 +10,7 @@ One run of b179733b, in the default release profile, on 150 storage machines of 
 
 **This was a bad set of machines.** Their hosts took 15% of the cores on average, and up to 71%. An empty round trip took 126 ms at p99 with no job. The network runs through tunnels that use the machines' cores. No answer was wrong, and 52,955 objects read back.
 
-**One machine's results were lost.** They were over the size that could be fetched, and the cluster was given back before that was seen. That machine had given the order, so the times of the revocation, the proof and the destruction are missing, and every figure is of the other 149. In an [earlier run](final-runs-on-machines.md) the revocation took 0.2 s and the catalog's proof 0.9 s.
+**One machine's results were lost.** They were over the size that could be fetched, and the cluster was given back before that was seen. That machine had given the order, so the times of the revocation, the proof and the destruction are missing, and every figure is of the other 149. Its load tool reported no failure, which it would have for a job that did not end. In an [earlier run](final-runs-on-machines.md) the revocation took 0.2 s and the catalog's proof 0.9 s.
 
 ## The table
 

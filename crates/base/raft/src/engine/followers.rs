@@ -61,6 +61,8 @@ impl Followers {
     /// A leader sends these with each append. So a follower that has entries from after a node was
     /// barred knows of that, even if its own host is cut off from the news.
     pub fn all_left_behind(&self) -> Vec<ReplicaId> {
+        // What the last leader said would be out of date by the time that this one needs it again.
+        self.left_by_last_leader.lock().retain(|_| !(self.knows_who_is_barred)());
         let members = self.state.lock().members.clone();
         let all = members.configs.iter().flatten().chain(&members.learners);
         all.copied().filter(|id| self.is_left_behind(*id)).collect()
@@ -128,6 +130,37 @@ impl Followers {
         drop(state);
         if changed {
             self.choose_watcher();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use keyfall_disk::MemoryDisk;
+    use keyfall_net::Role;
+    use keyfall_net::memory::Network;
+    use keyfall_types::Incarnation;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_leaders_word_counts_only_until_this_one_knows_better() {
+        let [me, other] = [1, 2].map(|node| ReplicaId::founder(NodeId(node), Incarnation::FIRST));
+        let (disk, knows) = (Arc::new(MemoryDisk::new(1 << 20)), Arc::new(AtomicBool::new(false)));
+        let mut config = HostConfig::new(disk, Incarnation::FIRST, Role::Storage);
+        let known = knows.clone();
+        config.knows_who_is_barred = Arc::new(move || known.load(Relaxed));
+        let members = Members { configs: vec![[me, other].into()], ..Members::default() };
+        let net = Network::new(0).join(me.node, Role::Storage);
+        let followers = Followers::new(me, net, &config, Arc::new(members));
+
+        followers.note_left_by_leader(vec![other]);
+        assert_eq!(followers.all_left_behind(), [other]);
+        for is_known in [true, false] {
+            knows.store(is_known, Relaxed);
+            assert_eq!(followers.all_left_behind(), []);
         }
     }
 }
