@@ -45,7 +45,7 @@ The last two columns lack it, and their medians are close to the second's. One r
 **This is weak evidence.** These nodes shared a disk and swept under 130 MB/s each, and the allowance began at 200. The stronger evidence is that of 150 machines, where the two quickest jobs had none.
 In [the model](one-finish-line.md), it kept clients that are assumed to suffer from the sweep under 1% of slow requests. That protection is gone with its test, as is the rest at 24 MB/s of a node whose groups are leaving.
 
-The lease's field stays on the wire, and is always empty, which a node of 0.3.0 takes as no limit. The metric stays at 0, which meant the same.
+The lease's field stays on the wire, and is always empty, which a node of 0.3.0 takes as no limit. The metric is gone.
 
 ## Relief has one rule
 

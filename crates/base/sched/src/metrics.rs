@@ -40,9 +40,6 @@ impl Metrics {
         registry.register("harm_by_lag_seconds", help, self.harm_by_lag.clone());
         let help = "Its limit beside clients, or 0 without any";
         registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
-        // Dashboards that were made for 0.3.0 read this, where 0 meant no limit.
-        let help = "Always 0, since control sets no limit on sweeps";
-        registry.register("sweep_allowance_bytes_per_second", help, ConstGauge::new(0_i64));
         let help = "What a seek takes on a hard disk, or 0 on any other";
         registry.register("seek_seconds", help, self.seek.clone());
         registry.register(
