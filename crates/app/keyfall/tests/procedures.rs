@@ -46,11 +46,19 @@ async fn assert_all_read(client: &Client) {
     }
 }
 
-/// A job's proof needs every range, so the reads need no second try.
 async fn assert_recovered(cluster: &Cluster, client: &Client) {
+    begin_job(cluster);
+    assert_job_ends(cluster, client).await;
+}
+
+fn begin_job(cluster: &Cluster) {
     eventually("an order to be taken", || {
         (cluster.try_run("reprotect acme --again --no-wait --yes").0 == 0).then_some(())
     });
+}
+
+/// A job's proof needs every range, so the reads need no second try.
+async fn assert_job_ends(cluster: &Cluster, client: &Client) {
     await_end_of_job(cluster);
     assert_all_read(client).await;
     cluster.run("audit verify");
@@ -258,7 +266,10 @@ async fn the_last_voter_with_a_disk_gives_the_backup_that_restores_all() {
     }
     cluster.dev("up");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
-    assert_recovered(&cluster, &client).await;
+    begin_job(&cluster);
+    await_blocker(&cluster, "backup-needed");
+    cluster.run(&backup("create", &voters[0]));
+    assert_job_ends(&cluster, &client).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -335,7 +335,15 @@ fn a_start_that_cannot_read_a_stamp_counts_on_from_above_it() {
 
 #[test]
 fn a_power_cut_at_any_step_of_the_rise_from_format_4_costs_no_volume() {
+    cut_each_step_of_the_rise(FormatVersion::V4);
+    // An earlier try may have got as far as that file, and then no write of it syncs the directory.
+    cut_each_step_of_the_rise(FormatVersion::V5);
+}
+
+fn cut_each_step_of_the_rise(owner_format: FormatVersion) {
     let (before, volumes) = started(FormatVersion::V4);
+    let owner = &started(owner_format).0.files()["owner"];
+    (&before as &dyn Disk).replace_file("owner", owner).unwrap();
     volumes.advance(None).unwrap();
     let mark = volumes.mark();
     // As the earlier release left it.

@@ -106,7 +106,7 @@ mod tests {
     #[test]
     fn a_fault_of_one_disk_excuses_no_other() {
         let line = r#"{"name": "s-1", "role": "storage", "data_dir": "a", "disks": ["a", "b"],
-            "admin_url": "", "log": ""}"#;
+            "zone": "", "admin_url": "", "log": ""}"#;
         let node: Node = serde_json::from_str(line).unwrap();
         let second = &node.disks()[1];
         let overlaps =
