@@ -156,7 +156,7 @@ impl State {
     }
 
     /// False while a prune runs beside the list of an earlier leak.
-    fn is_exposure_of_job(&self, id: TenantId) -> bool {
+    pub(super) fn is_exposure_of_job(&self, id: TenantId) -> bool {
         let tenant = &self.view.tenants[&id];
         let covers = |it: &Exposure| tenant.revoked_versions().all(|version| it.includes(version));
         tenant.exposure.as_ref().is_some_and(|it| covers(it) || self.runs_again(id, it.job))

@@ -84,7 +84,9 @@ impl State {
                 (KeyOrder::Revoke(versions), Some(fresh)) => {
                     self.revoke(order, *id, versions, fresh)
                 }
-                (KeyOrder::Prune(versions), Some(fresh)) => self.prune(order, *id, versions, fresh),
+                (KeyOrder::Prune(versions), Some(fresh)) => {
+                    self.prune(order, *id, self.retired_among(*id, versions), fresh)
+                }
                 (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
                 // A late copy must not order the destruction of what was revoked since.
                 (_, None) if self.format() >= FormatVersion::V2 => continue,
@@ -144,11 +146,7 @@ impl State {
         if lost.is_empty() || order.actor == CLUSTER_ACTOR {
             return self.add_version(order, id, fresh);
         }
-        self.revoke(order, id, &lost, fresh);
-        for version in lost {
-            self.record_mut(id).versions[&version].is_pruned = true;
-            self.destroy_version_on_proof(order, "prune", id, version);
-        }
+        self.prune(order, id, lost, fresh);
     }
 
     /// The lost versions that a rotation would add to the tenant's open job.
@@ -179,9 +177,10 @@ impl State {
         self.await_backup(id);
     }
 
-    fn prune(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
-        let versions = self.retired_among(id, chosen);
-        let earlier = self.view.tenants[&id].exposure.clone();
+    fn prune(&mut self, order: &Order, id: TenantId, versions: Vec<KeyVersion>, fresh: FreshKey) {
+        // An open job's own list must cover every version that joins it.
+        let joins_list = self.jobs.contains_key(&id) && self.is_exposure_of_job(id);
+        let earlier = self.view.tenants[&id].exposure.clone().filter(|_| !joins_list);
         let exposing = self.tenants[&id].exposing_versions.clone();
         self.revoke(order, id, &versions, fresh);
         for version in versions {
