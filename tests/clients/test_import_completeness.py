@@ -517,6 +517,22 @@ def test_open_needs_no_source_and_opens_only_the_buckets_that_it_names(
     assert len(tenant.cluster.admin("access-key", "list", tenant.name)) == 1
 
 
+def test_a_version_that_an_opening_leaves_out_is_not_blamed_on_clients_alone(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source = Source(minio, locked=False)
+    source.put("late")
+
+    def open_before_its_read(path: str) -> None:
+        if f"/{source.name}/late" in path:
+            open_buckets(tenant, source.option)
+
+    with altered(minio, open_before_its_read) as proxy:
+        _, [problem] = proxy.run_import(tenant, source.option)
+
+    assert "the bucket was opened during this run" in problem["problem"]
+
+
 def test_open_takes_no_objects_path_for_a_bucket(tenant: Tenant) -> None:
     s3 = tenant.client()
     s3.create_bucket(Bucket="records")

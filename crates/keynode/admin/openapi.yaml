@@ -966,6 +966,7 @@ components:
         job: { type: [integer, "null"] }
         attached: { type: boolean, description: The order made no new version }
         tenant_id: { type: [integer, "null"], description: "The tenant also answers to `NAME (deleted ID)`, which no later tenant takes over" }
+        needs_backup: { type: boolean, description: The sweep rewrites nothing until a backup by hand has the new key }
     TenantSummary:
       type: object
       properties:

@@ -173,6 +173,10 @@ async fn a_waiver_of_the_backup_neither_fails_a_job_nor_is_lost_beside_an_open_o
     create(&cluster, "disk", &nodes[0]);
     let (code, said) = cluster.try_run(by_responder);
     assert!(code == 3 && said.contains("[backup-needed]"), "{said}");
+    for order in ["key revoke acme --yes", "reprotect acme --again --no-wait --yes"] {
+        let (code, said) = cluster.try_run(order);
+        assert!(code == 0 && said.contains("[backup-needed]"), "{said}");
+    }
 
     let (code, said) = cluster.try_run("reprotect acme beta --without-backup --yes");
     assert!(code == 3 && said.contains("[job-open]"), "{said}");

@@ -16,8 +16,8 @@ use crate::listing::{self, Store};
 use crate::retry::Failure::{self, Target};
 use crate::verify;
 
-const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall, or has changed its key; to \
-                             copy it all the same, give `--undelete`";
+const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall or has changed its key, or \
+                             the bucket was opened during this run; to copy it all the same, give `--undelete`";
 const IS_OPEN: &str = "it was not copied, since the bucket is open to clients, who may have deleted \
                        it; to copy it all the same, give `--undelete`";
 const TOO_LATE: &str = "it was not copied, since Keyfall has a later version of the key";

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
-use keyfall_proto::operator::{KeyChange, KeyInfo, Phase, quoted};
+use keyfall_proto::operator::{Blocker, KeyChange, KeyInfo, Phase, quoted};
 use keyfall_proto::view::KeyState;
 use keyfall_types::{KeyVersion, Timestamp};
 
@@ -264,5 +264,12 @@ pub(super) fn report_changes(
         format!("{}: version {} is active. {}", c.tenant, c.active_version, note(c))
     };
     let text = || changes.iter().map(line).collect::<Vec<_>>().join("\n");
+    if changes.iter().any(|change| change.needs_backup) {
+        eprintln!(
+            "[{}] All backups are made by hand, so nothing is rewritten until one has the new key. \
+             Run `keyfall backup create`, or `keyfall sweep resume TENANT --without-backup`.",
+            Blocker::BACKUP_NEEDED
+        );
+    }
     tenants.report(out, changes, text)
 }

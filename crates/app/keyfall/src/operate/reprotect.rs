@@ -93,17 +93,18 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     if args.dry_run {
         return dry_run::run(&api, tenants, args.deadline, out).await;
     }
-    let ordered = order(&api, &args).await;
+    let mut ordered = order(&api, &args).await;
     // An order that is refused for some tenants has revoked the others' keys.
     let has_revoked = ordered.is_ok() || not_safe_yet(&ordered).is_some();
     let has_jobs = ordered.is_ok() || has_revoked && tenants.single().is_none();
     // The revocation stands whatever comes of this, and the job may need no backup.
-    if args.without_backup
-        && has_jobs
-        && let Err(error) = super::sweep::waive_backup(&api, tenants.which()).await
-    {
-        let why = output::plain(format!("{error:#}").lines().next().unwrap_or_default());
-        eprintln!("Warning: the job may wait for a backup despite --without-backup: {why}");
+    if args.without_backup && has_jobs {
+        if let Err(error) = super::sweep::waive_backup(&api, tenants.which()).await {
+            let why = output::plain(format!("{error:#}").lines().next().unwrap_or_default());
+            eprintln!("Warning: the job may wait for a backup despite --without-backup: {why}");
+        } else {
+            ordered.iter_mut().flatten().for_each(|change| change.needs_backup = false);
+        }
     }
     let outcome = follow(&api, session.naming_blockers("reprotect", ordered), &args, out).await;
     if tenants.all && has_revoked {

@@ -83,6 +83,9 @@ pub struct KeyChange {
     pub attached: bool,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub tenant_id: Option<TenantId>,
+    /// The sweep rewrites nothing until the operator brings the new key into a backup.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub needs_backup: bool,
 }
 
 impl KeyChange {

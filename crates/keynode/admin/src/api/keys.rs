@@ -133,6 +133,7 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
         it.name == status.tenant && it.job.as_ref().map(|job| job.id) == status.job
     };
     Ok(KeyChange {
+        needs_backup: status.blockers.iter().any(|it| it.kind == Blocker::BACKUP_NEEDED),
         tenant_id: view.tenants.iter().find(is_it).map(|(id, _)| *id),
         tenant: status.tenant,
         active_version: status.active_version,

@@ -80,11 +80,17 @@ impl Reporter {
     }
 
     /// What would hold up a job that started now.
-    pub(super) fn foreseen_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
+    pub(super) fn foreseen_blockers(&self, tenant: TenantId, has_data: bool) -> Vec<Blocker> {
         let down = self.state.storage_members().filter(|(id, _)| self.seems_down(*id));
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
         blockers.extend(self.state.storage_members().filter_map(|(id, _)| self.trouble(id)));
         blockers.extend(self.paused(tenant));
+        if has_data && self.state.backup_maker() == Some(BackupMaker::Operator) {
+            let advice = "All backups are made by hand, so the sweep would wait until one has the new \
+                          key. Run `keyfall backup create` after the revocation, or give \
+                          `--without-backup`.";
+            blockers.push(Blocker::new(Blocker::BACKUP_NEEDED, advice));
+        }
         blockers.extend(self.lost_key(tenant).map(|advice| Blocker::new("key-lost", advice)));
         sorted(blockers)
     }

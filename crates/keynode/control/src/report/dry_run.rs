@@ -82,7 +82,7 @@ impl Reporter {
             estimated_seconds: longest.unwrap_or(0).div_ceil(1000).max(1),
             node_bytes_per_s: bytes_per_s,
             rate_measured: measured.is_some(),
-            blockers: self.foreseen_blockers(id),
+            blockers: self.foreseen_blockers(id, bytes > 0 || data.chunks > 0),
             bytes_deleted: if has_garbage {
                 bytes.saturating_sub(data.bytes * Code::Copies.seats() as u64)
             } else {

@@ -28,7 +28,9 @@ impl Reporter {
         let nodes = self.state.view.nodes.iter();
         let up = nodes.filter(|(_, node)| node.up && node.membership != Membership::Evicted);
         let up: Vec<_> = up.map(|(id, _)| *id).collect();
-        let members = self.state.view.nodes.keys().filter(|id| !self.state.view.is_evicted(**id));
+        let members = self.state.view.nodes.keys();
+        let members =
+            members.filter(|id| !self.state.view.is_evicted(**id) || self.is_shut_out(**id));
         let troubles = up.iter().filter_map(|node| self.own_trouble(*node));
         let limps = up.iter().filter_map(|node| self.limping(*node));
         let stand_ins = up.iter().filter_map(|node| self.other_disk(*node));
@@ -48,6 +50,12 @@ impl Reporter {
             .chain(clocks)
             .chain(failures)
             .collect()
+    }
+
+    /// A storage node that was evicted only for silence would come back, were it not refused.
+    fn is_shut_out(&self, id: NodeId) -> bool {
+        let record = &self.state.nodes[&id];
+        record.misplaced.is_some() && !record.stays_out && self.state.view.is_storage(id)
     }
 
     /// Nodes that were given up and run again, while too few others are left to take writes.

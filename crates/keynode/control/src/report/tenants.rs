@@ -14,7 +14,7 @@ use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
 use super::certificate::{name_to_ask_by, sum_totals};
 use super::{Reporter, count};
-use crate::state::{DiskReport, Stage, State, Without};
+use crate::state::{BackupMaker, DiskReport, Stage, State, Without};
 
 type Reports = Vec<(NodeId, DiskReport)>;
 type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
@@ -66,6 +66,8 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
         job: latest_job(state, id).map(|(job, _)| job),
         attached: !state.tenants[&id].has_version_from(order),
         tenant_id: state.lasting_name(id).map(|_| id),
+        needs_backup: tenant.is_held_for_backup()
+            && state.backup_maker() == Some(BackupMaker::Operator),
     }
 }
 
@@ -170,7 +172,7 @@ impl Reporter {
         let never_ends = phase == Phase::Sweeping
             && (tenant.steering.paused
                 || tenant.is_held_for_backup()
-                    && state.backup_maker() == Some(crate::state::BackupMaker::Operator));
+                    && state.backup_maker() == Some(BackupMaker::Operator));
         // A new leader has yet to hear what the nodes have done.
         let lacks_nodes = nodes.iter().any(|node| node.unknown);
         let timeline = job.filter(|_| lacks_nodes).and_then(|job| state.timeline(id, job));

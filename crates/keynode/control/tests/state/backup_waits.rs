@@ -1,7 +1,12 @@
 //! A sweep's wait for a backup of its new key, and the keys that no backup got.
 
+use std::time::Duration;
+
+use keyfall_control::report;
 use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder};
-use keyfall_proto::control::{IsAllRewritten, KeyGaps, KeyReport, NodeLoad, SweepProgress};
+use keyfall_proto::control::{
+    IsAllRewritten, KeyGaps, KeyReport, NodeLoad, SurveyCounts, SweepProgress,
+};
 use keyfall_proto::operator::{BackupStep, NodeChange, Order, RecordBackup, Steer};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
@@ -153,11 +158,40 @@ fn an_eviction_waits_for_no_backup() {
     assert!(is_held(&world) && !has_groups);
 }
 
-fn lose_version_2(world: &mut World) {
+#[test]
+fn a_dry_run_foresees_the_wait_for_a_backup_by_hand() {
+    let foresees = |world: &World, chunks| {
+        let data = SurveyCounts { chunks, ..Default::default() };
+        let report = world.reporter().dry_run(TENANT, (data, true), Vec::new());
+        report.blockers.iter().any(|it| it.kind == "backup-needed")
+    };
+    let mut world = World::new(3);
+    assert!(!foresees(&world, 1));
+    back_up_by_hand(&mut world);
+    assert!(foresees(&world, 1) && !foresees(&world, 0));
+    by_voter(&mut world, BackupStep::Keep(true));
+    assert!(!foresees(&world, 1));
+}
+
+#[test]
+fn a_revocation_says_that_it_needs_a_backup_only_if_the_operator_must_make_it() {
+    let says = |world: &mut World| {
+        world.revoke();
+        report::key_change(&world.state, &order(), TENANT).needs_backup
+    };
+    let mut world = World::new(3);
+    assert!(!says(&mut world));
+    back_up_by_hand(&mut world);
+    assert!(says(&mut world));
+    by_voter(&mut world, BackupStep::Keep(true));
+    assert!(!says(&mut world) && is_held(&world));
+}
+
+fn lose_version(world: &mut World, version: u32) {
     for id in KEY_NODES {
         let gaps = Some(KeyGaps {
             revision: world.state.view.revision,
-            lacking: [(TENANT, [KeyVersion(2)].into())].into(),
+            lacking: [(TENANT, [KeyVersion(version)].into())].into(),
             unerased: None,
             unidentified: Vec::new(),
             committed: Vec::new(),
@@ -170,13 +204,13 @@ fn lose_version_2(world: &mut World) {
 fn a_rotation_adds_a_lost_key_to_the_open_job_whose_proof_then_destroys_both() {
     let mut world = World::new(3);
     world.reprotect();
-    lose_version_2(&mut world);
+    lose_version(&mut world, 2);
     world.report_clean(&world.live_storage());
     world.pass_surveys();
     assert_eq!(blockers(&world), ["key-lost"]);
 
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
-    lose_version_2(&mut world);
+    lose_version(&mut world, 2);
     assert_eq!(world.key_states(), [Revoked, Revoked, Active], "the earlier proof is void");
     world.report_clean(&world.live_storage());
     world.pass_surveys();
@@ -184,10 +218,30 @@ fn a_rotation_adds_a_lost_key_to_the_open_job_whose_proof_then_destroys_both() {
 }
 
 #[test]
+fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.prove();
+    let list = world.state.exposure_list(TENANT, None).unwrap();
+    world.pass(Duration::from_hours(1));
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    world.change_keys(order(), KeyOrder::Prune(vec![KeyVersion(2)])).unwrap();
+    lose_version(&mut world, 4);
+
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Revoked, Retired, Revoked, Active]);
+    assert_eq!(world.state.exposure_list(TENANT, None).unwrap(), list);
+    assert_eq!(world.state.exposed_since(TENANT), list.since);
+    world.prove();
+    assert!(world.state.jobs.is_empty());
+    assert_eq!(world.state.exposure_list(TENANT, None).unwrap(), list);
+}
+
+#[test]
 fn a_rotation_revokes_no_lost_key_without_an_open_job() {
     let mut world = World::new(3);
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
-    lose_version_2(&mut world);
+    lose_version(&mut world, 2);
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
     assert_eq!(world.key_states(), [Retired, Retired, Active]);
 }
@@ -197,7 +251,7 @@ fn a_rotation_revokes_no_lost_key_without_an_open_job() {
 fn a_scheduled_rotation_revokes_no_lost_key() {
     let mut world = World::new(3);
     world.reprotect();
-    lose_version_2(&mut world);
+    lose_version(&mut world, 2);
     world.change_keys(Order::by(CLUSTER_ACTOR), KeyOrder::Rotate).unwrap();
     assert_eq!(world.key_states(), [Revoked, Retired, Active]);
 }
@@ -215,6 +269,6 @@ fn rule_5_no_node_gives_up_its_copies_while_the_others_are_under_a_lost_key() {
     world.apply(Command::SurveyEarly((TENANT, after))).unwrap();
     world.pass_surveys();
     assert!(world.state.is_all_rewritten(&asked));
-    lose_version_2(&mut world);
+    lose_version(&mut world, 2);
     assert!(!world.state.is_all_rewritten(&asked));
 }

@@ -182,3 +182,17 @@ fn an_evicted_node_rejoins_on_a_second_empty_disk() {
     world.finish_departures();
     assert!(starts_empty(&mut world, 12, OTHER));
 }
+
+#[test]
+fn a_refused_node_stays_listed_after_its_eviction_for_silence_until_an_operator_evicts_it() {
+    let mut world = mounted(World::new(4));
+    assert!(!starts_empty(&mut world, 11, BARE));
+    world.kill(11);
+    world.pass(Duration::from_hours(1));
+    world.finish_departures();
+    assert!(world.state.view.is_evicted(NodeId(11)));
+    assert_eq!(problems(&world), ["mount-missing node-11"]);
+
+    world.change_node(11, NodeChange::Evict).unwrap();
+    assert_eq!(problems(&world), [""; 0]);
+}
