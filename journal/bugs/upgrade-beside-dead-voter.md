@@ -15,3 +15,5 @@ The proof would have to be written by the process that stops, which is the relea
 **What was done.** The upgrade steps now begin with starting or evicting each node that is down. With b3f03b15 as the old release, which does leave a proof, the script holds.
 
 **Since format 7.** It is the same in a migration. `test_a_migration_beside_a_dead_key_voter_serves` is the expected failure, and the test beside it shows that `skip-recovery` ends the wait.
+
+**Ranges too.** Control records a storage node's clean stop, so a migration usually serves beside a dead one. A node that crashed under the old release has neither that record nor a proof, and its ranges wait in the same way. `test_a_migration_after_a_crash_serves_beside_a_dead_storage_node` is the expected failure. Its fixture is a cluster of 8b37ca8 in which two storage nodes were killed.

@@ -7,7 +7,9 @@ import time
 
 import pytest
 
-from .lab import STORAGE, VOTERS, Lab
+from cluster import Tenant
+
+from .lab import STORAGE, VOTERS, Bucket, Lab
 from .scenes import insist, problems
 from .stored import FOURTH_VOTER, start_without_fourth_voter, unpack_and_renew, unpack_left_by
 from .verdicts import expect, open_bug, require, within
@@ -114,3 +116,22 @@ def test_a_node_that_was_drained_in_format_4_stays_out_after_a_restore(lab: Lab)
     lab.dev("up")
 
     expect(not within(40, lambda: lab.member("storage-4")["groups"]), "it gets groups again")
+
+
+@open_bug("upgrade-beside-dead-voter")
+def test_a_migration_after_a_crash_serves_beside_a_dead_storage_node(lab: Lab) -> None:
+    """Under that release storage-3 and storage-1 were killed, and then the rest stopped."""
+    unpack_left_by(lab, "8b37ca8", "crash")
+    start(lab, *VOTERS)
+
+    for name in STORAGE[:2]:
+        lab.dev("start", name, "--no-wait")
+    require(within(60, lambda: all(map(lab.has_started, STORAGE[:2]))), "the nodes did not start")
+
+    keys = lab.admin("tenant", "create", "beta")
+    url = lab.process("storage-2")["s3_url"]
+    bucket = Bucket(lab, Tenant(lab, "beta", keys["access_key"], keys["secret_key"], url))
+    if bucket.send("PUT").status != 200:
+        require(within(30, lambda: "no-quorum" in problems(lab)), "it fails for another reason")
+        status = bucket.send("PUT").status
+        expect(status == 200, "the ranges wait for the dead node", sign=status == 503)

@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import os
 import shutil
+import time
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler
 from typing import Any
 
-from cluster import refused
+from cluster import Tenant, refused
 from minio import Minio, open_buckets
 from source_buckets import Source
 from test_import_completeness import refuse, relay, serving
@@ -16,7 +17,7 @@ from test_import_completeness import refuse, relay, serving
 from .faults import WallClock
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, need, require, within
+from .verdicts import expect, need, open_bug, require, within
 
 
 def test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted(lab: Lab) -> None:
@@ -124,3 +125,24 @@ def test_a_rules_marker_keeps_no_version_of_the_source_out(lab: Lab) -> None:
     copied = [it["VersionId"] for it in listing["Versions"]]
     expect(newer in copied, f"a version that nobody deleted is left out: {problems}")
     assert "DeleteMarkers" not in listing
+
+
+@open_bug("earlier-dated-replacement-blocks-import")
+def test_a_move_ends_though_the_source_replaced_an_object_by_an_earlier_one(lab: Lab) -> None:
+    """Two tenants with a bucket of one name stand for the source, before and after."""
+    after = acme(lab)
+    before, keys = lab.bucket("before"), lab.admin("tenant", "create", "arrived")
+    tenant = Tenant(lab, "arrived", keys["access_key"], keys["secret_key"], after.tenant.url)
+    after.must("PUT", "key", b"replacement")
+    time.sleep(2)
+    before.must("PUT", "key", b"first")
+
+    def problems_of(source: Tenant, *options: str) -> list[Any]:
+        env = {"AWS_ACCESS_KEY_ID": source.access_key, "AWS_SECRET_ACCESS_KEY": source.secret_key}
+        return Minio(source.url, source.client()).run_import(tenant, *options, env=env)[1]
+
+    require(not problems_of(before.tenant), "the first run has problems")
+
+    problems = problems_of(after.tenant, "--final")
+
+    expect(not problems, "the bucket stays closed", sign="has a later version" in str(problems))

@@ -212,3 +212,26 @@ def test_status_advises_no_abandonment_that_is_refused(lab: Lab) -> None:
     for names in re.findall(r"`keyfall node abandon ((?:key-\d ?)+)`", problems(lab)):
         done = lab.attempt("node", "abandon", *names.split(), "--yes")
         expect(done.returncode == 0, done.stderr, sign="too-few-nodes" in done.stderr)
+
+
+@open_bug("last-copy-keeps-job-open")
+def test_a_job_ends_though_two_copies_of_a_chunk_are_under_a_lost_key(lab: Lab) -> None:
+    bucket, backup = acme(lab, 1), back_up(lab, "backup")
+    lab.settle()
+    lab.dev("stop", "storage-3")
+    lab.order("reprotect", "acme", "--yes", "--no-wait", "--without-backup")
+
+    def versions_on(name: str) -> set[int]:
+        return {row["key_version"] for row in lab.admin("inspect", str(lab.data(name)))}
+
+    require(within(30, lambda: [*map(versions_on, STORAGE)] == [{2}, {2}, {1}]), "no rewrite")
+    restore_and_start(lab, backup)
+    require(within(30, lambda: "key-lost" in problems(lab)), "the key is not lost")
+
+    insist(lab, "key", "rotate", "acme")
+    insist(lab, "sweep", "resume", "acme", "--without-backup")
+
+    require(within(30, lambda: versions_on("storage-3") == {3}), "the last copy is not rewritten")
+    require(within(30, lambda: bucket.must("GET", "0")), "the object does not read")
+    is_proven = within(10, lambda: lab.admin("status", "acme")["phase"] in ("proven", "done"))
+    expect(is_proven, "the job gets no proof", sign="too-few-copies" in lab.blockers("acme"))

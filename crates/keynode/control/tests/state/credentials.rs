@@ -118,3 +118,18 @@ fn status_warns_from_a_new_ca_until_every_node_has_dropped_the_old_one() {
     assert_eq!(warning(&world, ["new", "new", "old+new"]), "ca-undelivered");
     assert_eq!(warning(&world, ["new"; 3]), "");
 }
+
+/// The leader logs such an order with no tenants, since each has a job.
+#[test]
+#[should_panic = "open bug: refused-order-voids-waivers"]
+fn a_repeated_order_that_revokes_nothing_voids_no_waiver() {
+    let mut world = World::new(3);
+    revoke_all(&mut world);
+    make_due_keys(&mut world);
+    waive(&mut world);
+    assert_eq!(at_risk(&world), [""; 0]);
+    let (order, change) =
+        (world.state.suspecting_key_node(order()), KeyOrder::Reprotect { again: true });
+    world.apply(Command::ChangeKeys { order, change, tenants: Vec::new() }).unwrap();
+    assert!(at_risk(&world).is_empty(), "open bug: refused-order-voids-waivers");
+}
