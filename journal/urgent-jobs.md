@@ -47,5 +47,4 @@ With overtaking for runs and holding back for blocks, it took 60 s. The two were
 - That is still nearly twice the time alone. Probably the others take all four places whenever the urgent job has no block under way.
 - The aim for a tiny job is three times its time alone. Just after the mass order it took 2.4 to 3.1 times, so one run of four missed that.
 - A large job without a deadline still waits for the end of another's run.
-- A tenant's responder may give a deadline, and so leave other tenants' jobs an eighth of the turns.
 - The time left in `status` uses the node's rate for all jobs, so it is too short for a job that shares the disk.

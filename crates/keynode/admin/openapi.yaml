@@ -413,7 +413,7 @@ paths:
                 attach: { type: boolean, default: false, description: "Change nothing, and name each tenant's newest job" }
                 reason: { type: string, maxLength: 256, description: Goes into the audit and the certificate }
                 leaked_at: { type: string, format: date-time, description: "Likewise. Send your clock in the `Date` header, so that a cluster whose clocks are behind calls no later read unread" }
-                deadline_s: { type: integer, minimum: 1, maximum: 31536000, description: "The jobs should end within this many seconds. They go before jobs with a later deadline, or with none of their own" }
+                deadline_s: { type: integer, minimum: 1, maximum: 31536000, description: "The jobs should end within this many seconds. They go before jobs with a later deadline, or with none of their own. Not for a token that is limited to one tenant" }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/sweep:
     post:

@@ -134,6 +134,7 @@ async fn a_tenant_answers_its_own_leak_and_learns_nothing_of_another() {
     assert_says(auditor("reprotect acme --yes"), 1, &["needs the role responder"]);
     assert_says(auditor("audit verify --repair"), 1, &["needs the role admin"]);
     assert_says(dana("tenant create acme"), 1, &["needs the role admin"]);
+    assert_says(dana("reprotect acme --yes --deadline 1s"), 1, &["other tenants' jobs"]);
     assert_eq!(cluster.key_states("acme"), ["active"]);
 
     assert_says(dana("reprotect acme --yes"), 0, &["dana"]);

@@ -1,8 +1,7 @@
 //! The life of a tenant's key.
 
-use std::time::Duration;
-
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query};
@@ -57,6 +56,7 @@ pub async fn reprotect(
 ) -> Answer<Vec<KeyChange>> {
     let bodies::Reprotect { tenants, again, attach, reason, leaked_at, deadline_s } = body;
     if let Some(time) = deadline_s.map(Duration::from_secs) {
+        caller.admit_deadline()?;
         check_deadline(time, attach, caller.member()?.view().format).map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
         })?;

@@ -135,4 +135,16 @@ impl Caller {
         self.require(Role::Responder)?;
         self.check_tenants(which)
     }
+
+    pub(super) fn admit_deadline(&self) -> Result<(), ApiError> {
+        if self.grant.tenant.is_none() {
+            return Ok(());
+        }
+        let why = format!(
+            "the token of {} is limited to one tenant, and a deadline holds other tenants' jobs \
+             back, so leave it out; nothing was revoked",
+            self.order.actor
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, why))
+    }
 }
