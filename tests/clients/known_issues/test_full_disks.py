@@ -46,9 +46,13 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     time.sleep(3)  # The ballast follows what is stored.
     take_space(lab, "storage-1")
     # The ballast would hold a whole segment, so most of its space is taken too.
-    require(within(20, lambda: free_bytes(lab, "storage-1") > 4 * MIB), "the ballast stays")
-    (lab.data("storage-1") / "foreign").rename(lab.data("storage-1") / "first-foreign")
-    take_space(lab, "storage-1", leave=3 * MIB)
+    ballast = lab.data("storage-1") / "segments/ballast"
+    require(within(20, lambda: not ballast.exists()), "the ballast stays")
+    # The foreign file may have that space already, if the node gave it up while the file was made.
+    with (lab.data("storage-1") / "foreign").open("r+b") as foreign:
+        size = foreign.seek(0, os.SEEK_END) + free_bytes(lab, "storage-1") - 3 * MIB
+        foreign.truncate(size)
+        os.posix_fallocate(foreign.fileno(), 0, size)
     time.sleep(3)
     lab.order("sweep", "limit", "acme", "500kB")
     lab.begin_job("acme")
