@@ -1,6 +1,6 @@
 # One tenant's unreadable key files stop control
 
-Found by a model-run test of faults in key files. It has no script in `repro/`. 0.2.0 and 0.3.0 have it.
+Found by a model-run test of faults in key files. 0.2.0 and 0.3.0 have it.
 
 **How it shows.** One tenant's key file has a mode or an owner that keeps the node from opening it, on two voters of three. After the voters have restarted, control has no leader, and every tenant gets 503. `status` names the files, but also advises restoring every voter. If the files are deleted instead, the voters fetch the key and go on.
 
