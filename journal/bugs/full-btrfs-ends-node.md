@@ -14,4 +14,4 @@ A model-run test of what Keyfall assumes of other systems found it. Its script i
 
 **The test.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full`.
 
-**Expected failure.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full` shows what is left, in its case with a snapshot.
+**Expected failure.** `test_a_node_outlasts_a_btrfs_volume_that_is_kept_full` shows what is left, in its case with a snapshot. The node outlasted one snapshot in two runs of twenty, so the test takes up to ten.

@@ -94,15 +94,18 @@ def test_a_node_outlasts_a_btrfs_volume_that_is_kept_full(lab: Lab, has_snapshot
     # Only the first revocation overwrites this file.
     attributes = subprocess.check_output(["lsattr", data / "segments/fences.reserve"], text=True)
     assert "C" in attributes.split()[0]
-    if has_snapshot:
-        run("btrfs", "subvolume", "snapshot", data, data / "snapshot")
 
     def has_ended() -> bool:
         fill_to_the_last_byte(data)
         bucket.send("PUT", "key")
         return not lab.process("storage-3")["pid"]
 
-    expect(not within(50, has_ended, every=0.1), "its process has ended")
+    for nth in range(10 if has_snapshot else 1):
+        if has_snapshot:
+            # A node that wins the space once has blocks of its own again, so the race starts anew.
+            (data / "foreign").unlink(missing_ok=True)
+            run("btrfs", "subvolume", "snapshot", data, data / f"snapshot-{nth}")
+        expect(not within(8 if has_snapshot else 50, has_ended, every=0.1), "its process has ended")
 
 
 def test_a_full_data_directory_beside_mounts_does_not_restart_its_node(lab: Lab) -> None:

@@ -11,7 +11,7 @@ from cluster import MIB
 from .faults import WallClock, drop_packets, failing
 from .lab import STORAGE, VOTERS, Lab, in_parallel
 from .scenes import acme, problems
-from .test_keys_and_dates import retain, soon
+from .test_keys_and_dates import after_a_reboot, retain, soon
 from .verdicts import expect, open_bug, require, within
 
 
@@ -28,6 +28,23 @@ def test_a_retention_that_is_set_under_slow_clocks_ends_at_its_date(lab: Lab) ->
     clock.shift(0)
 
     expect(within(20, lambda: delete().status == 204), f"after its date: {delete().body!r}")
+
+
+@open_bug("no-clock-knows-that-a-date-has-come")
+def test_a_delete_past_its_date_is_not_denied_under_slow_clocks_after_an_outage(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env)
+    bucket = lab.bucket("acme", locked=True)
+    with after_a_reboot(lab):
+        time.sleep(20)
+        lab.up(clock.env)
+        clock.shift(-600)
+        time.sleep(3)
+        delete = retain(bucket, soon())
+        time.sleep(6)
+
+        expect(delete().status != 403, "a delete was denied after its retention's date")
 
 
 @open_bug("node-lost-at-the-founding")
