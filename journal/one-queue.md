@@ -25,3 +25,7 @@ None of the options was timed as a whole; the figures are sums. Installing packa
 The head of the queue waits until a set has room for it, or three free cores. Filling gaps with later jobs would put the widest jobs last.
 
 The runner was tried on 32 cores and on 2 with jobs that fail, hang, skip, pass against a strict mark, fail in their teardown, leave orphans, exit 0 in mid-test, and name no test. A job fails unless it reports as many outcomes as it was given tests.
+
+## The first whole runs
+
+In a fresh clone on 32 cores, `.ci/run` took 13 min 20 s beside other work and without the tests' times. With them, on a quiet machine, it took **10 min 59 s**, of which 186 s were the build and the linters. It had taken 25 minutes.
