@@ -18,7 +18,6 @@ use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::{CREDENTIAL_KEY, DataKey, KeyMaterial};
-use keyfall_proto::view::ShardId;
 use keyfall_s3_client::{Client, Method, Request, Upload};
 use keyfall_store::{all_records, segments_dir};
 use keyfall_testing::{copy_dir, files_under};
@@ -106,7 +105,7 @@ impl Loot {
         };
         unwraps(self.name.version)
             || unwraps(header.key_version)
-            || self.records.iter().any(|(_, key)| open(key, record, ShardId::WHOLE).is_ok())
+            || self.records.iter().any(|(_, key)| open(key, record).is_ok())
     }
 
     /// Plaintext and bare keys, which no disk may hold at any time.
@@ -138,11 +137,8 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
     let records =
         eventually("all copies", || Some(records_of(&cluster)).filter(|all| all.len() >= 33));
     let loot = Loot::take(&cluster, records[0].header.owner.object.tenant);
-    let opened: Vec<_> = loot
-        .records
-        .iter()
-        .map(|(record, key)| open(key, record, ShardId::WHOLE).unwrap())
-        .collect();
+    let opened: Vec<_> =
+        loot.records.iter().map(|(record, key)| open(key, record).unwrap()).collect();
     for (name, bytes) in [("old", 5000), ("held", 70_000), ("deleted", 9000), ("part", 30_000)] {
         assert!(opened.contains(&secret(name, bytes)), "the leaked key should open {name:?}");
     }

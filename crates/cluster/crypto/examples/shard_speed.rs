@@ -35,7 +35,7 @@ fn measure(code: Code, content: &[u8]) -> [u128; 5] {
     let write = || seal_shards(&key, GroupId(1), owner.clone(), &Encoded::new(code, content));
     let records = write();
     let chunk = records[0].header.chunk;
-    let opened = |id: ShardId| (id, open(&key.key, &records[id.number()], id).expect("it opens"));
+    let opened = |id: ShardId| (id, open(&key.key, &records[id.number()]).expect("it opens"));
     let bodies: Vec<(ShardId, Bytes)> = code.shards().map(opened).collect();
     let gather = |lost: usize| {
         let mut decoder = Decoder::new(chunk, code);

@@ -1,6 +1,6 @@
 //! A shard under its data key: AES-256-GCM, as `ciphertext | tag`.
 //!
-//! The associated data is a hash of the shard's id and the whole header, so neither can be changed
+//! The associated data is a hash of the whole header, with the shard's id, so nothing there can change
 //! unnoticed. The nonce is the start of that hash. The header's digest and the id admit only one
 //! plaintext, so a chunk's shards can share a key, and a node that seals again under the same key,
 //! for another group or a rebuilt shard, never repeats a nonce with other input.
@@ -35,11 +35,16 @@ pub fn seal(key: &MintedKey, group: GroupId, owner: Owner, plaintext: &[u8]) -> 
 /// The records of a new chunk, by shard number.
 pub fn seal_shards(key: &MintedKey, group: GroupId, owner: Owner, chunk: &Encoded) -> Vec<Record> {
     let name = ChunkRef { id: key.chunk, group, digest: chunk.digest(), len: chunk.chunk_len() };
-    let header =
-        RecordHeader { chunk: name, owner, key_version: key.version, wrapped_key: key.wrapped };
-    let bodies = chunk.bodies();
-    let headers = std::iter::repeat_n(header, bodies.len());
-    bodies.zip(headers).map(|((id, body), header)| seal_body(&key.key, header, id, body)).collect()
+    let (key_version, wrapped_key, bodies) = (key.version, key.wrapped, chunk.bodies());
+    let owners = std::iter::repeat_n(owner, bodies.len());
+    let seal_one = |((shard, body), owner)| {
+        seal_body(
+            &key.key,
+            RecordHeader { chunk: name, owner, key_version, wrapped_key, shard },
+            body,
+        )
+    };
+    bodies.zip(owners).map(seal_one).collect()
 }
 
 /// Seals a body under the key and header of another shard of its chunk. The lost record may have had
@@ -51,28 +56,28 @@ pub fn seal_rebuilt(
     body: &[u8],
 ) -> Result<Record, BadShard> {
     check_shard(&header.chunk, shard, body)?;
-    Ok(seal_body(key, header, shard, [body, &[]]))
+    Ok(seal_body(key, RecordHeader { shard, ..header }, [body, &[]]))
 }
 
-fn seal_body(key: &DataKey, header: RecordHeader, shard: ShardId, body: [&[u8]; 2]) -> Record {
+fn seal_body(key: &DataKey, header: RecordHeader, body: [&[u8]; 2]) -> Record {
     let mut ciphertext = Vec::with_capacity(body[0].len() + body[1].len() + TAG_BYTES);
-    let (cipher, nonce, aad) = prepare(key, &header, shard);
+    let (cipher, nonce, aad) = prepare(key, &header);
     cipher.seal_out_of_place_append(nonce, aad, body[0], body[1], &mut ciphertext).expect(SEALS);
     Record { header, ciphertext: ciphertext.into() }
 }
 
 /// `buffer` holds the plaintext, and then [`TAG_BYTES`] of space. Nothing checks the plaintext, so
 /// `key` must be fresh.
-pub fn seal_in_place(key: &DataKey, header: &RecordHeader, shard: ShardId, buffer: &mut [u8]) {
-    let (body, tag) = buffer.split_at_mut(body_len(shard.code(), header.chunk.len));
-    let (cipher, nonce, aad) = prepare(key, header, shard);
+pub fn seal_in_place(key: &DataKey, header: &RecordHeader, buffer: &mut [u8]) {
+    let (body, tag) = buffer.split_at_mut(body_len(header.shard.code(), header.chunk.len));
+    let (cipher, nonce, aad) = prepare(key, header);
     tag.copy_from_slice(cipher.seal_in_place_separate_tag(nonce, aad, body).expect(SEALS).as_ref());
 }
 
 /// Does not compare the plaintext with the header's digest: a reader checks the catalog's.
-pub fn open(key: &DataKey, record: &Record, shard: ShardId) -> Result<Bytes, OpenError> {
+pub fn open(key: &DataKey, record: &Record) -> Result<Bytes, OpenError> {
     let mut plaintext = vec![0; record.ciphertext.len().saturating_sub(TAG_BYTES)];
-    open_into(key, &record.header, shard, &record.ciphertext, &mut plaintext)?;
+    open_into(key, &record.header, &record.ciphertext, &mut plaintext)?;
     Ok(plaintext.into())
 }
 
@@ -80,12 +85,11 @@ pub fn open(key: &DataKey, record: &Record, shard: ShardId) -> Result<Bytes, Ope
 pub fn open_in_place<'a>(
     key: &DataKey,
     header: &RecordHeader,
-    shard: ShardId,
     buffer: &'a mut [u8],
 ) -> Result<&'a mut [u8], OpenError> {
-    let (cipher, nonce, aad) = prepare(key, header, shard);
+    let (cipher, nonce, aad) = prepare(key, header);
     let plaintext = cipher.open_in_place(nonce, aad, buffer).map_err(|_| OpenError)?;
-    if plaintext.len() == body_len(shard.code(), header.chunk.len) {
+    if plaintext.len() == body_len(header.shard.code(), header.chunk.len) {
         Ok(plaintext)
     } else {
         Err(OpenError)
@@ -96,34 +100,31 @@ pub fn open_in_place<'a>(
 pub fn open_into<'a>(
     key: &DataKey,
     header: &RecordHeader,
-    shard: ShardId,
     ciphertext: &[u8],
     scratch: &'a mut [u8],
 ) -> Result<&'a mut [u8], OpenError> {
     let (body, tag) = ciphertext.split_last_chunk::<TAG_BYTES>().ok_or(OpenError)?;
-    let plaintext = scratch.get_mut(..body_len(shard.code(), header.chunk.len)).ok_or(OpenError)?;
-    let (cipher, nonce, aad) = prepare(key, header, shard);
+    let plaintext =
+        scratch.get_mut(..body_len(header.shard.code(), header.chunk.len)).ok_or(OpenError)?;
+    let (cipher, nonce, aad) = prepare(key, header);
     cipher.open_separate_gather(nonce, aad, body, tag, plaintext).map_err(|_| OpenError)?;
     Ok(plaintext)
 }
 
 const SEALS: &str = "the buffers have the lengths that the header gives";
 
-fn prepare(
-    key: &DataKey,
-    header: &RecordHeader,
-    shard: ShardId,
-) -> (LessSafeKey, Nonce, Aad<[u8; 32]>) {
+fn prepare(key: &DataKey, header: &RecordHeader) -> (LessSafeKey, Nonce, Aad<[u8; 32]>) {
     let cipher = UnboundKey::new(&AES_256_GCM, &key.0[..]).expect("a data key has 32 bytes");
-    let binding = bind(header, shard);
+    let binding = bind(header);
     let nonce: &[u8; NONCE_LEN] = binding.first_chunk().expect("a hash is longer than a nonce");
     (LessSafeKey::new(cipher), Nonce::from(nonce), Aad::from(binding))
 }
 
 /// Part of the disk format. Only the last field has no fixed or stated length, so the shard's id
 /// goes first: at the end, it could pass for the end of a copy's object name.
-fn bind(header: &RecordHeader, shard: ShardId) -> [u8; 32] {
-    let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key } = header;
+fn bind(header: &RecordHeader) -> [u8; 32] {
+    let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key, shard } =
+        header;
     let fields: [&[u8]; 14] = [
         &chunk.id.0,
         &chunk.group.0.to_le_bytes(),
@@ -179,11 +180,11 @@ mod tests {
         let (MintedKey { key, .. }, record) = sealed();
         let header = &record.header;
         let mut buffer = [TEXT, &[0; TAG_BYTES]].concat();
-        seal_in_place(&key, header, ShardId::WHOLE, &mut buffer);
+        seal_in_place(&key, header, &mut buffer);
         assert_eq!(buffer, record.ciphertext);
-        assert_eq!(open(&key, &record, ShardId::WHOLE).unwrap(), TEXT);
-        assert_eq!(open_into(&key, header, ShardId::WHOLE, &buffer, &mut [0; 99]).unwrap(), TEXT);
-        assert_eq!(open_in_place(&key, header, ShardId::WHOLE, &mut buffer).unwrap(), TEXT);
+        assert_eq!(open(&key, &record).unwrap(), TEXT);
+        assert_eq!(open_into(&key, header, &buffer, &mut [0; 99]).unwrap(), TEXT);
+        assert_eq!(open_in_place(&key, header, &mut buffer).unwrap(), TEXT);
     }
 
     #[test]
@@ -209,9 +210,9 @@ mod tests {
         for (index, change) in changes.into_iter().enumerate() {
             let mut changed = record.clone();
             change(&mut changed);
-            assert_eq!(open(&key, &changed, ShardId::WHOLE), Err(OpenError), "change {index}");
+            assert_eq!(open(&key, &changed), Err(OpenError), "change {index}");
         }
-        assert_eq!(open(&DataKey::default(), &record, ShardId::WHOLE), Err(OpenError));
+        assert_eq!(open(&DataKey::default(), &record), Err(OpenError));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::ObjectName;
 use crate::keys::WrappedKey;
+use crate::view::ShardId;
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
 
@@ -31,7 +32,7 @@ pub struct ChunkRef {
     pub id: ChunkId,
     /// The origin of its group.
     pub group: GroupId,
-    /// Of the plaintext.
+    /// Of the plaintext, or for a coded chunk of its shards' hashes.
     pub digest: Digest,
     /// Plaintext bytes.
     pub len: u32,
@@ -51,9 +52,10 @@ pub struct RecordHeader {
     pub owner: Owner,
     pub key_version: KeyVersion,
     pub wrapped_key: WrappedKey,
+    pub shard: ShardId,
 }
 
-/// One sealed copy of a chunk.
+/// One sealed copy of a chunk, or one sealed shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub header: RecordHeader,

@@ -83,7 +83,8 @@ pub struct OpenSealed(pub NodeId, pub ReadChunk);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayChunk(pub ReadChunk);
 
-/// For a survey: which of these chunks have a sound copy here with the right digest?
+/// For a survey: which of these chunks have a sound copy here with the right digest? In a coded group,
+/// only the shard of this node's seat counts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmCopies {
     pub chunks: Vec<ChunkRef>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ControlResult;
 use crate::operator::Order;
-use crate::view::{Act, ClusterView, Tenant};
+use crate::view::{Act, ClusterView, ShardId, Tenant};
 
 /// One order's chunks. It names no object, since neither the view nor a certificate is sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,9 @@ pub enum Found {
     /// It cannot read a record of the chunk, or a segment that may hold one.
     Unreadable,
     Copy,
+    /// One sound shard. The chunk is not lost while disks have `needed` different ones.
+    #[serde(with = "keyfall_types::only_v7")]
+    Shard(ShardId),
 }
 
 requests! {

@@ -17,7 +17,7 @@ use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
 use keyfall_proto::store::{OpenSealed, ReadChunk, ReadSealed, StoreError};
-use keyfall_proto::view::{KeyState, ShardId};
+use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
@@ -81,15 +81,15 @@ fn envelope_of(header: &RecordHeader) -> Envelope {
 
 fn open(key: &DataKey, Record { header, ciphertext }: Record) -> Option<Bytes> {
     let mut buffer = BytesMut::from(ciphertext);
-    let len = keyfall_crypto::open_in_place(key, &header, ShardId::WHOLE, &mut buffer).ok()?.len();
+    let len = keyfall_crypto::open_in_place(key, &header, &mut buffer).ok()?.len();
     buffer.truncate(len);
     Some(buffer.freeze())
 }
 
 /// The plaintext, if it has the record's digest.
 fn open_to_digest(key: &DataKey, record: &Record) -> Option<Bytes> {
-    let plaintext = keyfall_crypto::open(key, record, ShardId::WHOLE).ok()?;
-    check_shard(&record.header.chunk, ShardId::WHOLE, &plaintext).is_ok().then_some(plaintext)
+    let plaintext = keyfall_crypto::open(key, record).ok()?;
+    check_shard(&record.header.chunk, record.header.shard, &plaintext).is_ok().then_some(plaintext)
 }
 
 impl Opener {
@@ -195,10 +195,8 @@ impl Opener {
                 Err(KeyError::Revoked) => self.custodian_keys.unwrap_for_read(envelope).await,
                 other => other,
             };
-            match key.map(|key| open(&key, record)) {
-                Ok(Some(plaintext)) if check_shard(chunk, ShardId::WHOLE, &plaintext).is_ok() => {
-                    return Ok(Some(plaintext));
-                }
+            match key.map(|key| open_to_digest(&key, &record)) {
+                Ok(Some(plaintext)) => return Ok(Some(plaintext)),
                 Err(KeyError::Lost(())) => return Err(StoreError::KeyLost(())),
                 Err(error @ KeyError::Unavailable(_)) => {
                     return Err(StoreError::Key(error.to_string()));
@@ -209,7 +207,7 @@ impl Opener {
         Ok(None)
     }
 
-    /// The chunk's plaintext. The caller checks it against the digest.
+    /// The plaintext of this node's copy or shard. The caller checks it against the digest.
     pub async fn read(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, StoreError> {
         if !self.member.has_lease() {
             return Err(StoreError::NoLease);

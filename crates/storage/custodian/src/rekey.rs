@@ -4,7 +4,6 @@ use keyfall_crypto::{check_shard, open_in_place, open_into, rekeyed, seal_in_pla
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, Purpose};
-use keyfall_proto::view::ShardId;
 use keyfall_types::TenantId;
 
 /// What `fetch_keys` makes.
@@ -66,9 +65,9 @@ pub async fn fetch_each_key(
 impl Rekey {
     /// Turns the old ciphertext into the new, in place. Returns the new header.
     pub fn reseal(&self, header: RecordHeader, body: &mut [u8]) -> Result<RecordHeader, Flaw> {
-        open_in_place(&self.old, &header, ShardId::WHOLE, body).map_err(|_| Flaw::OldRecord)?;
+        open_in_place(&self.old, &header, body).map_err(|_| Flaw::OldRecord)?;
         let header = rekeyed(header, &self.new);
-        seal_in_place(&self.new.key, &header, ShardId::WHOLE, body);
+        seal_in_place(&self.new.key, &header, body);
         Ok(header)
     }
 
@@ -84,8 +83,8 @@ impl Rekey {
         if stored != (self.new.chunk, self.new.version, self.new.wrapped) {
             return Err(Flaw::NewRecord);
         }
-        let plaintext = open_into(&self.check, header, ShardId::WHOLE, ciphertext, scratch)
-            .map_err(|_| Flaw::NewRecord)?;
-        check_shard(&header.chunk, ShardId::WHOLE, plaintext).map_err(|_| Flaw::OldRecord)
+        let plaintext =
+            open_into(&self.check, header, ciphertext, scratch).map_err(|_| Flaw::NewRecord)?;
+        check_shard(&header.chunk, header.shard, plaintext).map_err(|_| Flaw::OldRecord)
     }
 }

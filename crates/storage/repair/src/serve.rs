@@ -65,7 +65,7 @@ impl Repair {
         // The summary leaves damage out, which may be found or mended while it is taken.
         let has_unread_segments = self.store.has_unread_segments();
         let mut damaged = self.damaged_in(request.group);
-        let mine = self.store.summary(request.group);
+        let mine = self.store.summary_of_all_shards(request.group);
         damaged.extend(self.damaged_in(request.group));
         let differs = |slice: &u8| {
             let slice = usize::from(*slice);

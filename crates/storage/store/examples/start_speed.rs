@@ -36,6 +36,7 @@ fn header(key: SegmentKey) -> RecordHeader {
         owner: Owner { object, write: WriteId { node: NodeId(1), start: Start(1), sequence: 1 } },
         key_version: key.version,
         wrapped_key: WrappedKey { sealed: [1; 32], tag: [1; 16] },
+        shard: keyfall_proto::view::ShardId::WHOLE,
     }
 }
 

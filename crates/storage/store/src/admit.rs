@@ -32,7 +32,8 @@ impl Store {
             self.0.scheduler.turn(Class::Rebuild, bytes).await;
         }
         let need = self.need_of(&head.header.chunk, admission);
-        let from_outside = Some((head.header.chunk.narrowest_group(), admission));
+        let from_outside =
+            Some((head.header.chunk.narrowest_group(), head.header.shard, admission));
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());

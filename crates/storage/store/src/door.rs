@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keyfall_member::Member;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, ShardId};
 use keyfall_types::{GroupEpoch, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -34,7 +34,7 @@ pub struct Entrant {
     pub key: SegmentKey,
     /// With the chunk's narrowest group, which no split changes. `None` for a rewrite of copies
     /// that are here already.
-    pub from_outside: Option<(GroupId, Admission)>,
+    pub from_outside: Option<(GroupId, ShardId, Admission)>,
     pub bytes: usize,
 }
 
@@ -82,8 +82,8 @@ impl Door {
         if view.key_state(entrant.key.tenant, entrant.key.version).is_none() {
             return Err(StoreError::Invalid("its key version is unknown to this node".into()));
         }
-        if let Some((group, admission)) = entrant.from_outside {
-            self.check_group(&view, group, admission)?;
+        if let Some((group, shard, admission)) = entrant.from_outside {
+            self.check_group(&view, group, shard, admission)?;
             if inside.waiting_bytes + entrant.bytes > MAX_WAITING_BYTES {
                 return Err(StoreError::Busy);
             }
@@ -99,16 +99,21 @@ impl Door {
         &self,
         view: &ClusterView,
         group: GroupId,
+        shard: ShardId,
         admission: Admission,
     ) -> Result<(), StoreError> {
         let me = self.member.me();
-        let welcome = view.group_containing(group).is_some_and(|(_, group)| match admission {
+        let welcome = view.group_containing(group).filter(|(_, group)| match admission {
             Admission::Write { epoch } => {
                 group.epoch == epoch && group.moving.is_none() && group.has_member(me)
             }
             Admission::Repair | Admission::Mend => group.is_kept_on(me),
         });
-        if welcome { Ok(()) } else { Err(StoreError::GroupChanged(view.revision)) }
+        let (_, group) = welcome.ok_or(StoreError::GroupChanged(view.revision))?;
+        if group.shard_of(me) != Some(shard) {
+            return Err(StoreError::Invalid("it is not the shard of this node's seat".into()));
+        }
+        Ok(())
     }
 
     pub fn fences(&self) -> Arc<Fences> {
@@ -131,7 +136,7 @@ impl Door {
     pub async fn drain_group(&self, id: GroupId, epoch: GroupEpoch) {
         self.drain(|entrant| {
             matches!(entrant.from_outside,
-                Some((group, Admission::Write { epoch: theirs }))
+                Some((group, _, Admission::Write { epoch: theirs }))
                     if id.contains(group) && theirs < epoch)
         })
         .await;

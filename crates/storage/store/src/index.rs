@@ -1,10 +1,12 @@
 //! Where each chunk's copy is. Held in memory and derived from the files at each start.
 //!
-//! A copy stays under the group that its record names, however often that group splits.
+//! A copy stays under the group that its record names, however often that group splits. A disk has at
+//! most one shard of a chunk. That is another seat's only on a node that has left the group and come back.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use keyfall_proto::view::ShardId;
 use keyfall_types::{ChunkId, GroupId};
 
 use crate::format::SegmentId;
@@ -71,8 +73,13 @@ impl Index {
         self.groups.keys().copied().collect()
     }
 
-    pub fn summary(&self, group: GroupId, chunks: RangeInclusive<ChunkId>) -> u64 {
-        self.groups.get(&group.origin()).map_or(0, |leaves| leaves.summary(chunks))
+    pub fn summary(
+        &self,
+        group: GroupId,
+        chunks: RangeInclusive<ChunkId>,
+        only: Option<ShardId>,
+    ) -> u64 {
+        self.groups.get(&group.origin()).map_or(0, |leaves| leaves.summary(chunks, only))
     }
 
     /// In order of chunk id, damaged copies included.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use keyfall_proto::view::ShardId;
 use keyfall_types::ChunkId;
 
 use crate::format::footer::Entry;
@@ -24,7 +25,14 @@ pub struct Leaves(BTreeMap<u128, Leaf>);
 
 struct Leaf {
     entries: Vec<Entry>,
+    /// Of all its entries.
     summary: u64,
+    /// A bit for each shard that an entry is of, or was since the leaf was dealt.
+    shards: u32,
+}
+
+fn bit_of(shard: ShardId) -> u32 {
+    1 << shard.to_bits()
 }
 
 fn order(chunk: ChunkId) -> u128 {
@@ -32,6 +40,7 @@ fn order(chunk: ChunkId) -> u128 {
 }
 
 /// Nodes compare these, so the formula is part of the wire format. Zero for a damaged copy.
+/// It leaves the shard out, so that different seats compare as equal.
 fn summary_term(entry: &Entry) -> u64 {
     if entry.is_damaged() {
         return 0;
@@ -43,8 +52,9 @@ fn summary_term(entry: &Entry) -> u64 {
     })
 }
 
-fn summary_of(entries: &[Entry]) -> u64 {
-    entries.iter().fold(0, |sum, entry| sum ^ summary_term(entry))
+fn summary_of(entries: &[Entry], only: Option<ShardId>) -> u64 {
+    let counted = entries.iter().filter(|entry| only.is_none_or(|shard| entry.shard() == shard));
+    counted.fold(0, |sum, entry| sum ^ summary_term(entry))
 }
 
 fn empty_leaf() -> Vec<Entry> {
@@ -52,6 +62,18 @@ fn empty_leaf() -> Vec<Entry> {
 }
 
 impl Leaf {
+    fn new(entries: Vec<Entry>) -> Self {
+        let shards = entries.iter().fold(0, |bits, entry| bits | bit_of(entry.shard()));
+        Self { summary: summary_of(&entries, None), shards, entries }
+    }
+
+    fn summary(&self, only: Option<ShardId>) -> u64 {
+        match only.is_none_or(|shard| self.shards == bit_of(shard)) {
+            true => self.summary,
+            false => summary_of(&self.entries, only),
+        }
+    }
+
     fn find(&self, chunk: ChunkId) -> Result<usize, usize> {
         self.entries.binary_search_by_key(&order(chunk), |entry| order(entry.chunk))
     }
@@ -64,7 +86,7 @@ impl Leaf {
 
 impl Default for Leaves {
     fn default() -> Self {
-        Self([(0, Leaf { entries: empty_leaf(), summary: 0 })].into())
+        Self([(0, Leaf::new(empty_leaf()))].into())
     }
 }
 
@@ -97,11 +119,11 @@ impl Leaves {
         self.covering(&chunks).flat_map(move |leaf| leaf.within(&chunks))
     }
 
-    pub fn summary(&self, chunks: RangeInclusive<ChunkId>) -> u64 {
+    pub fn summary(&self, chunks: RangeInclusive<ChunkId>, only: Option<ShardId>) -> u64 {
         let mut leaves = self.covering(&chunks);
         let ends = [leaves.next(), leaves.next_back()].into_iter().flatten();
-        let ends = ends.map(|leaf| summary_of(leaf.within(&chunks)));
-        ends.chain(leaves.map(|leaf| leaf.summary)).fold(0, |sum, part| sum ^ part)
+        let ends = ends.map(|leaf| summary_of(leaf.within(&chunks), only));
+        ends.chain(leaves.map(|leaf| leaf.summary(only))).fold(0, |sum, part| sum ^ part)
     }
 
     /// Returns the entry that it replaces.
@@ -118,7 +140,8 @@ impl Leaves {
                 None
             }
         };
-        leaf.summary ^= summary_term(&entry) ^ summary_of(old.as_slice());
+        leaf.summary ^= summary_term(&entry) ^ summary_of(old.as_slice(), None);
+        leaf.shards |= bit_of(entry.shard());
         old
     }
 
@@ -151,7 +174,7 @@ impl Leaves {
             let mut entries = old.pop().unwrap_or_else(empty_leaf);
             share.clone_into(&mut entries);
             let least = if nth == 0 { first } else { order(share[0].chunk) };
-            self.0.insert(least, Leaf { entries, summary: summary_of(share) });
+            self.0.insert(least, Leaf::new(entries));
         }
     }
 }

@@ -3,17 +3,31 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::view::{ClusterView, ShardId};
 use keyfall_types::{ChunkId, GroupId};
 
 use crate::format::footer::Entry;
 use crate::format::{SegmentId, SegmentKey};
 use crate::inventory::Amount;
-use crate::store::Store;
+use crate::store::{Shared, Store};
+
+impl Shared {
+    fn own_shard(&self, view: &ClusterView, group: GroupId) -> Option<ShardId> {
+        view.group_containing(group)?.1.shard_of(self.member.me())
+    }
+
+    /// Any shard does where this node has no seat.
+    pub(crate) fn fits_seat(&self, view: &ClusterView, group: GroupId, entry: &Entry) -> bool {
+        let own = self.own_shard(view, group.origin().narrowed_to(entry.chunk));
+        own.is_none_or(|shard| shard == entry.shard())
+    }
+}
 
 impl Store {
-    /// Whether a sound copy is here.
+    /// Whether a sound copy is here. On a node with a seat in the group, only that seat's shard counts.
     pub fn has(&self, group: GroupId, chunk: ChunkId) -> bool {
-        self.entry(group, chunk).is_some_and(|entry| !entry.is_damaged())
+        let fits = |entry| self.0.fits_seat(&self.0.member.view(), group, &entry);
+        self.entry(group, chunk).is_some_and(|entry| !entry.is_damaged() && fits(entry))
     }
 
     /// Of a damaged copy too.
@@ -21,15 +35,27 @@ impl Store {
         self.0.inventory.lock().index().get(group, chunk)
     }
 
-    /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
+    /// For each chunk, whether a sound copy with its digest is here, under an acceptable key, and fits
+    /// this node's seat.
     pub fn confirm(&self, chunks: &[ChunkRef], accepts_revoked: bool) -> Vec<bool> {
-        let (is_fenced, view) = (self.0.door.fenced(), self.0.member.view());
+        self.confirm_in(&self.0.member.view(), chunks, accepts_revoked)
+    }
+
+    /// The same for the seat that `view` gives this node.
+    pub(crate) fn confirm_in(
+        &self,
+        view: &ClusterView,
+        chunks: &[ChunkRef],
+        accepts_revoked: bool,
+    ) -> Vec<bool> {
+        let (is_fenced, latest) = (self.0.door.fenced(), self.0.member.view());
         let inventory = self.0.inventory.lock();
         let is_good = |chunk: &ChunkRef| {
             let entry = inventory.index().get(chunk.group, chunk.id);
             let entry = entry.filter(|e| !e.is_damaged() && e.digest == chunk.digest.into());
+            let entry = entry.filter(|entry| self.0.fits_seat(view, chunk.group, entry));
             let segment = entry.and_then(|entry| inventory.segment(entry.segment));
-            let name = segment.map(|segment| segment.name).filter(|name| !name.is_foreign(&view));
+            let name = segment.map(|segment| segment.name).filter(|name| !name.is_foreign(&latest));
             name.is_some_and(|name| accepts_revoked || !is_fenced(name.key))
         };
         chunks.iter().map(is_good).collect()
@@ -45,10 +71,19 @@ impl Store {
         self.0.inventory.lock().index().entries(group, group.chunks()).next().is_some()
     }
 
-    /// Equal on two nodes for each slice in which they have the same sound copies.
+    /// Equal on two nodes for each slice in which they [have](Self::has) the same chunks.
     pub fn summary(&self, group: GroupId) -> [u64; 256] {
+        self.summarise(group, self.0.own_shard(&self.0.member.view(), group))
+    }
+
+    /// The same with other seats' shards, which may still serve a peer.
+    pub fn summary_of_all_shards(&self, group: GroupId) -> [u64; 256] {
+        self.summarise(group, None)
+    }
+
+    fn summarise(&self, group: GroupId, only: Option<ShardId>) -> [u64; 256] {
         std::array::from_fn(|slice| {
-            self.0.inventory.lock().index().summary(group, group.slice(slice as u8))
+            self.0.inventory.lock().index().summary(group, group.slice(slice as u8), only)
         })
     }
 

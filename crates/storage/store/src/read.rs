@@ -29,8 +29,9 @@ pub enum Reader {
 }
 
 fn parse(mut bytes: BytesMut, entry: &Entry, hiding: Hiding) -> Option<Record> {
-    let head =
-        Head::parse(&bytes, entry.place(), hiding).filter(|h| h.header.chunk.id == entry.chunk)?;
+    let is_listed =
+        |it: &Head| (it.header.chunk.id, it.header.shard) == (entry.chunk, entry.shard());
+    let head = Head::parse(&bytes, entry.place(), hiding).filter(is_listed)?;
     head.sound_body(&bytes)?;
     bytes.advance(head_len(&head.header));
     Some(Record { header: head.header, ciphertext: Bytes::from(bytes) })

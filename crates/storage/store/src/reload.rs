@@ -117,24 +117,25 @@ impl Shared {
         })
     }
 
-    /// Keeps a sound record, then an unfenced one, then the newer.
+    /// Keeps a sound record, then this seat's shard, then an unfenced one, then the newer.
     fn decide(&self, contest: &Contest, sound: &BTreeSet<Place>) -> io::Result<()> {
         let (&Contest { group, rival, holder }, is_fenced) = (contest, self.door.fenced());
-        let mut inventory = self.inventory.lock();
+        let (view, mut inventory) = (self.member.view(), self.inventory.lock());
         // An earlier contest may have put in another record of this segment, which was read too.
         let was_read = |place: &Place| *place == holder || place.segment == rival.segment;
-        let holder = inventory.index().get(group, rival.chunk).map(|held| held.place());
-        let Some(holder) = holder.filter(was_read) else {
+        let holder = inventory.index().get(group, rival.chunk);
+        let Some(holder) = holder.filter(|held| was_read(&held.place())) else {
             return Err(io::Error::other("a copy changed while its two records were compared"));
         };
         let opens = inventory.index().damage(group, rival.chunk) != Some(Damage::DoesNotOpen);
-        let rank = |place: Place, opens: bool| {
+        let rank = |entry: Entry, opens: bool| {
+            let (place, fits) = (entry.place(), self.fits_seat(&view, group, &entry));
             let key =
                 inventory.segment(place.segment).expect("it is claimed or pointed at").name.key;
-            (opens && sound.contains(&place), !is_fenced(key), place)
+            (opens && sound.contains(&place), fits, !is_fenced(key), place)
         };
-        let (is_sound, _, winner) = rank(rival.place(), true).max(rank(holder, opens));
-        if winner == holder {
+        let (is_sound, .., winner) = rank(rival, true).max(rank(holder, opens));
+        if winner == holder.place() {
             inventory.bury(rival.place());
         } else {
             inventory.install_reloaded(group, rival);

@@ -1,6 +1,7 @@
 //! Shows whether this disk has any copy of a chunk, before an admin writes it off.
 
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::ShardId;
 use keyfall_proto::write_off::Found;
 use keyfall_types::{ChunkId, GroupId};
 
@@ -23,7 +24,10 @@ impl Store {
 
     async fn search_group(&self, group: GroupId, chunk: ChunkId) -> Found {
         match self.is_ruined(group, chunk).await {
-            Ok(false) => Found::Copy,
+            Ok(false) => match self.entry(group, chunk).map(|entry| entry.shard()) {
+                None | Some(ShardId::WHOLE) => Found::Copy,
+                Some(shard) => Found::Shard(shard),
+            },
             Ok(true) | Err(StoreError::NotHere) => Found::NoCopy,
             Err(_) => Found::Unreadable,
         }

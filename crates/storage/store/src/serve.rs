@@ -77,7 +77,7 @@ impl Store {
         };
         let mut answers = Vec::with_capacity(call.chunks.len());
         for slice in call.chunks.chunks(ENTRIES_PER_LOCK) {
-            let held = self.confirm(slice, call.accepts_revoked);
+            let held = self.confirm_in(&view, slice, call.accepts_revoked);
             answers.extend(slice.iter().zip(held).map(|(chunk, held)| held && is_witness(chunk)));
             tokio::task::yield_now().await;
         }

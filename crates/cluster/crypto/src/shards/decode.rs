@@ -9,7 +9,7 @@ use keyfall_proto::view::{Code, ShardId};
 use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{HighRateDecoder, RateDecoder};
 
-use super::{BadShard, FITS, check_shard, is_listed, parity, parity_count, shard_len};
+use super::{BadShard, FITS, check_shard, identify, is_listed, parity, parity_count, shard_len};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -41,6 +41,18 @@ impl Decoder {
         check_shard(&self.chunk, id, &body)?;
         self.bodies.insert(id.number(), body);
         Ok(())
+    }
+
+    /// The same where only the body's hash says which shard it is, so no holder's word is needed.
+    pub fn add_unnamed(&mut self, body: Bytes) -> Result<(), BadShard> {
+        let ids = identify(&self.chunk, self.code, &body);
+        self.bodies.extend(ids.iter().map(|id| (id.number(), body.clone())));
+        ids.first().map(drop).ok_or(BadShard)
+    }
+
+    /// How many more data shards would spare it the arithmetic.
+    pub fn lacking_data(&self) -> usize {
+        self.code.needed() - self.bodies.range(..self.code.needed()).count()
     }
 
     /// How many more different shards it needs.

@@ -43,16 +43,22 @@ pub fn body_len(code: Code, chunk_len: u32) -> usize {
 
 /// Passes only the one body that the chunk's writer made for this shard.
 pub fn check_shard(chunk: &ChunkRef, id: ShardId, body: &[u8]) -> Result<(), BadShard> {
-    let code = id.code();
+    identify(chunk, id.code(), body).contains(&id).then_some(()).ok_or(BadShard)
+}
+
+/// The chunk's shards that have this body. Several may, as in a chunk of zeroes.
+fn identify(chunk: &ChunkRef, code: Code, body: &[u8]) -> Vec<ShardId> {
     if body.len() != body_len(code, chunk.len) {
-        return Err(BadShard);
+        return Vec::new();
     }
     let (shard, list) = body.split_at(shard_len(code, chunk.len));
-    let is_sound = match code {
-        Code::Copies => digest(shard) == chunk.digest,
-        _ => list_digest(code, chunk.len, list) == chunk.digest && is_listed(list, id, shard),
+    let hashes = match code {
+        Code::Copies => &chunk.digest.0,
+        _ if list_digest(code, chunk.len, list) == chunk.digest => list,
+        _ => return Vec::new(),
     };
-    if is_sound { Ok(()) } else { Err(BadShard) }
+    let hash = digest(shard).0;
+    code.shards().filter(|id| hashes.as_chunks().0[id.number()] == hash).collect()
 }
 
 /// A chunk's shards. It borrows each that is a plain slice of the chunk.

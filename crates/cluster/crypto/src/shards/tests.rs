@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::chunk::{MAX_CHUNK_BYTES, Owner, Record, WriteId};
+use keyfall_proto::chunk::{MAX_CHUNK_BYTES, Owner, Record, RecordHeader, WriteId};
 use keyfall_proto::keys::{DataKey, MintedKey, WrappedKey};
 use keyfall_types::{ChunkId, GroupId, KeyVersion, NodeId, Start, TenantId};
 
@@ -167,6 +167,29 @@ fn a_decoder_counts_no_duplicate_and_no_shard_of_another_write() {
 }
 
 #[test]
+fn a_body_without_a_name_counts_for_just_the_shards_that_it_equals() {
+    for code in CODES {
+        let (content, other) = (content(1000), Written::new(code, &[7; 1000]));
+        let written = Written::new(code, &content);
+        let mut decoder = Decoder::new(written.chunk, code);
+        for (nth, (_, body)) in written.bodies.iter().rev().take(code.needed()).enumerate() {
+            assert_eq!(decoder.lacking(), code.needed() - nth);
+            let (flipped, short) = ([&[!body[0]], &body[1..]].concat().into(), body.slice(1..));
+            for bad in [flipped, short, Bytes::new(), other.bodies[0].1.clone()] {
+                assert_eq!(decoder.add_unnamed(bad), Err(BadShard));
+            }
+            (0..2).for_each(|_| decoder.add_unnamed(body.clone()).unwrap());
+        }
+        assert_eq!(decoder.decode().unwrap(), content);
+
+        let zeroes = Written::new(code, &[0; 1000]);
+        let mut decoder = Decoder::new(zeroes.chunk, code);
+        decoder.add_unnamed(zeroes.bodies[0].1.clone()).unwrap();
+        assert_eq!(decoder.decode().unwrap(), [0; 1000][..]);
+    }
+}
+
+#[test]
 fn a_changed_zeroed_short_or_long_body_is_refused() {
     for Written { code, chunk, bodies } in CODES.map(|code| Written::new(code, &content(300))) {
         let len = shard_len(code, chunk.len);
@@ -300,14 +323,15 @@ fn a_copy_is_neither_copied_nor_padded() {
 fn each_shard_has_its_own_nonce_and_opens_under_no_other_id() {
     let ids = || CODES.into_iter().flat_map(Code::shards);
     let (key, header) = (key().key, sealed(Code::Copies, &[0; 100]).remove(0).1.header);
+    let header_of = |shard| RecordHeader { shard, ..header.clone() };
     let mut key_streams = BTreeSet::new();
     for id in ids() {
         let mut buffer = vec![0; body_len(id.code(), 100) + TAG_BYTES];
-        seal_in_place(&key, &header, id, &mut buffer);
+        seal_in_place(&key, &header_of(id), &mut buffer);
         assert!(key_streams.insert(buffer[..32].to_vec()), "{id:?}");
-        let record = Record { header: header.clone(), ciphertext: buffer.into() };
         for other in ids() {
-            assert_eq!(open(&key, &record, other).err(), (other != id).then_some(OpenError));
+            let record = Record { header: header_of(other), ciphertext: buffer.clone().into() };
+            assert_eq!(open(&key, &record).err(), (other != id).then_some(OpenError));
         }
     }
 }
@@ -322,8 +346,8 @@ fn a_rebuilt_record_is_the_lost_one_and_no_other_body_gets_its_nonce() {
             let (header, mut scratch) = (&records[(lost.number() + 1) % 6].1.header, [0xFF; 999]);
             for (id, record) in records.iter().filter(|(id, _)| id != lost) {
                 let mut buffer = record.ciphertext.to_vec();
-                let body = open_into(&key, &record.header, *id, &buffer, &mut scratch).unwrap();
-                assert_eq!(open_in_place(&key, &record.header, *id, &mut buffer).unwrap(), body);
+                let body = open_into(&key, &record.header, &buffer, &mut scratch).unwrap();
+                assert_eq!(open_in_place(&key, &record.header, &mut buffer).unwrap(), body);
                 assert_eq!(seal_rebuilt(&key, header.clone(), *lost, body), Err(BadShard));
                 decoder.add(*id, Bytes::copy_from_slice(body)).unwrap();
             }

@@ -2,9 +2,10 @@
 
 use std::ops::{Deref, DerefMut};
 
+use keyfall_types::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::GroupMember;
+use super::{Group, GroupMember};
 
 /// A chunk is cut into data shards, and gets parity shards. Each seat of its group keeps one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +73,47 @@ impl ShardId {
 
     pub fn number(self) -> usize {
         self.number.into()
+    }
+
+    /// Whether it is a plain part of the chunk, which a reader need not decode.
+    pub fn is_data(self) -> bool {
+        self.number() < self.code.needed()
+    }
+
+    /// Five bits, as disks and calls have them. Zero is a copy, so earlier formats read as they did.
+    pub fn to_bits(self) -> u8 {
+        (self.code as u8) << 3 | self.number
+    }
+
+    pub fn from_bits(bits: u8) -> Option<Self> {
+        let codes = [Code::Copies, Code::ThreePlusThree, Code::FourPlusTwo];
+        codes.get(usize::from(bits >> 3))?.shards().nth(usize::from(bits & 7))
+    }
+}
+
+impl Serialize for ShardId {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.to_bits() {
+            0 => keyfall_types::since_v7::serialize(&0_u8, to),
+            // An earlier format would leave it out, and its reader would take the shard for a copy.
+            bits => keyfall_types::only_v7::serialize(&bits, to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ShardId {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::from_bits(keyfall_types::since_v7::deserialize(from)?)
+            .ok_or_else(|| de::Error::custom("no code has this shard"))
+    }
+}
+
+impl Group {
+    /// The shard that a member keeps. The target of a move keeps that of the member that it replaces.
+    pub fn shard_of(&self, node: NodeId) -> Option<ShardId> {
+        let seat_of = |node| self.nodes().position(|member| member == node);
+        let replaced = || seat_of(self.moving.filter(|step| step.to == node)?.from);
+        self.code().shard_at(seat_of(node).or_else(replaced)?)
     }
 }
 
@@ -174,7 +216,7 @@ impl<'de> Deserialize<'de> for Seats {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_types::{FormatVersion, NodeId, from_marked, to_marked};
+    use keyfall_types::{FormatVersion, from_marked, to_marked};
 
     use super::*;
 
@@ -207,6 +249,27 @@ mod tests {
             let for_format_6 = FormatVersion::V6.coding(|| postcard::to_stdvec(&seats(code)));
             assert_eq!(for_format_6.is_ok(), code == Code::Copies);
         }
+    }
+
+    #[test]
+    fn a_shards_id_has_fixed_bits_and_only_a_copys_fits_format_6() {
+        let all = Vec::from_iter(CODES.into_iter().flat_map(Code::shards));
+        assert_eq!(Vec::from_iter((0..=u8::MAX).filter_map(ShardId::from_bits)), all);
+        let bits = Vec::from_iter(all.iter().map(|id| id.to_bits()));
+        assert_eq!(bits, [0, 8, 9, 10, 11, 12, 13, 16, 17, 18, 19, 20, 21]);
+        for id in all {
+            let for_format_6 = FormatVersion::V6.coding(|| postcard::to_stdvec(&id)).ok();
+            assert_eq!(for_format_6, (id == ShardId::WHOLE).then(Vec::new));
+            assert_eq!(from_marked::<(u8, ShardId)>(&to_marked(&(1_u8, id))).unwrap(), (1, id));
+        }
+    }
+
+    #[test]
+    fn the_target_of_a_move_keeps_the_shard_of_the_seat_that_it_takes() {
+        let moving = Some(crate::view::Move { from: NodeId(5), to: NodeId(9) });
+        let group = Group { moving, ..Group::new(seats(Code::FourPlusTwo)) };
+        let numbers = [1, 5, 9, 8].map(|node| Some(group.shard_of(NodeId(node))?.number));
+        assert_eq!(numbers, [Some(0), Some(4), Some(4), None]);
     }
 
     #[test]

@@ -91,7 +91,7 @@ impl Service {
                 hopes.extend(match answer.as_ref().map(|(_, found)| found[nth]) {
                     None => Some((id, Hope::NoAnswer)),
                     Some(Found::Unreadable) => Some((id, Hope::Unreadable)),
-                    Some(Found::Copy) => Some((id, Hope::Copy)),
+                    Some(Found::Copy | Found::Shard(_)) => Some((id, Hope::Copy)),
                     Some(Found::NoCopy) => None,
                 });
             }

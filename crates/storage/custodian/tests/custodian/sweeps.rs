@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
-use keyfall_proto::view::{ClusterView, ShardId};
+use keyfall_proto::view::ClusterView;
 use keyfall_store::{Admission, all_records};
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 use tokio::time::{Instant, sleep};
@@ -39,7 +39,7 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
     for old in before.iter().filter(|old| old.header.chunk.id != dropped.id) {
         let new = node.store.read(GROUP, old.header.chunk.id).await.unwrap();
         assert!(unwrap(&new.header).is_err());
-        assert!(keyfall_crypto::open(&unwrap(&old.header).unwrap(), &new, ShardId::WHOLE).is_err());
+        assert!(keyfall_crypto::open(&unwrap(&old.header).unwrap(), &new).is_err());
     }
 }
 
@@ -168,7 +168,7 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
     let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
     let key = leaked.unwrap(chunks[50].id, &forged.header.wrapped_key).unwrap();
     let mut lie = vec![7; forged.ciphertext.len()];
-    keyfall_crypto::seal_in_place(&key, &forged.header, ShardId::WHOLE, &mut lie);
+    keyfall_crypto::seal_in_place(&key, &forged.header, &mut lie);
     forged.ciphertext = lie.into();
     node.put(forged).await.unwrap();
     for (at, distance) in [(3, 4), (9, -30), (20, 4)] {
@@ -244,7 +244,7 @@ async fn a_record_that_fails_its_check_leaves_only_zeroes_in_the_output() {
     let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
     let key = leaked.unwrap(chunks[1].id, &misnamed.header.wrapped_key).unwrap();
     let mut ciphertext = [&chunks[1].plaintext[..], &[0; keyfall_crypto::TAG_BYTES]].concat();
-    keyfall_crypto::seal_in_place(&key, &misnamed.header, ShardId::WHOLE, &mut ciphertext);
+    keyfall_crypto::seal_in_place(&key, &misnamed.header, &mut ciphertext);
     misnamed.ciphertext = ciphertext.into();
     node.put(misnamed).await.unwrap();
     node.set_view(view(2)).await;

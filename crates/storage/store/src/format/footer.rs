@@ -9,9 +9,10 @@ use std::io;
 use bytes::{Buf, BufMut};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::keys::WrappedKey;
+use keyfall_proto::view::ShardId;
 use keyfall_types::{ChunkId, Digest, GroupId};
 
-use super::record::{get_array, get_wrapped, put_wrapped};
+use super::record::{LEN_BITS, get_array, get_wrapped, join_shard, put_wrapped, split_shard};
 use super::window::Window;
 use super::{Hiding, Place, SegmentId, checksum};
 
@@ -32,7 +33,8 @@ pub struct Entry {
     pub digest: ShortDigest,
     pub segment: SegmentId,
     pub offset: u32,
-    len_and_damage: u32,
+    /// The top byte has the shard's id, and the bit for damage.
+    len_and_marks: u32,
 }
 
 /// The first half of a digest.
@@ -46,9 +48,15 @@ impl From<Digest> for ShortDigest {
 }
 
 impl Entry {
-    pub fn new(chunk: ChunkId, digest: ShortDigest, place: Place, record_len: usize) -> Self {
+    pub fn new(
+        chunk: ChunkId,
+        digest: ShortDigest,
+        shard: ShardId,
+        place: Place,
+        record_len: usize,
+    ) -> Self {
         let Place { segment, offset } = place;
-        Self { chunk, digest, segment, offset, len_and_damage: record_len as u32 }
+        Self { chunk, digest, segment, offset, len_and_marks: join_shard(record_len as u32, shard) }
     }
 
     pub fn place(&self) -> Place {
@@ -57,7 +65,11 @@ impl Entry {
 
     /// Of the whole record.
     pub fn bytes(&self) -> usize {
-        (self.len_and_damage & !DAMAGED_BIT) as usize
+        (self.len_and_marks % (1 << LEN_BITS)) as usize
+    }
+
+    pub fn shard(&self) -> ShardId {
+        split_shard(self.len_and_marks & !DAMAGED_BIT).expect("it was checked as it was read").1
     }
 
     pub fn end(&self) -> usize {
@@ -65,13 +77,13 @@ impl Entry {
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.len_and_damage & DAMAGED_BIT != 0
+        self.len_and_marks & DAMAGED_BIT != 0
     }
 
     #[must_use]
     pub fn with_damage(self, is_damaged: bool) -> Self {
         let bit = if is_damaged { DAMAGED_BIT } else { 0 };
-        Self { len_and_damage: self.len_and_damage & !DAMAGED_BIT | bit, ..self }
+        Self { len_and_marks: self.len_and_marks & !DAMAGED_BIT | bit, ..self }
     }
 }
 
@@ -85,7 +97,13 @@ pub struct Listed {
 
 impl Listed {
     pub fn new(header: &RecordHeader, place: Place, record_len: usize) -> Self {
-        let entry = Entry::new(header.chunk.id, header.chunk.digest.into(), place, record_len);
+        let entry = Entry::new(
+            header.chunk.id,
+            header.chunk.digest.into(),
+            header.shard,
+            place,
+            record_len,
+        );
         Self { group: header.chunk.group, entry, wrapped_key: header.wrapped_key }
     }
 }
@@ -102,7 +120,7 @@ pub fn encode(segment: SegmentId, hiding: Hiding, records: &[Listed]) -> Vec<u8>
         out.put_slice(&entry.chunk.0);
         out.put_slice(&entry.digest.0);
         out.put_u32_le(entry.offset);
-        out.put_u32_le(entry.len_and_damage);
+        out.put_u32_le(entry.len_and_marks);
     }
     let (keys, entries) = out.split_at_mut(records.len() * KEY_BYTES);
     let keys_crc = section_crc(segment, keys);
@@ -196,11 +214,14 @@ impl Footer {
                 digest: ShortDigest(get_array(&mut from)),
                 segment,
                 offset: from.get_u32_le(),
-                len_and_damage: from.get_u32_le(),
+                len_and_marks: from.get_u32_le(),
             };
             (group, entry)
         };
-        Ok(Some(entries.chunks_exact(ENTRY_BYTES).map(parse).collect()))
+        let entries = Vec::from_iter(entries.chunks_exact(ENTRY_BYTES).map(parse));
+        let names_a_shard =
+            |entry: &Entry| split_shard(entry.len_and_marks & !DAMAGED_BIT).is_some();
+        Ok(entries.iter().all(|(_, entry)| names_a_shard(entry)).then_some(entries))
     }
 
     pub fn listing(&self, file: &mut Window) -> io::Result<Option<Vec<Listed>>> {

@@ -7,6 +7,7 @@ use keyfall_crypto::SealingKey;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner, RecordHeader, WriteId};
 use keyfall_proto::keys::WrappedKey;
+use keyfall_proto::view::ShardId;
 use keyfall_types::{ChunkId, Digest, GroupId, KeyVersion, NodeId, Start, TenantId};
 
 use super::{Hiding, Place, checksum};
@@ -15,6 +16,7 @@ use super::{Hiding, Place, checksum};
 pub const MAGIC: [u8; 4] = *b"\xFFKR1";
 const FIXED_BYTES: usize = 160;
 const DIGEST: std::ops::Range<usize> = 56..88;
+pub(super) const LEN_BITS: u32 = 24;
 /// For bucket and key together.
 const MAX_NAME_BYTES: usize = 2048;
 const MAX_BODY_BYTES: usize = MAX_CHUNK_BYTES + 16;
@@ -62,7 +64,7 @@ impl Head {
 
     /// Fills the first `head_len` bytes of `out`.
     pub fn write(&self, place: Place, hiding: Hiding, out: &mut [u8]) {
-        let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key } =
+        let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key, shard } =
             &self.header;
         let head = &mut out[..head_len(&self.header)];
         let mut to = &mut head[8..];
@@ -76,7 +78,7 @@ impl Head {
         to.put_slice(&chunk.id.0);
         to.put_u32_le(chunk.group.0);
         to.put_slice(&chunk.digest.0);
-        to.put_u32_le(chunk.len);
+        to.put_u32_le(join_shard(chunk.len, *shard));
         put_wrapped(&mut to, wrapped_key);
         to.put_u32_le(write.node.0);
         to.put_u64_le(write.start.0);
@@ -111,12 +113,10 @@ impl Head {
         let (body_len, body_crc, synced_len) =
             (from.get_u32_le(), from.get_u32_le(), from.get_u32_le());
         let (tenant, key_version) = (TenantId(from.get_u64_le()), KeyVersion(from.get_u32_le()));
-        let chunk = ChunkRef {
-            id: ChunkId(get_array(&mut from)),
-            group: GroupId(from.get_u32_le()),
-            digest: Digest(get_array(&mut from)),
-            len: from.get_u32_le(),
-        };
+        let (id, group) = (ChunkId(get_array(&mut from)), GroupId(from.get_u32_le()));
+        let (digest, (len, shard)) =
+            (Digest(get_array(&mut from)), split_shard(from.get_u32_le())?);
+        let chunk = ChunkRef { id, group, digest, len };
         let wrapped_key = get_wrapped(&mut from);
         let write = WriteId {
             node: NodeId(from.get_u32_le()),
@@ -127,7 +127,7 @@ impl Head {
         let text = |bytes| str::from_utf8(bytes).ok().map(str::to_owned);
         let object = ObjectName { tenant, bucket: text(bucket)?, key: text(key)? };
         let header =
-            RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key };
+            RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key, shard };
         Some(Self { header, body_len, body_crc, synced_len }).filter(Self::is_within_limits)
     }
 }
@@ -145,6 +145,15 @@ fn toggle(key: &SealingKey, head: &mut [u8]) {
 /// Covers the place too, so that a stale or misdirected block is not taken for a record.
 fn head_crc(place: Place, fields: &[u8]) -> u32 {
     checksum(&[&place.segment.0.to_le_bytes(), &place.offset.to_le_bytes(), fields])
+}
+
+/// No length reaches its top byte, so that byte names the shard.
+pub(super) fn join_shard(len: u32, shard: ShardId) -> u32 {
+    len | u32::from(shard.to_bits()) << LEN_BITS
+}
+
+pub(super) fn split_shard(joined: u32) -> Option<(u32, ShardId)> {
+    Some((joined % (1 << LEN_BITS), ShardId::from_bits((joined >> LEN_BITS) as u8)?))
 }
 
 pub(super) fn get_array<const N: usize>(from: &mut &[u8]) -> [u8; N] {

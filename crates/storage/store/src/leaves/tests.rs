@@ -9,7 +9,9 @@ const ALL: RangeInclusive<ChunkId> = ChunkId([0; 16])..=ChunkId([0xff; 16]);
 
 fn entry(id: u128, offset: u32) -> Entry {
     let place = Place { segment: SegmentId(1), offset };
-    Entry::new(ChunkId(id.to_be_bytes()), ShortDigest([offset as u8; 16]), place, 1)
+    // So rare that most leaves have only one shard.
+    let shard = ShardId::from_bits(8 + u8::from(offset % 200 == 1)).unwrap();
+    Entry::new(ChunkId(id.to_be_bytes()), ShortDigest([offset as u8; 16]), shard, place, 1)
 }
 
 fn bytes_per_entry(leaves: &Leaves) -> usize {
@@ -46,7 +48,12 @@ fn leaves_answer_as_a_sorted_map_does_while_they_grow_and_shrink() {
                 if step % 200 == 0 {
                     let expected = Vec::from_iter(model.range(chunks.clone()).map(|(_, it)| *it));
                     assert!(leaves.entries(chunks.clone()).eq(&expected));
-                    assert_eq!(leaves.summary(chunks), summary_of(&expected));
+                    for only in [0, 8, 9, 255].map(ShardId::from_bits) {
+                        assert_eq!(
+                            leaves.summary(chunks.clone(), only),
+                            summary_of(&expected, only)
+                        );
+                    }
                 }
             }
         }

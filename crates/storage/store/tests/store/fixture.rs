@@ -9,7 +9,7 @@ use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner, Record, RecordHeader, WriteId};
 use keyfall_proto::keys::WrappedKey;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::{ClusterView, Group, GroupMember};
+use keyfall_proto::view::{ClusterView, Group, GroupMember, ShardId};
 use keyfall_store::{Admission, Store};
 use keyfall_types::{ChunkId, Digest, GroupEpoch, GroupId, KeyVersion, NodeId, Start, TenantId};
 
@@ -45,6 +45,7 @@ pub fn record(number: u32, version: u32, len: usize) -> Record {
         owner: Owner { object, write: WriteId { node: ME, start: Start(1), sequence: 1 } },
         key_version: KeyVersion(version),
         wrapped_key: WrappedKey { sealed: [1; 32], tag: [2; 16] },
+        shard: ShardId::WHOLE,
     };
     let body =
         id(number).0.into_iter().cycle().zip(1u32..).map(|(byte, at)| byte ^ (at / 16) as u8);

@@ -8,4 +8,5 @@ mod fixture;
 mod format;
 mod index;
 mod reload;
+mod seats;
 mod segments;

@@ -9,7 +9,7 @@ use keyfall_disk::MemoryDisk;
 use keyfall_keys::{KeyName, RootKeyFile, live_keys, read_key_file};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::{CREDENTIAL_KEY, KeyMaterial};
-use keyfall_proto::view::{ClusterView, KeyState, Membership, ShardId};
+use keyfall_proto::view::{ClusterView, KeyState, Membership};
 use keyfall_store::SegmentKey;
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
@@ -56,12 +56,7 @@ impl Keys {
     pub(super) fn open(&self, record: &Record) -> Option<Bytes> {
         let (header, key) =
             (&record.header, self.leaked.lock().get(&SegmentKey::of(&record.header))?.clone());
-        keyfall_crypto::open(
-            &key.unwrap(header.chunk.id, &header.wrapped_key).ok()?,
-            record,
-            ShardId::WHOLE,
-        )
-        .ok()
+        keyfall_crypto::open(&key.unwrap(header.chunk.id, &header.wrapped_key).ok()?, record).ok()
     }
 
     pub(super) fn sealing_key(&self, cluster: &Cluster, node: NodeId) -> SealingKey {
