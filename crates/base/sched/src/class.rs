@@ -1,9 +1,5 @@
 //! The kinds of background work.
 
-/// Beside clients, with four cores or more. Copies that cross the network cost several times the CPU of
-/// a sweep's, in the kernel and on the threads that serve clients, where no wait for the disk shows it.
-pub const MOST_REBUILD_BYTES_PER_S: f64 = 128e6;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// A sweep that will be over in a moment, and so should not wait for a large one.
@@ -30,6 +26,12 @@ impl Class {
             Self::Compaction | Self::Proof => 12e6,
             Self::Scrub => 2e6,
         }
+    }
+
+    /// What a byte costs the cores, against a sweep's. One that crosses the network costs that in the
+    /// kernel and on the threads that serve clients, where no wait for the disk shows it.
+    pub(crate) fn cost_to_cores(self) -> u64 {
+        if self == Self::Rebuild { 4 } else { 1 }
     }
 
     pub fn name(self) -> &'static str {

@@ -31,7 +31,7 @@ mod task;
 mod throttle;
 
 pub use activity::Activity;
-pub use class::{Class, MOST_REBUILD_BYTES_PER_S};
+pub use class::Class;
 pub use lane::{Lane, Place, Rank, Way};
 pub use scheduler::{Scheduler, TURNS_AT_ONCE, Turn};
 pub use seeks::SeekSample;

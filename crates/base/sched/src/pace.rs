@@ -77,6 +77,8 @@ const BLOCKS_PER_S: f64 = 120.0;
 pub struct Observation {
     pub elapsed: Duration,
     pub background_bytes: u64,
+    /// As so many bytes of a sweep.
+    pub cost_to_cores: u64,
     /// Clients' reads and writes.
     pub requests: u64,
     pub has_own_clients: bool,
@@ -103,6 +105,7 @@ pub struct Pace {
     pub seeks: Seeks,
     bytes_per_s: f64,
     mean_bytes_per_s: f64,
+    mean_cost_per_s: f64,
     /// The highest mean so far.
     peak_bytes_per_s: f64,
     since_stall: Duration,
@@ -128,6 +131,7 @@ impl Pace {
             seeks: Seeks::default(),
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
+            mean_cost_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
             since_stall: SIGNS_FADE_AFTER,
             signs_of_a_cap: 0,
@@ -217,6 +221,7 @@ impl Pace {
         let weight = 1.0 - (-seen.elapsed.div_duration_f64(MEAN_OVER)).exp();
         let follow = |mean: &mut f64, count| *mean += weight * (count as f64 / elapsed_s - *mean);
         follow(&mut self.mean_bytes_per_s, seen.background_bytes);
+        follow(&mut self.mean_cost_per_s, seen.cost_to_cores);
         follow(&mut self.requests_per_s, seen.requests);
         self.since_request = if seen.requests > 0 || seen.has_own_clients {
             Duration::ZERO
@@ -270,7 +275,9 @@ impl Pace {
         let (rate, used) = (self.bytes_per_s, self.mean_bytes_per_s.min(self.bytes_per_s));
         let [disk, lag] =
             [harm.by_disk_s, harm.by_lag_s].map(|s| 1.0 - (-CUT_PER_HARM_S * s).exp());
-        let over_share_of_cores = (used - self.cores as f64 * BYTES_PER_S_PER_CORE).max(0.0);
+        let cost_per_byte = (self.mean_cost_per_s / self.mean_bytes_per_s.max(1.0)).max(1.0);
+        let share_of_cores = self.cores as f64 * BYTES_PER_S_PER_CORE / cost_per_byte;
+        let over_share_of_cores = (used - share_of_cores).max(0.0);
         let cut = (disk * used).max((lag * used).min(over_share_of_cores));
         if cut > STALL_CUT * used && used > rate / 3.0 {
             // Few disks are capped below the first rate, and hosts stall most as a job begins.
@@ -308,6 +315,7 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Class;
 
     const MOST: f64 = 900e6;
 
@@ -318,15 +326,21 @@ mod tests {
     }
 
     fn mean_rate_at(is_behind: bool, waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
+        mean_rate_of(Class::Sweep, is_behind, waits)
+    }
+
+    fn mean_rate_of(class: Class, is_behind: bool, waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
         let (mut pace, mut bytes, mut total) =
             (Pace { is_behind, ..Pace::new(4) }, 0.0, Duration::ZERO);
         for tick in 0..30_000 {
             let rate = pace.bytes_per_s().min(MOST);
             let (wait, lag) = waits(tick, rate);
             let elapsed = ms(10 + lag);
+            let background_bytes = (rate * elapsed.as_secs_f64()) as u64;
             let seen = Observation {
                 elapsed,
-                background_bytes: (rate * elapsed.as_secs_f64()) as u64,
+                background_bytes,
+                cost_to_cores: background_bytes * class.cost_to_cores(),
                 requests: 4,
                 has_own_clients: false,
                 long_waits: vec![ms(wait); if ms(wait) > LONG_WAIT { 4 } else { 0 }],
@@ -356,6 +370,15 @@ mod tests {
     fn rule_12_a_host_that_stops_the_machine_cuts_the_background_to_its_share_of_the_cores() {
         let rate = mean_rate(|tick, _| if tick % 50 == 0 { (65, 60) } else { (3, 0) });
         assert!((500e6..680e6).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn rule_12_a_rebuild_takes_what_the_cores_can_spare_and_no_more() {
+        for spare in [200e6, 400e6] {
+            let lag = |_, rate| (3, if rate > spare { 25 } else { 0 });
+            let rate = mean_rate_of(Class::Rebuild, false, lag);
+            assert!((0.8 * spare..1.05 * spare).contains(&rate), "{rate} of {spare}");
+        }
     }
 
     #[test]
@@ -413,6 +436,7 @@ mod tests {
             let seen = Observation {
                 elapsed: ms(10),
                 background_bytes,
+                cost_to_cores: background_bytes,
                 requests: 4,
                 has_own_clients: false,
                 long_waits,

@@ -13,7 +13,7 @@ use crate::metrics::Metrics;
 use crate::pace::{LONG_WAIT, Observation, Pace};
 use crate::queue::{FairQueue, Ticket};
 use crate::seeks::{Finding, SeekSample, judge};
-use crate::{Activity, Class, MOST_REBUILD_BYTES_PER_S, Throttle};
+use crate::{Activity, Class, Throttle};
 
 /// One block is being read, one written, and the others are with the ciphers.
 pub const TURNS_AT_ONCE: usize = 4;
@@ -45,8 +45,6 @@ struct State {
     throttle: Throttle,
     pace: Pace,
     classes: [ClassState; Class::ALL.len()],
-    most_rebuild_bytes_per_s: f64,
-    rebuild_ceiling: Throttle,
     seen: Observation,
     observed_at: Instant,
     has_observer: bool,
@@ -97,8 +95,6 @@ impl Default for Scheduler {
             throttle: Throttle::default(),
             pace: Pace::new(cores),
             classes: Default::default(),
-            rebuild_ceiling: Throttle::default(),
-            most_rebuild_bytes_per_s: MOST_REBUILD_BYTES_PER_S * cores.clamp(2, 4) as f64 / 4.0,
             seen: Observation::default(),
             observed_at: Instant::now(),
             has_observer: false,
@@ -176,14 +172,11 @@ impl Scheduler {
     }
 
     pub async fn turn(&self, class: Class, bytes: usize) -> Turn {
-        if let Some(start) = self.book_under_ceiling(class, bytes) {
-            sleep_until(start).await;
-        }
         let waiter = Arc::new(Notify::new());
         let ticket = self.join(class, bytes, waiter.clone());
         let mut turn = Turn { shared: self.0.clone(), ticket: Some(ticket) };
         loop {
-            match self.try_start(ticket, bytes) {
+            match self.try_start(ticket, class, bytes) {
                 Ok(()) => break,
                 Err(Some(free_at)) => sleep_until(free_at).await,
                 Err(None) => waiter.notified().await,
@@ -192,15 +185,6 @@ impl Scheduler {
         turn.ticket = None;
         self.0.metrics.bytes.get_or_create(&[("class", class.name())]).inc_by(bytes as u64);
         turn
-    }
-
-    /// When the turn may be asked for, if not at once.
-    fn book_under_ceiling(&self, class: Class, bytes: usize) -> Option<Instant> {
-        let (mut state, now) = (self.0.state.lock(), Instant::now());
-        let most = state.most_rebuild_bytes_per_s;
-        (class == Class::Rebuild && state.pace.has_clients())
-            .then(|| state.rebuild_ceiling.book(now, bytes, most))
-            .filter(|at| *at > now)
     }
 
     fn join(&self, class: Class, bytes: usize, waiter: Arc<Notify>) -> Ticket {
@@ -217,7 +201,7 @@ impl Scheduler {
     }
 
     /// Or says until when to wait. With no time, the waiter will be woken.
-    fn try_start(&self, ticket: Ticket, bytes: usize) -> Result<(), Option<Instant>> {
+    fn try_start(&self, ticket: Ticket, class: Class, bytes: usize) -> Result<(), Option<Instant>> {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
         if state.turns == TURNS_AT_ONCE || state.queue.first().is_none_or(|it| it.0 != ticket) {
             return Err(None);
@@ -229,6 +213,7 @@ impl Scheduler {
         state.queue.serve(ticket);
         state.turns += 1;
         state.seen.background_bytes += bytes as u64;
+        state.seen.cost_to_cores += bytes as u64 * class.cost_to_cores();
         state.wake_first();
         Ok(())
     }

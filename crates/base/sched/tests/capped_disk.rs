@@ -190,10 +190,9 @@ async fn rule_12_each_class_keeps_its_least_share_however_slow_clients_are() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_12_beside_clients_a_rebuild_keeps_to_its_ceiling_however_quick_the_disk_is() {
-    let shares = shares(&Scheduler::default(), &[Class::Rebuild], Duration::ZERO).await;
-    let ceiling = 32 * std::thread::available_parallelism().unwrap().get().clamp(2, 4) as u64;
-    assert!((ceiling - 4..=ceiling + 1).contains(&shares[0]), "{shares:?}");
+async fn a_rebuild_that_harms_no_client_is_as_quick_as_a_sweep() {
+    let share = async |class| shares(&Scheduler::default(), &[class], Duration::ZERO).await[0];
+    assert_eq!(share(Class::Rebuild).await, share(Class::Sweep).await);
 }
 
 #[tokio::test(start_paused = true)]

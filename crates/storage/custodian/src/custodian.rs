@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_proto::view::{ClusterView, Steering, changes};
 use keyfall_types::TenantId;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::compact::Compaction;
 use crate::opener::Opener;
 use crate::prefetch::Prefetch;
+use crate::progress::set_need_of_rebuilds;
 use crate::rewriter::Rewriter;
 use crate::sweep::{AllSweeps, Orders, Sweep};
+
+const JUDGE_NEED_EVERY: Duration = Duration::from_secs(1);
 
 /// Works until it is stopped or dropped.
 pub struct Custodian {
@@ -56,6 +61,7 @@ async fn follow_jobs(all: Arc<AllSweeps>) {
     let (mut fenced_views, mut views) = (store.fenced_view(), member.watch());
     let mut seen: [Arc<ClusterView>; 2] = Default::default();
     let mut sweeps = BTreeMap::<TenantId, (Arc<Sweep>, AbortOnDropHandle<()>)>::new();
+    let mut judged_at: Option<Instant> = None;
     loop {
         let now = [&mut fenced_views, &mut views].map(|views| views.borrow_and_update().clone());
         let pairs = seen.iter().zip(&now);
@@ -84,8 +90,13 @@ async fn follow_jobs(all: Arc<AllSweeps>) {
             }
         }
         seen = now;
+        if sweeps.is_empty() || judged_at.is_none_or(|at| at.elapsed() >= JUDGE_NEED_EVERY) {
+            set_need_of_rebuilds(member, sweeps.values().map(|(sweep, _)| sweep));
+            judged_at = (!sweeps.is_empty()).then(Instant::now);
+        }
         tokio::select! {
             biased;
+            () = sleep(JUDGE_NEED_EVERY), if !sweeps.is_empty() => {}
             _ = fenced_views.changed() => {}
             _ = views.changed() => {}
         }

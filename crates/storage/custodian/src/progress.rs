@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_proto::control::SweepMeter;
-use keyfall_proto::view::{ClusterView, Steering};
+use keyfall_proto::view::{ClusterView, Job, Steering};
 use keyfall_sched::Class;
 use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -36,6 +36,26 @@ fn shares_machine(view: &ClusterView, me: NodeId) -> bool {
     let host_of = |id| Some(view.nodes.get(id)?.address.rsplit_once(':')?.0);
     let mut others = view.nodes.keys().filter(|id| id.node() != me.node() && view.is_up(**id));
     host_of(&me).is_some_and(|mine| others.any(|id| host_of(id) == Some(mine)))
+}
+
+/// Work aims at half time, which leaves time for the proof and for what goes wrong.
+fn seconds_to_half_time(job: &Job, view: &ClusterView, now: Timestamp) -> f64 {
+    let margin = job.time_allowed.unwrap_or(view.settings.job_deadline) / 2;
+    job.deadline.since(now).saturating_sub(margin).as_secs_f64().max(1.0)
+}
+
+/// While a node is being evicted, jobs wait for copies too. This disk sends or takes no more of a
+/// tenant than it holds.
+pub fn set_need_of_rebuilds<'a>(member: &Member, sweeps: impl Iterator<Item = &'a Arc<Sweep>>) {
+    let (view, now) = (member.view(), member.control_clock().unwrap_or_else(Timestamp::now));
+    let is_leaving = |node: &NodeId| view.is_denied_keys(*node) && !view.is_evicted(*node);
+    let is_any_leaving = view.nodes.keys().any(is_leaving);
+    let needs = sweeps.filter(|sweep| is_any_leaving && !sweep.steered.is_paused()).map(|sweep| {
+        let progress = sweep.progress();
+        let bytes = progress.bytes_done + progress.bytes_left;
+        bytes as f64 / seconds_to_half_time(&sweep.orders().job, &view, now)
+    });
+    member.scheduler().set_need(Class::Rebuild, needs.sum());
 }
 
 impl ProgressReports {
@@ -93,10 +113,7 @@ impl ProgressReports {
             progress.lacks_keys |=
                 any_lacks_keys && progress.trouble.is_none() && sweep.waits_for_turn_or_keys();
             if !sweep.steered.is_paused() {
-                // Aimed at half time, which leaves time for the proof and for a rebuild.
-                let margin = orders.job.time_allowed.unwrap_or(view.settings.job_deadline) / 2;
-                let time_left = orders.job.deadline.since(now).saturating_sub(margin);
-                need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
+                need += progress.bytes_left as f64 / seconds_to_half_time(&orders.job, &view, now);
             }
             if *sweep.steered.steering.borrow() == Steering::default() && !progress.is_held_up() {
                 meter.bytes_left += progress.bytes_left;

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::view::{Code, Group, Move};
-use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
 use keyfall_types::{GroupId, NodeId};
 
 use super::moves::{GROUPS_PER_MOVE, MAX_BALANCING_PER_NODE};
@@ -24,6 +23,8 @@ use crate::state::State;
 const CRAWLS_AT: f64 = 4.0;
 /// Sound machines have slow spells this long (journal/writes-beside-a-job.md).
 const LEAST_PATIENCE_S: f64 = 15.0;
+/// What the pace leaves to copying on four busy cores.
+const COPIED_BYTES_PER_S: f64 = 128e6;
 /// For starting a move, ending it, and the former member's offer and drop.
 const MOVE_OVERHEAD_S: f64 = 1.5;
 /// All of a node's groups take about as long as this many would one after the other.
@@ -77,7 +78,7 @@ fn seconds_to_copy_a_group(state: &State, loads: &Loads) -> f64 {
     let stored = state.storage_members().filter_map(|(id, _)| Some(loads.get(&id)?.stored_bytes));
     let group_bytes =
         stored.sum::<u64>() as f64 / (state.view.groups.len() * Code::Copies.seats()).max(1) as f64;
-    group_bytes / MOST_REBUILD_BYTES_PER_S
+    group_bytes / COPIED_BYTES_PER_S
 }
 
 struct Helpers<'a> {

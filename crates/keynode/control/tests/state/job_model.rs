@@ -10,7 +10,6 @@ use keyfall_control::planner::{FinishLine, Loads};
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, Step};
 use keyfall_proto::control::{NodeLoad, SweepMeter, SweepProgress};
-use keyfall_sched::MOST_REBUILD_BYTES_PER_S;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -111,7 +110,7 @@ impl Model {
         for ((id, epoch), step, ends) in flows {
             let share = |end| {
                 let half_of_it = self.nodes[&end].most_bytes_per_s / COST_OF_COPYING / 2.0;
-                MOST_REBUILD_BYTES_PER_S.min(half_of_it) / counts[&end]
+                half_of_it.min(128e6) / counts[&end]
             };
             let bytes_per_s = share(ends[0]).min(share(ends[1]));
             for end in ends {
