@@ -54,6 +54,7 @@ struct Medium {
     failing_reads: Failures,
     /// By file.
     failed_reads: BTreeMap<PathBuf, u64>,
+    reads: u64,
     held_jobs: Option<Vec<Job>>,
     refuses_holes: bool,
     preallocates: bool,
@@ -398,6 +399,11 @@ impl MemoryDisk {
         self.medium.lock().failing_reads.0.insert(self.path.clone(), count);
     }
 
+    /// How many reads the whole disk has served.
+    pub fn reads(&self) -> u64 {
+        self.medium.lock().reads
+    }
+
     /// How many reads in this folder have failed.
     pub fn failed_reads(&self) -> u64 {
         let medium = self.medium.lock();
@@ -668,6 +674,7 @@ impl File for MemoryFile {
         outcome.inspect_err(|_| {
             *medium.failed_reads.entry(self.disk.path.clone()).or_default() += 1
         })?;
+        medium.reads += 1;
         let rest = medium.inode(self.inode).bytes.get(offset..).unwrap_or_default();
         let len = rest.len().min(buffer.len());
         buffer[..len].copy_from_slice(&rest[..len]);

@@ -1,4 +1,5 @@
-//! Frees dead space, merges small segments and hides the names in old ones, through the same rewriter as the sweep.
+//! Frees dead space, merges small segments, hides the names in old ones and sorts those of a hard disk,
+//! through the same rewriter as the sweep.
 
 use std::io;
 use std::time::Duration;
@@ -47,19 +48,25 @@ impl Task for Compaction {
                 .retain(|s| is_fenced(s.name.key) || !job_store.damaged_in(s.name.id).is_empty());
             segments.retain(|s| !is_fenced(s.name.key));
             let hiding = plan::hiding(&segments, segment_bytes);
-            io::Result::Ok((stranded, plan::compaction(segments, segment_bytes, fullness), hiding))
+            let sorts = job_store.scheduler().is_hard_disk() && spare_bytes > segment_bytes;
+            let mixed = if sorts { plan::to_sort(&segments, segment_bytes) } else { Vec::new() };
+            let plan = plan::compaction(segments, segment_bytes, fullness);
+            io::Result::Ok((stranded, plan, hiding, mixed))
         });
-        let (stranded, plan, hiding) = plan.await?;
+        let (stranded, plan, hiding, mixed) = plan.await?;
         for claim in stranded.iter().filter_map(|segment| store.claim(segment.name.id)) {
             claim.punch_holes().await;
         }
         let due_bytes: u64 = plan.steps.iter().flatten().map(|s| s.live_bytes).sum();
         member.scheduler().set_need(Self::CLASS, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
-        // Hiding comes last and claims no share, since it may have a whole disk to rewrite.
+        // Hiding and sorting come last and claim no share, since they may have a whole disk to rewrite.
         plan.seal.into_iter().chain(hiding.seal).for_each(|key| store.seal(key));
-        let steps = stream::iter(plan.steps.into_iter().chain(hiding.steps))
-            .take_until(sleep(PLAN_HOLDS_FOR));
-        let outcomes = steps.map(|step| compact(rewriter, step)).buffer_unordered(STEPS_AT_ONCE);
+        let steps = plan.steps.into_iter().chain(hiding.steps).map(|step| (step, Self::CLASS));
+        // Nothing waits for a sort, so it yields to jobs and rebuilds as a scrub does.
+        let steps = steps.chain(mixed.into_iter().map(|step| (step, Class::Scrub)));
+        let steps = stream::iter(Vec::from_iter(steps)).take_until(sleep(PLAN_HOLDS_FOR));
+        let outcomes = steps.map(|(step, class)| compact(rewriter, step, class));
+        let outcomes = outcomes.buffer_unordered(STEPS_AT_ONCE);
         outcomes.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
         Ok(Next::Wait)
     }
@@ -69,7 +76,7 @@ impl Task for Compaction {
     }
 }
 
-async fn compact(rewriter: &Rewriter, step: Step) -> Result<(), RewriteError> {
+async fn compact(rewriter: &Rewriter, step: Step, class: Class) -> Result<(), RewriteError> {
     let mut sources = Vec::new();
     for segment in &step {
         // A damaged copy would keep its segment anyway, until repair has replaced it.
@@ -81,5 +88,5 @@ async fn compact(rewriter: &Rewriter, step: Step) -> Result<(), RewriteError> {
             _ => {}
         }
     }
-    rewriter.rewrite(sources, step[0].name.key, Class::Compaction, &Steered::default()).await
+    rewriter.rewrite(sources, step[0].name.key, class, &Steered::default()).await
 }

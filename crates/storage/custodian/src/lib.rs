@@ -14,6 +14,7 @@ mod prefetch;
 mod progress;
 mod rekey;
 mod rewriter;
+mod sorted;
 mod steering;
 mod sweep;
 mod walk;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
 use keyfall_crypto::check_shard;
 use keyfall_disk::Queue;
 use keyfall_key_client::{CustodianKeys, KeyClient};
@@ -27,7 +27,6 @@ use tokio::task::yield_now;
 use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_each_key};
 
-const EXPORT_READS_AT_ONCE: usize = 4;
 const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on its way between nodes, or why it is not.
@@ -277,9 +276,7 @@ impl Opener {
     /// Copies for a peer, each opened first, and sealed again under the active key if its own is revoked.
     /// An evicted node gets no keys, so it leaves that to the peer.
     pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Copies {
-        let reads = stream::iter(copies.clone())
-            .map(|(group, chunk)| self.store.read_placed(group, chunk, Reader::Repair));
-        let reads: Vec<_> = reads.buffered(EXPORT_READS_AT_ONCE).collect().await;
+        let reads = self.store.read_together(&copies).await;
         let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
         let records = Vec::from_iter(reads.into_iter().map(|read| read.map(|(record, _)| record)));
         if self.member.is_denied_keys() {

@@ -14,6 +14,8 @@ const MAX_RUN_STEPS: usize = 8;
 const MAX_STEP_SOURCES: usize = 128;
 /// Small segments are merged once this many are of about one size.
 const MERGE_FAN_IN: usize = 8;
+/// What a hard disk reads in about the time of a seek.
+const LEAST_BYTES_IN_ORDER: u64 = 1 << 20;
 
 /// Segments whose live copies fit one new segment.
 pub type Step = Vec<SegmentInfo>;
@@ -164,6 +166,17 @@ pub fn hiding(segments: &[SegmentInfo], segment_bytes: u64) -> Compaction {
     plan
 }
 
+/// The segments in which a hard disk would seek more than it reads, to copy a group. Smaller ones
+/// are sorted when they are merged.
+pub fn to_sort(segments: &[SegmentInfo], segment_bytes: u64) -> Vec<Step> {
+    let is_mixed = |s: &&SegmentInfo| {
+        s.phase == Phase::Sealed
+            && s.live_bytes >= segment_bytes / 4
+            && s.descents * LEAST_BYTES_IN_ORDER > s.file_bytes
+    };
+    segments.iter().filter(is_mixed).map(|segment| vec![*segment]).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use keyfall_store::{SegmentId, SegmentName};
@@ -184,6 +197,7 @@ mod tests {
             reads,
             dead_copies: (file_mib - live_mib) * 8,
             hole_bytes: 0,
+            descents: 0,
         }
     }
 

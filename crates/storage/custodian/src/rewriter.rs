@@ -23,6 +23,7 @@ use keyfall_store::{
 use crate::buffers::{BufferPool, Buffers};
 use crate::opener::Opener;
 use crate::rekey::{Flaw, Rekey};
+use crate::sorted::SortedOutput;
 use crate::steering::{Pending, Steered};
 
 /// Where in its buffer a block is read to, so that no new record reaches an old one that has yet to move.
@@ -113,6 +114,8 @@ struct Transfer {
     amount: Amount,
     /// Of the transfers before this one.
     bytes_before: usize,
+    /// Takes the records, in place of that write.
+    sorted: Option<Arc<SortedOutput>>,
 }
 
 /// What came of a transfer.
@@ -127,6 +130,7 @@ struct Outcome {
 fn lay_out(
     sources: &[Arc<Source>],
     block_bytes: &(impl Fn() -> usize + Sync),
+    sorted: Option<Arc<SortedOutput>>,
 ) -> impl Iterator<Item = Transfer> + Send {
     let mut end = 0;
     let blocks = sources.iter().flat_map(move |source| {
@@ -142,6 +146,7 @@ fn lay_out(
             block,
             amount,
             bytes_before,
+            sorted: sorted.clone(),
         }
     })
 }
@@ -233,16 +238,46 @@ impl Rewriter {
     ) -> Result<(), RewriteError> {
         let block_bytes =
             || self.opener.member.scheduler().block_bytes().min(pending.max_block_bytes());
-        let transfers = stream::iter(lay_out(sources, &block_bytes)).boxed();
-        let transfers = transfers.map(|each| self.transfer(each, output, class, &pending));
-        let records = if self.opener.store.scheduler().is_hard_disk() {
-            let _alone = pending.steered.filling.lock().await;
-            transfers.buffered(BLOCKS_ON_HARD_DISK).try_concat().await?
-        } else {
-            transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?
+        let (alone, at_once) = match self.opener.store.scheduler().is_hard_disk() {
+            true => (Some(pending.steered.filling.lock().await), BLOCKS_ON_HARD_DISK),
+            false => (None, BLOCKS_PER_OUTPUT),
         };
+        // Thousands of jobs may be under a limit, and each would keep its output in memory for hours.
+        let sorts = alone.is_some() && pending.steered.limit_of_pass().is_none();
+        let copies = sources.iter().flat_map(|source| &source.listing.copies);
+        let sorted = sorts.then(|| SortedOutput::new(copies, output.first_offset()));
+        let sorted = sorted.flatten().map(Arc::new);
+        let transfers = stream::iter(lay_out(sources, &block_bytes, sorted.clone())).boxed();
+        let transfers = transfers.map(|each| self.transfer(each, output, class, &pending));
+        let mut records = transfers.buffered(at_once).try_concat().await?;
+        if let Some(sorted) = sorted {
+            self.write_sorted(&sorted, output, class, pending.steered).await?;
+            records.sort_by_key(|record| record.to.entry.offset);
+        }
+        drop(alone);
         self.during(Activity::Files, output.swap(records)).await?;
         pending.note_swap();
+        Ok(())
+    }
+
+    async fn write_sorted(
+        &self,
+        sorted: &Arc<SortedOutput>,
+        output: &Arc<Output>,
+        class: Class,
+        steered: &Steered,
+    ) -> Result<(), RewriteError> {
+        let store = &self.opener.store;
+        for span in sorted.spans(store.scheduler().block_bytes()) {
+            let _at_disk = self.during(Activity::Pace, steered.place_for_block()).await;
+            // The turns of the reads have paid for these bytes.
+            let turn = self.during(Activity::Pace, store.scheduler().turn(class, 0)).await;
+            let (sorted, output) = (sorted.clone(), output.clone());
+            let base = span.start - span.start % BLOCK_BYTES;
+            let write = move || output.write(&mut sorted.image.lock()[base..], span, &turn);
+            self.during(Activity::Transfer, store.disk().run(store.queue_for_bulk_writes(), write))
+                .await?;
+        }
         Ok(())
     }
 
@@ -254,7 +289,8 @@ impl Rewriter {
         pending: &Pending<'_>,
     ) -> Result<Vec<Rewritten>, RewriteError> {
         let (store, output, amount) = (&self.opener.store, output.clone(), transfer.amount);
-        let (name, block) = (transfer.name, transfer.block.clone());
+        let (name, block, is_sorted) =
+            (transfer.name, transfer.block.clone(), transfer.sorted.is_some());
         let start = output.first_offset() + transfer.bytes_before;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         // So that a pause keeps what is written, the rest of the output is left blank.
@@ -285,10 +321,16 @@ impl Rewriter {
             self.during(Activity::Ciphers, store.disk().run(Queue::Background, convert)).await
         };
         let (pool, span) = (self.buffers.clone(), start..start + amount.bytes as usize);
-        let write =
-            move || output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers));
-        self.during(Activity::Transfer, store.disk().run(store.queue_for_bulk_writes(), write))
-            .await?;
+        if is_sorted {
+            pool.give_back(buffers);
+            drop(turn);
+        } else {
+            let write = move || {
+                output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers))
+            };
+            self.during(Activity::Transfer, store.disk().run(store.queue_for_bulk_writes(), write))
+                .await?;
+        }
         drop(at_disk);
         let Outcome { records, suspects, new_keys } = outcome;
         store.keep_data_keys(place.segment, &new_keys);
@@ -321,7 +363,8 @@ impl Transfer {
         let start = first.offset as usize;
         let (base, mut end) = (start - start % BLOCK_BYTES, start);
         for (at, (copy, found)) in self.block.copies.clone().zip(fetched) {
-            let place = Place { offset: end as u32, ..first };
+            let offset = self.sorted.as_ref().map_or(end as u32, |it| it.offset_of(copy));
+            let place = Place { offset, ..first };
             let new = end - base..end - base + copy.entry.bytes();
             end += new.len();
             let found = found.filter(|(head, old)| head.record_len() == old.len());
@@ -338,7 +381,9 @@ impl Transfer {
                 }
             });
             // A slot that failed may hold plaintext, or ciphertext under the old key.
-            match written.inspect_err(|_| block[new].fill(0)) {
+            let written = written.inspect_err(|_| block[new.clone()].fill(0));
+            self.sorted.iter().for_each(|sorted| sorted.put(offset, &block[new.clone()]));
+            match written {
                 Ok(to) => outcome.records.push(Rewritten { from: copy.entry.place(), to }),
                 Err(Flaw::OldRecord) => outcome.suspects.push(*copy),
                 Err(Flaw::NewRecord) => {

@@ -22,7 +22,7 @@ use crate::store::{Shared, Store};
 pub const MAX_BLOCK_BYTES: usize = (4 << 20) - 3 * BLOCK_BYTES;
 const _: () = assert!(MAX_BLOCK_BYTES >= MAX_RECORD_BYTES);
 /// Dead space shorter than this is read through.
-const MAX_GAP_BYTES: usize = 256 << 10;
+pub(crate) const MAX_GAP_BYTES: usize = 256 << 10;
 /// Index entries to look at or change before clients get the lock again.
 pub const ENTRIES_PER_LOCK: usize = 256;
 

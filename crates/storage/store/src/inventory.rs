@@ -41,6 +41,8 @@ pub struct SegmentInfo {
     pub dead_copies: u64,
     /// The dead bytes that holes have freed since this start.
     pub hole_bytes: u64,
+    /// How often a record follows one of a higher [`Listed::rank`](crate::format::footer::Listed::rank).
+    pub descents: u64,
 }
 
 impl SegmentInfo {
@@ -55,6 +57,15 @@ struct Segment {
     info: SegmentInfo,
     /// Records that a restart should not bring back, in order. A segment has only some thousands.
     dropped_offsets: Vec<u32>,
+    last_rank: Option<(GroupId, ChunkId)>,
+}
+
+impl Segment {
+    /// For each record, in the order of the file.
+    fn count_descent(&mut self, group: GroupId, entry: &Entry) {
+        let rank = (group.origin(), entry.chunk);
+        self.info.descents += u64::from(self.last_rank.replace(rank) > Some(rank));
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,8 +189,10 @@ impl Inventory {
             reads: 0,
             dead_copies: 0,
             hole_bytes: 0,
+            descents: 0,
         };
-        let old = self.segments.insert(name.id, Segment { info, dropped_offsets: Vec::new() });
+        let segment = Segment { info, dropped_offsets: Vec::new(), last_rank: None };
+        let old = self.segments.insert(name.id, segment);
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
         self.unread.extend((phase == Phase::Unread).then_some(name.id));
@@ -231,16 +244,24 @@ impl Inventory {
     /// The file is gone.
     pub fn forget(&mut self, id: SegmentId) {
         assert!(self.may_unlink(id), "a segment with live copies was unlinked");
-        let Segment { info, dropped_offsets } = self.segments.remove(&id).expect("it was there");
+        let Segment { info, dropped_offsets, .. } =
+            self.segments.remove(&id).expect("it was there");
         self.by_tenant.remove(&(info.name.key.tenant, id));
         self.file_bytes -= info.file_bytes;
         self.dropped_count -= dropped_offsets.len();
     }
 
     /// For a start: `live` goes into the index that `adopt` will get, and the log has these drops.
-    pub fn note_loaded(&mut self, id: SegmentId, live: Amount, dropped_offsets: Vec<u32>) {
+    pub fn note_loaded(
+        &mut self,
+        id: SegmentId,
+        live: &[(GroupId, Entry)],
+        dropped_offsets: Vec<u32>,
+    ) {
         self.dropped_count += dropped_offsets.len();
         let segment = self.segment_mut(id);
+        live.iter().for_each(|(group, entry)| segment.count_descent(*group, entry));
+        let live: Amount = live.iter().map(|(_, entry)| Amount::of(entry)).sum();
         (segment.info.live_bytes, segment.info.live_copies) = (live.bytes, live.copies);
         segment.info.dead_copies = dropped_offsets.len() as u64;
         segment.dropped_offsets = dropped_offsets;
@@ -276,6 +297,7 @@ impl Inventory {
     /// this counts as a rewrite.
     pub fn install(&mut self, group: GroupId, entry: Entry) -> Option<SegmentKey> {
         self.count_live(&entry);
+        self.segment_mut(entry.segment).count_descent(group, &entry);
         let old = self.index.insert(group, entry)?;
         self.count_dead(&old);
         self.bury(old.place());
@@ -347,7 +369,7 @@ impl Inventory {
 
     /// Notes that the record at `place` should stay dead after a restart.
     pub fn bury(&mut self, place: Place) {
-        let Segment { info, dropped_offsets } = self.segment_mut(place.segment);
+        let Segment { info, dropped_offsets, .. } = self.segment_mut(place.segment);
         if let Err(at) = dropped_offsets.binary_search(&place.offset) {
             dropped_offsets.insert(at, place.offset);
             info.dead_copies += 1;

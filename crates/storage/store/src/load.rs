@@ -19,7 +19,7 @@ use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::window::Window;
 use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::Index;
-use crate::inventory::{Amount, Inventory, Phase};
+use crate::inventory::{Inventory, Phase};
 use crate::leaves::Unsorted;
 use crate::store::hiding_of;
 
@@ -82,7 +82,7 @@ pub async fn load(
         };
         inventory.set_file_bytes(name.id, file_bytes);
         // The drops of an unread segment too, as the log is written afresh from the inventory.
-        inventory.note_loaded(name.id, entries.iter().map(|it| Amount::of(&it.1)).sum(), dropped);
+        inventory.note_loaded(name.id, &entries, dropped);
         entries
             .into_iter()
             .for_each(|(group, it)| groups.entry(group.origin()).or_default().push(it));

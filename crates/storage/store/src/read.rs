@@ -1,5 +1,7 @@
 //! Reads single copies.
 
+mod together;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keyfall_disk::{MemoryDisk, Queue};
+use keyfall_proto::store::StoreError;
 use keyfall_sched::{Class, Scheduler, SeekSample};
 use tokio::time::sleep;
 
@@ -56,5 +57,86 @@ async fn a_hard_disk_rests_between_transfers_only_while_clients_wait_very_long()
             sleep(Duration::from_millis(100)).await;
         }
         assert_eq!(scheduler.turn(Class::Sweep, 1).await.record_transfer(4 << 20, took), rest);
+    }
+}
+
+/// How many transfers the disk makes for a peer that fetches the chunks whose ids begin with these two bits.
+async fn reads_to_export_a_quarter(node: &Node, chunks: &[Chunk]) -> u64 {
+    let mut wanted = Vec::from_iter(chunks.iter().filter(|chunk| chunk.id.0[0] >> 6 == 1));
+    wanted.sort_by_key(|chunk| node.store.entry(GROUP, chunk.id).unwrap().place());
+    let before = node.disk.reads();
+    let copies = node.opener.export(wanted.iter().map(|chunk| (GROUP, chunk.id)).collect()).await;
+    let exported = copies.records.into_iter().map(|record| record.unwrap().header.chunk);
+    assert!(exported.eq(wanted.iter().map(|chunk| chunk.reference())));
+    node.disk.reads() - before
+}
+
+fn descents(node: &Node) -> u64 {
+    node.store.segment_infos().iter().map(|segment| segment.descents).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_of_a_hard_disk_leaves_each_group_in_one_piece_of_each_segment() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(100, 256 << 10).await;
+    assert!(reads_to_export_a_quarter(&node, &chunks).await > 12);
+    show_seeks(node.store.scheduler()).await;
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    assert_eq!(descents(&node), 0);
+    assert_eq!(reads_to_export_a_quarter(&node, &chunks).await, 1);
+    let node = Node::start(node.disk.power_loss(0), view(2)).await;
+    assert_eq!(descents(&node), 0);
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_hard_disk_sorts_what_clients_have_written() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(100, 256 << 10).await;
+    let node = Node::start(node.disk.power_loss(0), view(1)).await;
+    sleep(Duration::from_mins(1)).await;
+    assert!(descents(&node) > 30);
+    show_seeks(node.store.scheduler()).await;
+    until(|| descents(&node) == 0).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_spoils_neither_a_sorted_output_nor_a_read_of_its_neighbours() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(20, 8 << 10).await;
+    node.damage(&chunks[7], 3).await;
+    let copies = node.opener.export(chunks.iter().map(|chunk| (GROUP, chunk.id)).collect()).await;
+    let failed =
+        copies.records.iter().enumerate().filter_map(|(at, it)| Some((at, it.clone().err()?)));
+    assert_eq!(Vec::from_iter(failed), [(7, StoreError::Damaged)]);
+    node.damage(&chunks[12], 3).await;
+    show_seeks(node.store.scheduler()).await;
+    node.set_view(view(2)).await;
+    until(|| node.store.damaged().len() == 2).await;
+    node.peers.copies.lock().extend([7, 12].map(|at| (chunks[at].id, chunks[at].sealed(2))));
+    node.swept(2).await;
+    Node::start(node.disk.power_loss(0), view(2)).await.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_at_any_step_of_a_sorted_rewrite_loses_nothing() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(12, 64 << 10).await;
+    for changes in 0.. {
+        let node = Node::start(node.disk.synced_image(), view(1)).await;
+        show_seeks(node.store.scheduler()).await;
+        node.set_view(view(2)).await;
+        node.disk.stop_after(changes);
+        until(|| node.disk.has_stopped() || node.is_clean(TENANT, 2)).await;
+        let has_ended = !node.disk.has_stopped();
+        let node = Node::start(node.disk.power_loss(changes), view(2)).await;
+        node.swept(2).await;
+        node.assert_holds(&chunks).await;
+        if has_ended {
+            assert_eq!(descents(&node), 0);
+            break;
+        }
     }
 }

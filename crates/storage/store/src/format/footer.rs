@@ -106,6 +106,11 @@ impl Listed {
         );
         Self { group: header.chunk.group, entry, wrapped_key: header.wrapped_key }
     }
+
+    /// In this order each group's records are side by side, however often it splits.
+    pub fn rank(&self) -> (GroupId, ChunkId) {
+        (self.group, self.entry.chunk)
+    }
 }
 
 pub fn footer_len(records: usize) -> usize {
