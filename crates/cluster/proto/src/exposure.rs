@@ -142,7 +142,7 @@ impl ExposedVersion {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PartHasher {
     hasher: Box<blake3::Hasher>,
     versions: u64,

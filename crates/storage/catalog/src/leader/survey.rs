@@ -5,6 +5,8 @@
 //! checked again until it is mended or deleted. A write that commits after the snapshot, with chunks
 //! from before the survey, is confirmed by its gateway (see `client::recheck`).
 
+mod shared;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
@@ -25,6 +27,7 @@ use keyfall_sched::Rank;
 use keyfall_types::{Backoff, ChunkId, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
+use self::shared::SharedScans;
 use super::witnesses::find_lacking;
 use crate::disk::Reader;
 use crate::machine::RangeOrder;
@@ -47,6 +50,7 @@ pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
     let mut views = server.member.watch();
     let mut known = Default::default();
     let announcing = tokio::sync::Mutex::new(());
+    let scans = SharedScans::default();
     let mut running = FuturesUnordered::new();
     let mut handles: BTreeMap<SurveyId, AbortHandle> = BTreeMap::new();
     loop {
@@ -62,6 +66,7 @@ pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
                     survey: Arc::clone(survey),
                     revision,
                     announcing: &announcing,
+                    scans: &scans,
                 };
                 let (task, handle) = abortable(surveyor.run());
                 running.push(task);
@@ -93,6 +98,7 @@ struct Surveyor<'a> {
     revision: Revision,
     /// So that the surveys of one view share an entry.
     announcing: &'a tokio::sync::Mutex<()>,
+    scans: &'a SharedScans,
 }
 
 enum Answered {
@@ -112,6 +118,7 @@ struct Shortfall {
 type List = Option<(Exposure, PartHasher)>;
 
 /// The outcome of a scan, kept current as its shortfalls are made up.
+#[derive(Clone)]
 struct Scanned {
     span: Span,
     counts: SurveyCounts,
@@ -139,7 +146,9 @@ impl Surveyor<'_> {
     }
 
     async fn answer(&self) -> Result<Answered, Declined> {
-        let Some(mut scanned) = self.scan().await? else { return Ok(Answered::Finally) };
+        let Some(mut scanned) = self.scan_with_others().await? else {
+            return Ok(Answered::Finally);
+        };
         let (mut backoff, mut is_first_pass) = (BACKOFF, true);
         while !scanned.shortfalls.is_empty() {
             // The first pass only drops what was deleted during the scan, which is no blocker.

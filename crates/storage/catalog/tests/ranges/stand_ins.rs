@@ -26,6 +26,8 @@ pub struct World {
     pub absent: BTreeSet<(NodeId, ChunkId)>,
     pub dropped: BTreeSet<(NodeId, ChunkId)>,
     pub unmendable: BTreeSet<ChunkId>,
+    /// How often a witness was asked about a chunk.
+    pub questions: usize,
 }
 
 pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
@@ -64,7 +66,8 @@ pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
 pub fn serve_store(net: &Net, world: &Arc<Mutex<World>>) {
     let (shared, me) = (world.clone(), net.me());
     net.handle(move |_, ConfirmCopies { chunks, .. }| {
-        let world = shared.lock();
+        let mut world = shared.lock();
+        world.questions += chunks.len();
         ready(Ok(chunks.iter().map(|chunk| !world.absent.contains(&(me, chunk.id))).collect()))
     });
     let shared = world.clone();

@@ -117,3 +117,30 @@ async fn a_write_that_a_survey_missed_commits_only_with_a_majority_of_copies() {
     assert!(!cluster.world.lock().absent.contains(&(NodeId(1), mendable.1)));
     cluster.stop().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_surveys_of_many_departures_share_a_scan_and_each_waits_only_for_its_own_groups() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let stored = put_many(&cluster.catalog, 200).await;
+    let halves = GroupId(1).halves().unwrap();
+    let lone = stored.iter().find(|it| halves[0].covers(it.chunk)).unwrap().chunk;
+    cluster.world.lock().absent.extend([1, 2].map(|node| (NodeId(node), lone)));
+    cluster.world.lock().unmendable.insert(lone);
+    cluster.change_view(|view| {
+        view.surveys.extend((0..50).map(|n| {
+            let (span, groups) = (Span::everything(), Some([halves[usize::from(n > 0)]].into()));
+            (SurveyId(n), Arc::new(Survey { span, groups, ..(*survey_of(TENANT)).clone() }))
+        }));
+    });
+    eventually("all findings", || cluster.world.lock().findings.len() == 50).await;
+    let blocked = || {
+        let findings = cluster.world.lock().findings.clone().into_values();
+        Vec::from_iter(findings.filter(|it| !it.lacking.is_empty()).map(|it| it.survey))
+    };
+    assert_eq!(blocked(), [SurveyId(0)]);
+    let questions = cluster.world.lock().questions;
+    assert!((400..800).contains(&questions), "{questions}");
+    cluster.world.lock().unmendable.clear();
+    eventually("the chunk is mended", || blocked().is_empty()).await;
+    cluster.stop().await;
+}
