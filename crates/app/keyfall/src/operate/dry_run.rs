@@ -1,5 +1,6 @@
 //! `keyfall reprotect --dry-run`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use crate::client::{Api, tenant_path};
 use crate::output::{self, Output, bytes};
 
 const DRY_RUNS_AT_ONCE: usize = 32;
+/// With more tenants than this, the text sums them up and names only so many.
+const TENANTS_SHOWN: usize = 5;
+const TOO_LOW: &str = "Warning   part of the catalog did not answer, so these figures are too low";
 
 pub async fn run(
     api: &Api,
@@ -25,10 +29,17 @@ pub async fn run(
         async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
     let reports: Vec<_> =
         stream::iter(&names).map(count).buffered(DRY_RUNS_AT_ONCE).try_collect().await?;
-    let total = (reports.len() > 1).then(|| total(&reports));
     let verdict = deadline.map(|deadline| judge(time_of_all(&reports), deadline));
-    let text =
-        || Vec::from_iter(reports.iter().map(in_words).chain(total).chain(verdict)).join("\n\n");
+    let text = || {
+        let parts = match &reports[..] {
+            [] | [_] => Vec::from_iter(reports.iter().map(in_words)),
+            few if few.len() <= TENANTS_SHOWN => {
+                Vec::from_iter(few.iter().map(in_words).chain([total(few)]))
+            }
+            many => vec![summary(many)],
+        };
+        Vec::from_iter(parts.into_iter().chain(verdict)).join("\n\n")
+    };
     tenants.report(out, &reports, text)
 }
 
@@ -60,6 +71,52 @@ fn total(reports: &[DryRunReport]) -> String {
         bytes(reports.iter().map(|report| report.bytes_to_rewrite).sum()),
         output::duration(time_of_all(reports))
     )
+}
+
+fn summary(reports: &[DryRunReport]) -> String {
+    let sum = |figure: fn(&DryRunReport) -> u64| reports.iter().map(figure).sum::<u64>();
+    let mut largest = Vec::from_iter(reports);
+    largest.sort_by_key(|report| Reverse(report.bytes_to_rewrite));
+    let largest = largest.iter().take(TENANTS_SHOWN);
+    let mut lines = vec![
+        format!("{}. Nothing was changed.", total(reports)),
+        format!(
+            "Data      {} in {} chunks, of {} object versions",
+            bytes(sum(|r| r.data.bytes)),
+            sum(|r| r.data.chunks),
+            sum(|r| r.data.versions)
+        ),
+        format!(
+            "Held      {} in {} versions; rewritten too, and still held",
+            bytes(sum(|r| r.data.held_bytes)),
+            sum(|r| r.data.held_versions)
+        ),
+        format!(
+            "Largest   {}",
+            output::list(largest.map(|r| format!("{} ({})", r.tenant, bytes(r.bytes_to_rewrite))))
+        ),
+    ];
+    if reports.iter().any(|report| !report.counted_all) {
+        lines.push(TOO_LOW.into());
+    }
+    let mut held_up = BTreeMap::<String, Vec<&str>>::new();
+    for report in reports {
+        for blocker in describe(&report.blockers) {
+            held_up.entry(blocker).or_default().push(&report.tenant);
+        }
+    }
+    if held_up.is_empty() {
+        lines.push("Blockers  none".into());
+    }
+    lines.extend(held_up.iter().map(|(blocker, tenants)| {
+        let whose = match tenants.len() {
+            ..=TENANTS_SHOWN => output::list(tenants),
+            count => format!("{count} tenants"),
+        };
+        format!("Blocker   of {whose}: {blocker}")
+    }));
+    lines.push("Name a tenant, or give --json, for the figures of each.".into());
+    lines.join("\n  ")
 }
 
 fn in_words(r: &DryRunReport) -> String {
@@ -111,9 +168,7 @@ fn in_words(r: &DryRunReport) -> String {
         lines.push(format!("Space     up to {needed} for full speed on {node}, which has the least to spare: {free}"));
     }
     if !r.counted_all {
-        lines.push(
-            "Warning   part of the catalog did not answer, so these figures are too low".into(),
-        );
+        lines.push(TOO_LOW.into());
     }
     if r.blockers.is_empty() {
         lines.push("Blockers  none".into());

@@ -41,6 +41,13 @@ async fn a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
     let said =
         ["awaits collection", "Fullest", "Space", "All 2 tenants: 6.0 MB to rewrite, in about 21s"];
     assert_says(cluster.try_run("reprotect --all --dry-run"), 0, &said);
+    cluster.run("tenant create t1 t2 t3 t4 t5 t6 t7 t8 t9");
+    cluster.run("sweep pause t7");
+    let summary = cluster.run("reprotect --all --dry-run");
+    assert!(summary.lines().count() < 8, "{summary}");
+    for said in ["All 11 tenants: 6.0 MB", "Largest   acme (6.0 MB), ", "Blocker   of t7: "] {
+        assert!(summary.contains(said), "{summary}");
+    }
 
     cluster.run("sweep limit acme none");
     cluster.dev("stop storage-3");
