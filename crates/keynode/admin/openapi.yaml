@@ -847,6 +847,10 @@ components:
         trust_syncs: { type: boolean }
         access_log_keep: { type: string }
         access_log_bytes: { type: integer }
+        code:
+          type: string
+          enum: [copies, 3+3, 4+2]
+          description: How new large chunks are stored. An answer leaves `copies` out
     Health:
       type: object
       properties:
@@ -882,6 +886,14 @@ components:
         write_p99_us: { type: integer, description: "Of all nodes' clients, in the last ten seconds" }
         stall_us: { type: integer, description: "The longest that a node with clients has lately stood still. No p99 here includes it" }
         format: { type: integer, description: The cluster's format version }
+        coding:
+          type: object
+          description: How large chunks are stored. The counts are of the running gateways, since each started
+          properties:
+            code: { type: string, enum: [copies, 3+3, 4+2], description: The setting }
+            in_use: { type: string, enum: [copies, 3+3, 4+2], description: "That, or `copies` until the cluster has been large enough for it" }
+            chunks_coded: { type: integer }
+            chunks_fell_back: { type: integer, description: "They got three copies, since no coded group had enough members that answered in time" }
         problems: { $ref: "#/components/schemas/Blockers" }
         warnings: { $ref: "#/components/schemas/Blockers" }
     Credentials:

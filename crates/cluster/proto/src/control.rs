@@ -10,6 +10,7 @@ use keyfall_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{ObjectName, Position, RangeDescriptor, Span};
+use crate::view::Code;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ControlError {
@@ -386,6 +387,25 @@ pub struct NodeLoad {
     /// The groups that it is filling.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub fills: std::collections::BTreeMap<GroupId, FillProgress>,
+    /// The part of `stored_bytes` that live shards of each code take.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub coded_bytes: std::collections::BTreeMap<Code, u64>,
+    /// The chunks that its gateway has written as shards since it started.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub chunks_coded: u64,
+    /// Those that it should have coded, and wrote as copies.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub chunks_fell_back: u64,
+}
+
+impl NodeLoad {
+    /// Dead records count as copies.
+    pub fn bytes_of(&self, code: Code) -> u64 {
+        match code {
+            Code::Copies => self.stored_bytes.saturating_sub(self.coded_bytes.values().sum()),
+            _ => self.coded_bytes.get(&code).copied().unwrap_or(0),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_types::{NodeId, duration};
 use serde::{Deserialize, Serialize};
 
-use crate::view::NodeKind;
+use crate::view::{Code, NodeKind};
 
 /// As good as for ever, and far from what a clock's arithmetic can hold.
 const MOST_YEARS: u64 = 10_000;
@@ -69,6 +69,12 @@ pub struct Settings {
     pub access_log_keep: AccessLogKeep,
     #[serde(with = "keyfall_types::since_v5")]
     pub access_log_bytes: AccessLogBytes,
+    /// How new large chunks are stored. A stored chunk keeps its code.
+    ///
+    /// JSON and TOML leave `copies` out, since the release of format 6 refuses an unknown setting.
+    #[serde(with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub code: Code,
 }
 
 /// How long the access log is kept.
@@ -106,6 +112,7 @@ impl Default for Settings {
             trust_syncs: false,
             access_log_keep: AccessLogKeep::default(),
             access_log_bytes: AccessLogBytes::default(),
+            code: Code::Copies,
         }
     }
 }
@@ -156,6 +163,7 @@ impl Settings {
             trust_syncs: change.trust_syncs.unwrap_or(self.trust_syncs),
             access_log_keep: change.access_log_keep.unwrap_or(self.access_log_keep),
             access_log_bytes: change.access_log_bytes.unwrap_or(self.access_log_bytes),
+            code: change.code.unwrap_or(self.code),
             ..self.clone()
         }
     }
@@ -190,6 +198,9 @@ pub struct SettingsChange {
     pub access_log_keep: Option<AccessLogKeep>,
     #[serde(with = "keyfall_types::since_v5")]
     pub access_log_bytes: Option<AccessLogBytes>,
+    #[serde(with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub code: Option<Code>,
 }
 
 impl fmt::Display for SettingsChange {
@@ -208,6 +219,8 @@ impl fmt::Display for SettingsChange {
         let log = keep
             .into_iter()
             .chain(self.access_log_bytes.map(|it| format!("access_log_bytes={}", it.0)));
-        f.write_str(&times.chain(size).chain(trust).chain(log).collect::<Vec<_>>().join(" "))
+        let code = self.code.map(|code| format!("code={code}"));
+        let all = times.chain(size).chain(trust).chain(log).chain(code);
+        f.write_str(&all.collect::<Vec<_>>().join(" "))
     }
 }

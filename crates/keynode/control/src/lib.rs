@@ -14,7 +14,7 @@ mod allowance;
 pub mod client_waits;
 mod congestion;
 mod driver;
-mod losses;
+pub mod losses;
 pub mod overrides;
 pub mod planner;
 pub mod rebuilds;

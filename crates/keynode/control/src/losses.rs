@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::operator::{Abandonment, LostRange};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{Code, NodeKind};
 use keyfall_types::NodeId;
 
 use crate::state::State;
@@ -14,8 +14,8 @@ const CONTROL_RISK: &str = "Control: if other voting key nodes have restarted, a
     so keep these nodes' disks.";
 const CATALOG_RISK: &str = "The catalog: if other storage nodes have restarted, and their disks forgot \
     synced writes or were put back from a snapshot, the last seconds' writes, deletes and locks.";
-const COPIES_RISK: &str = "Objects: any chunk whose only good copies are on these nodes. It is not \
-    written off: it holds up their eviction and its key's destruction, and comes back if they do.";
+const COPIES_RISK: &str = "Objects: any chunk whose only good copies are on these nodes, or that \
+    needs their shards. It is not written off: it holds up their eviction and its key's destruction, and comes back if they do.";
 /// For an order that is given without a leader.
 pub const SECOND_CONTROL_RISK: &str = "If voting key nodes were added, and every node that answers has \
     missed or forgotten that, they can lead a second control with the nodes of this order. So make sure \
@@ -27,12 +27,14 @@ pub fn abandonment(after: &State, meant: &BTreeSet<NodeId>, ranges: Vec<LostRang
     let (given_up, left): (Vec<NodeId>, Vec<NodeId>) =
         meant.iter().partition(|id| view.is_abandoned(**id));
     let has = |kind| given_up.iter().any(|id| view.nodes[id].kind == kind);
-    let groups_with = |copies| {
+    let groups_with_fewer_than = |least: fn(Code) -> usize| {
         let groups = view.groups.values();
         let touched = groups.filter(|group| given_up.iter().any(|id| group.has_member(*id)));
-        touched.filter(|group| view.witnesses_up(group).count() == copies).count() as u32
+        touched.filter(|group| view.witnesses_up(group).count() < least(group.code())).count()
+            as u32
     };
-    let (groups_with_no_copy, groups_with_one_copy) = (groups_with(0), groups_with(1));
+    let groups_with_no_copy = groups_with_fewer_than(Code::needed);
+    let groups_with_one_copy = groups_with_fewer_than(Code::majority) - groups_with_no_copy;
     let mut may_be_lost = Vec::new();
     may_be_lost.extend(has(NodeKind::KeyVoter).then(|| CONTROL_RISK.into()));
     let refilling = after.voters_refilling_audit().filter(|_| has(NodeKind::KeyVoter));
@@ -48,14 +50,14 @@ pub fn abandonment(after: &State, meant: &BTreeSet<NodeId>, ranges: Vec<LostRang
     }
     if groups_with_one_copy > 0 {
         may_be_lost.push(format!(
-            "{groups_with_one_copy} placement group(s) have one copy left on a running node, which \
-             may lack their latest chunks."
+            "{groups_with_one_copy} placement group(s) have one copy left on a running node, or \
+             just enough shards, which may lack their latest chunks."
         ));
     }
     if groups_with_no_copy > 0 {
         may_be_lost.push(format!(
-            "{groups_with_no_copy} placement group(s) have no copy left on a running node, so no \
-             object with a chunk in them can be read."
+            "{groups_with_no_copy} placement group(s) have no copy left on a running node, or too \
+             few shards, so no object with a chunk in them can be read."
         ));
     }
     may_be_lost.extend(ranges.iter().map(|range| format!("A range is rebuilt, with {range}.")));

@@ -77,7 +77,7 @@ impl Locality {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_proto::view::GroupMember;
+    use keyfall_proto::view::{Code, GroupMember};
     use keyfall_types::ChunkId;
     use rand::rngs::StdRng;
     use rand::seq::SliceRandom;
@@ -111,6 +111,7 @@ mod tests {
             let chunk = ChunkId(ids.random());
             let (_, group) = choose_group(
                 &view,
+                Code::Copies,
                 chunk,
                 &preferred,
                 |_| keyfall_net::Score::Good,

@@ -2,7 +2,7 @@
 
 use keyfall_net::{Rank, Score};
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{ClusterView, Group, GroupMember};
+use keyfall_proto::view::{ClusterView, Code, Group, GroupMember};
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
 use crate::relay::COSTLY_BYTES;
@@ -11,18 +11,20 @@ use crate::relay::COSTLY_BYTES;
 const CANDIDATES: usize = 16;
 const PREFERRED_CANDIDATES: usize = 4;
 
-/// Draws at random, so that each tenant's bytes spread evenly: first from `preferred`, then from all.
+/// Draws at random, so that each tenant's bytes spread evenly: first from `preferred`, then from all
+/// the groups of `code`.
 /// The chunk's id came with its key, and leaves one group of each origin to choose from.
 pub fn choose_group<'a>(
     view: &'a ClusterView,
+    code: Code,
     chunk: ChunkId,
     preferred: &[GroupId],
     score: impl Fn(NodeId) -> Score,
     mut draw: impl FnMut() -> u32,
 ) -> Option<(GroupId, &'a Group)> {
-    let [first, last] =
-        [view.groups.get_min()?, view.groups.get_max()?].map(|(id, _)| id.origin().0);
-    let preferred = Vec::from_iter(preferred.iter().copied().filter(|id| id.covers(chunk)));
+    let (first, last) = view.origins(code)?.into_inner();
+    let can_take = |id: &GroupId| code.group_ids().contains(id) && id.covers(chunk);
+    let preferred = Vec::from_iter(preferred.iter().copied().filter(can_take));
     let draw_one = |nth| match preferred.len() {
         count @ 1.. if nth < PREFERRED_CANDIDATES => preferred[draw() as usize % count],
         _ => GroupId(first + draw() % (last - first + 1)),
@@ -101,9 +103,14 @@ mod tests {
 
     fn chosen(view: &ClusterView, sick: u32) -> Option<u32> {
         let mut draws = 0..;
-        choose_group(view, ChunkId::random(), &[], scores(sick, Score::Silent), || {
-            draws.next().unwrap()
-        })
+        choose_group(
+            view,
+            Code::Copies,
+            ChunkId::random(),
+            &[],
+            scores(sick, Score::Silent),
+            || draws.next().unwrap(),
+        )
         .map(|(id, _)| id.0)
     }
 

@@ -11,7 +11,7 @@ use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::store::{PutCopy, StoreError};
-use keyfall_proto::view::{ClusterView, Group};
+use keyfall_proto::view::{ClusterView, Code, Group};
 use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -109,8 +109,9 @@ impl Inner {
             score => score,
         };
         let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
-        let (id, group) = choose_group(&view, key.chunk, &preferred, score, rand::random)
-            .ok_or_else(|| unavailable("no placement group is open"))?;
+        let (id, group) =
+            choose_group(&view, Code::Copies, key.chunk, &preferred, score, rand::random)
+                .ok_or_else(|| unavailable("no placement group is open"))?;
         tried.lock().nodes.extend(group.nodes());
         let record = keyfall_crypto::seal(&key, id.origin(), owner.clone(), content);
         let stored = (record.header.chunk, record.header.key_version);

@@ -42,7 +42,7 @@ pub struct Shape {
     /// Serve S3 over HTTPS, under the CA in D/ca.pem
     #[arg(long)]
     pub tls: bool,
-    /// Change a cluster setting, such as evict_after=30s
+    /// Change a cluster setting, such as evict_after=30s. The settings code=3+3 and code=4+2 need 7 nodes, in 3 and 6 zones
     #[arg(long, value_name = "NAME=VALUE")]
     pub set: Vec<String>,
 }

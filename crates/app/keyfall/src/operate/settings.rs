@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use keyfall_proto::settings::{Settings, SettingsChange};
+use keyfall_types::FormatVersion;
 
 use super::Session;
 use crate::exit::usage;
@@ -13,7 +14,7 @@ pub enum Command {
     List,
     /// Change settings while the cluster runs. Only `lease` is fixed
     Set {
-        /// Such as evict_after=30m
+        /// Such as evict_after=30m, or code=3+3, code=4+2 or code=copies for new large chunks
         #[arg(value_name = "NAME=VALUE", required = true)]
         pairs: Vec<String>,
     },
@@ -33,6 +34,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             session.naming_blockers("the change", changed)?
         }
     };
-    let text = toml::to_string(&settings)?;
-    session.out.report(&settings, || text.trim_end())
+    // Only the newest format names every default.
+    FormatVersion::NEWEST.coding(|| {
+        let text = toml::to_string(&settings)?;
+        session.out.report(&settings, || text.trim_end())
+    })
 }

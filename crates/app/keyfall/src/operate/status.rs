@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use keyfall_admin::Health;
 use keyfall_proto::operator::{
-    Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary, quoted,
+    Blocker, ClusterStatus, CodingStatus, NodeSweep, Phase, TenantStatus, TenantSummary, quoted,
 };
-use keyfall_proto::view::Deletion;
+use keyfall_proto::view::{Code, Deletion};
 use keyfall_types::Timestamp;
 use serde_json::json;
 
@@ -114,6 +114,7 @@ fn cluster(s: &ClusterStatus) -> String {
         format!("Foreground p99 {} on the worst node", latency::timed_p99(s.foreground_p99_us)),
         format!("Format         {}", s.format),
     ];
+    lines.extend((s.coding.code != Code::Copies).then(|| coding(s.coding)));
     if s.stall_us > 0 {
         let stall = milliseconds(s.stall_us);
         lines.push(format!("Stall          A node stood still for {stall}, which p99 leaves out"));
@@ -124,6 +125,14 @@ fn cluster(s: &ClusterStatus) -> String {
         lines.push("`keyfall node list` shows which nodes are down.".into());
     }
     lines.join("\n")
+}
+
+fn coding(CodingStatus { code, in_use, chunks_coded, chunks_fell_back }: CodingStatus) -> String {
+    if in_use != code {
+        return format!("Code           {code} is set, but new chunks get three copies");
+    }
+    let all = chunks_coded + chunks_fell_back;
+    format!("Code           {code}; {chunks_fell_back} of {all} large chunks fell back to copies")
 }
 
 pub const CERTIFICATE_LOST: &str =

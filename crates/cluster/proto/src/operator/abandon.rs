@@ -37,9 +37,10 @@ pub struct Abandonment {
     pub has_leader: bool,
     /// One sentence for each kind of loss.
     pub may_be_lost: Vec<String>,
-    /// Placement groups that have one filled copy on the other nodes that are up.
+    /// Placement groups that have one filled copy on the other nodes that are up, or enough shards to
+    /// read and no majority.
     pub groups_with_one_copy: u32,
-    /// The same for none.
+    /// The same for no copy, or too few shards to read.
     pub groups_with_no_copy: u32,
     /// The ranges that are rebuilt, since they have lost their majority.
     pub ranges: Vec<LostRange>,

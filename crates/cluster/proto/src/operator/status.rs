@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Blocker;
 use crate::control::{ControlResult, SurveyCounts};
-use crate::view::{Deletion, Steering};
+use crate::view::{Code, Deletion, Steering};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -151,6 +151,20 @@ pub struct ClusterStatus {
     /// The longest for which a node with clients has lately stood still. The p99s leave that out.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub stall_us: u32,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub coding: CodingStatus,
+}
+
+/// How large chunks are stored. The counts are of the running gateways, since each started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodingStatus {
+    /// The setting.
+    pub code: Code,
+    /// That, or copies until the cluster has been large enough for it.
+    pub in_use: Code,
+    pub chunks_coded: u64,
+    /// They got three copies, since no coded group had enough members that answered in time.
+    pub chunks_fell_back: u64,
 }
 
 /// Replies with a warning if a restore could undo an order that was given before.

@@ -8,15 +8,29 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use super::{Group, GroupMember};
 
 /// A chunk is cut into data shards, and gets parity shards. Each seat of its group keeps one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Code {
     /// 1+2, in which every shard is the whole chunk.
+    #[default]
+    #[serde(rename = "copies")]
     Copies,
+    #[serde(rename = "3+3")]
     ThreePlusThree,
+    #[serde(rename = "4+2")]
     FourPlusTwo,
 }
 
+impl std::fmt::Display for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
 impl Code {
+    pub const ALL: [Self; 3] = [Self::Copies, Self::ThreePlusThree, Self::FourPlusTwo];
+
     pub const fn seats(self) -> usize {
         match self {
             Self::Copies => 3,
@@ -42,6 +56,14 @@ impl Code {
     /// proof each need that.
     pub const fn safe(self) -> usize {
         self.needed() + self.seats() - self.majority()
+    }
+
+    /// The most seats of a group that one zone should have.
+    pub const fn seats_per_zone(self) -> usize {
+        match self {
+            Self::Copies | Self::FourPlusTwo => 1,
+            Self::ThreePlusThree => 2,
+        }
     }
 
     /// The different shards, with the data shards first. All copies are one and the same shard.
@@ -118,7 +140,7 @@ impl Group {
 }
 
 const FIRST_SEATS: usize = Code::Copies.seats();
-const MOST_SEATS: usize = 6;
+pub const MOST_SEATS: usize = 6;
 
 /// A group's members in the order of their seats, as many as its code has.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -4,6 +4,7 @@ mod clocks;
 mod code;
 mod delta;
 mod disks;
+mod origins;
 mod pairing;
 mod registry;
 mod rights;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use clocks::{ClockHistory, ClockStep, Credential, LEAST_CORRECTION};
-pub use code::{Code, Seats, ShardId};
+pub use code::{Code, MOST_SEATS, Seats, ShardId};
 pub use delta::{ViewDelta, ViewUpdate, changes};
 pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};
@@ -415,6 +416,11 @@ impl Group {
     /// The members that count toward a majority.
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.members.iter().filter(|member| member.filled).map(|member| member.node)
+    }
+
+    /// Whether its witnesses have no copy of any chunk, or too few shards.
+    pub fn has_too_few_witnesses(&self) -> bool {
+        self.witnesses().count() < self.code().needed()
     }
 
     pub fn has_member(&self, node: NodeId) -> bool {

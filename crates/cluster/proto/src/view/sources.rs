@@ -21,13 +21,14 @@ impl ClusterView {
     /// Whether a fill of the group asks this member, and waits for it.
     ///
     /// Beside a member that is down, a fill would wait for good for one that limps too badly to
-    /// answer. To go on without both is as safe as if both were down: a write needs two members with
-    /// a lease, and the third knows of the move.
+    /// answer. To go on without both is as safe as if both were down: a write needs `safe` members
+    /// with a lease, and so one of the others, which know of the move.
     pub fn is_source(&self, group: &Group, node: NodeId) -> bool {
         let limps = |node| self.condition(node).limp.is_some_and(|limp| limp.is_sickness);
         let is_passed_over = limps(node)
             && group.nodes().any(|other| !self.is_up(other))
-            && self.witnesses_up(group).any(|other| !limps(other));
+            && self.witnesses_up(group).filter(|other| !limps(*other)).count()
+                >= group.code().needed();
         self.is_up(node) && !is_passed_over
     }
 
@@ -38,11 +39,13 @@ impl ClusterView {
         // A node that is denied keys cannot refill, so to wait for it would never end.
         let stays_empty =
             |node| self.is_denied_keys(node) && group.witnesses().all(|witness| witness != node);
-        let is_given_up = || match group.witnesses().next() {
-            Some(_) => group.witnesses().all(|node| self.is_abandoned(node)),
-            None => group.nodes().all(stays_empty),
+        let is_given_up = || {
+            group.members.iter().all(|member| match member.filled {
+                true => self.is_up(member.node) || self.is_abandoned(member.node),
+                false => !group.has_too_few_witnesses() || stays_empty(member.node),
+            })
         };
         (!self.is_source(group, from) || stays_empty(from))
-            && (self.witnesses_up(group).next().is_some() || is_given_up())
+            && (self.witnesses_up(group).count() >= group.code().needed() || is_given_up())
     }
 }

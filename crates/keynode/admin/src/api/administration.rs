@@ -46,6 +46,9 @@ pub async fn change_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
     Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
+    if change.code.is_some() {
+        caller.refuse_during_upgrade()?;
+    }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
     // A repeated order is not obeyed again, so its values may never show.
     let member = caller.member()?;

@@ -218,7 +218,9 @@ impl Service {
     async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {
         let seen = planning.lock().view.clone();
         let changed = self.replica.wait_until(|state| {
-            !state.view.nodes.ptr_eq(&seen.nodes) || !state.view.groups.ptr_eq(&seen.groups)
+            !state.view.nodes.ptr_eq(&seen.nodes)
+                || !state.view.groups.ptr_eq(&seen.groups)
+                || state.view.settings.code != seen.settings.code
         });
         let unchanged = timeout(TICK, changed).await.is_err();
         let ((state, renewals), now) = (self.replica.state_and_renewals(), Instant::now());
@@ -228,6 +230,7 @@ impl Service {
             (planner::shares(&state), planner::without_room(&state, &loads));
         if unchanged
             && earlier.is_empty()
+            && !planner::awaits_coded_groups(&state)
             && without_room == planning.lock().without_room
             && state.view.degraded_groups().next().is_none()
             && state.staying_storage().all(|(id, _)| state.view.is_fit(id))

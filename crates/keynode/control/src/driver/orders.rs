@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::service::Service;
 use crate::allowance::Author;
+use crate::planner;
 use crate::report;
 use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 
@@ -141,7 +142,13 @@ impl Service {
         {
             self.admit_entry(Author::Token(request.order.actor.clone())).await?;
         }
+        let sets_code =
+            matches!(&request.change, Administration::Settings(it) if it.code.is_some());
         self.commit(Command::Administer(request)).await?;
+        // The planner would make the groups too, but the next write should find them.
+        if sets_code && let Some(step) = planner::coded_groups(&self.replica.state()) {
+            self.commit(Command::Plan(vec![step])).await?;
+        }
         if ends_trust {
             self.await_end_of_trust().await?;
         }

@@ -1,5 +1,6 @@
 //! Reading a storage node's memory for a restored control, as that node asks to start.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,8 +74,10 @@ impl Service {
     pub async fn remake_groups(&self) -> ControlResult<()> {
         self.replica.wait_until(State::was_restored).await;
         tokio::time::sleep(LOOK_EVERY).await;
-        let stored = self.loads.lock().values().filter_map(|load| load.stray_group).max();
-        match stored.and_then(|stored| planner::forgotten_groups(&self.replica.state(), stored)) {
+        let stored =
+            BTreeSet::from_iter(self.loads.lock().values().filter_map(|load| load.stray_group));
+        let state = self.replica.state();
+        match stored.into_iter().rev().find_map(|id| planner::forgotten_groups(&state, id)) {
             Some(step) => self.commit(Command::Plan(vec![step])).await,
             None => Ok(()),
         }

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{Group, Move};
+use keyfall_proto::view::{Code, Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
-use super::triples::{Triple, Triples};
+use super::copysets::{Copyset, Copysets};
 use crate::state::{NodeRecord, State};
 
 /// The share of a node with the median capacity.
@@ -24,7 +24,7 @@ pub(super) struct Balance {
     in_cohort: BTreeMap<(usize, NodeId), u32>,
     total: BTreeMap<NodeId, u32>,
     shares: BTreeMap<NodeId, u64>,
-    pub triples: Triples,
+    pub copysets: Copysets,
 }
 
 /// Follows the disk's capacity.
@@ -53,6 +53,10 @@ pub(super) fn cohort_of(state: &State, group: GroupId) -> usize {
     state.cohorts.partition_point(|first| *first <= group)
 }
 
+pub(super) fn code_of(state: &State, cohort: usize) -> Code {
+    Code::of_group(state.cohorts[cohort - 1])
+}
+
 pub(super) fn groups_of(state: &State, cohort: usize) -> impl Iterator<Item = (GroupId, &Group)> {
     let onward = state.view.groups.range(state.cohorts[cohort - 1]..).map(|(id, it)| (*id, it));
     onward.take_while(move |(id, _)| cohort_of(state, *id) == cohort)
@@ -69,7 +73,7 @@ impl Balance {
         let mut balance = Self { shares: shares(state), ..Self::default() };
         for (id, group) in &state.view.groups {
             future_members(group).for_each(|node| balance.add(cohort_of(state, *id), node, 1));
-            balance.triples.add(Triple::of(future_members(group)), 1);
+            balance.copysets.add(Copyset::of(future_members(group)), 1);
         }
         balance
     }
@@ -113,9 +117,9 @@ impl Balance {
     }
 
     pub fn shift(&mut self, state: &State, id: GroupId, step: Move) {
-        let (cohort, triple) = (cohort_of(state, id), Triple::of(state.view.groups[&id].nodes()));
-        self.triples.add(triple, -1);
-        self.triples.add(triple.after(step), 1);
+        let (cohort, copyset) = (cohort_of(state, id), Copyset::of(state.view.groups[&id].nodes()));
+        self.copysets.add(copyset, -1);
+        self.copysets.add(copyset.after(step), 1);
         self.add(cohort, step.from, -1);
         self.add(cohort, step.to, 1);
     }

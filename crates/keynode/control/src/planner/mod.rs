@@ -1,6 +1,7 @@
 //! Where groups and ranges should be. Only proposes: the state machine checks every step again.
 
 mod balance;
+mod copysets;
 mod finish_line;
 mod limping;
 mod moves;
@@ -12,7 +13,6 @@ mod retired;
 mod space;
 mod splits;
 mod stalls;
-mod triples;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -25,13 +25,14 @@ use keyfall_types::{GroupId, NodeId};
 pub use balance::shares;
 pub use finish_line::FinishLine;
 pub use limping::{LimpJudge, silences};
-pub use new_groups::{first_groups, forgotten_groups};
+pub use new_groups::{awaits_coded_groups, coded_groups, first_groups, forgotten_groups};
 pub use outages::Outages;
 pub use ranges::place_range;
 pub use space::without_room;
 pub use stalls::Stalls;
 pub use zones::{
-    crowds_zones_without, most_in_a_zone, outlast_a_zone, voters_wanted, zones_too_small_for_five,
+    Shortage, crowds_zones_without, most_in_a_zone, outlast_a_zone, shortage, voters_wanted,
+    zones_too_small_for_five,
 };
 
 use crate::state::{State, Step, Without};
@@ -55,6 +56,7 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
     steps.extend(retired::replacements(state));
+    steps.extend(coded_groups(state));
     steps.extend(splits::splits(state));
     if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
 }

@@ -11,15 +11,15 @@ use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, count_node
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
-use super::space::{groups_that_fit, most_groups};
-use super::zones::{Zones, most_in_a_zone, shuffle, without};
+use super::space::Room;
+use super::zones::{GroupZones, most_in_a_zone, shuffle, without};
 use super::{Loads, Outages, can_fill, can_wait, keeps_groups_for_backup};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
 const MAX_REBUILDS_PER_NODE: u32 = 8;
 pub(super) const MAX_BALANCING_PER_NODE: u32 = 4;
-/// At most one group in this many is closed for a move, so that writes always have somewhere to go.
+/// At most one of a code's groups in this many is closed for a move, so that writes always have somewhere to go.
 pub(super) const GROUPS_PER_MOVE: usize = 3;
 /// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
 const REFILL_ALONE: Duration = Duration::from_secs(30);
@@ -28,7 +28,7 @@ const FEWEST_DISKS_TO_SPREAD_OVER: usize = 5;
 
 struct Mover<'a> {
     state: &'a State,
-    zones: Zones<'a>,
+    zones: GroupZones<'a>,
     balance: Balance,
     /// Staying, fit and filled. A node needs no space to give groups away.
     givers: Vec<NodeId>,
@@ -36,9 +36,9 @@ struct Mover<'a> {
     ready: Vec<NodeId>,
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
-    moves_allowed: usize,
-    /// How many more groups each node has space for, if it has told its space.
-    room: BTreeMap<NodeId, u64>,
+    /// For each code.
+    moves_allowed: BTreeMap<Code, usize>,
+    room: Room,
     /// Only copies that are of no use where they are may move.
     keeps_groups: bool,
     planned: BTreeMap<GroupId, Move>,
@@ -67,41 +67,40 @@ impl<'a> Mover<'a> {
             staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
             state,
-            zones: Zones::new(state, Code::Copies.seats()),
+            zones: GroupZones::new(state),
             balance: Balance::of(state),
             ready: givers.iter().copied().filter(|id| can_fill(state, *id)).collect(),
             givers,
             busy: BTreeMap::new(),
-            moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
-            room: most_groups(state, loads),
+            moves_allowed: Code::ALL
+                .map(|code| (code, state.view.groups_with(code).count() / GROUPS_PER_MOVE))
+                .into(),
+            room: Room::at_most(state, loads),
             keeps_groups: keeps_groups_for_backup(state),
             planned: BTreeMap::new(),
         };
-        state
-            .view
-            .groups
-            .values()
-            .filter_map(|group| group.moving)
-            .for_each(|step| mover.occupy(step));
+        for group in state.view.groups.values() {
+            group.moving.inspect(|step| mover.occupy(group.code(), *step));
+        }
         mover
     }
 
-    fn occupy(&mut self, step: Move) {
-        self.moves_allowed = self.moves_allowed.saturating_sub(1);
+    fn occupy(&mut self, code: Code, step: Move) {
+        self.moves_allowed.entry(code).and_modify(|count| *count = count.saturating_sub(1));
         [step.from, step.to].iter().for_each(|node| *self.busy.entry(*node).or_default() += 1);
     }
 
-    fn may_move(&self, node: NodeId, limit: u32) -> bool {
-        self.moves_allowed > 0 && self.busy.get(&node).copied().unwrap_or(0) < limit
+    fn may_move(&self, code: Code, node: NodeId, limit: u32) -> bool {
+        self.moves_allowed[&code] > 0 && self.busy.get(&node).copied().unwrap_or(0) < limit
     }
 
-    fn room_on(&self, node: NodeId) -> u64 {
-        self.room.get(&node).copied().unwrap_or(u64::MAX)
+    fn room_on(&self, node: NodeId, code: Code) -> u64 {
+        self.room.groups_on(node, code).unwrap_or(u64::MAX)
     }
 
     fn start(&mut self, id: GroupId, step: Move) {
-        self.room.entry(step.to).and_modify(|count| *count = count.saturating_sub(1));
-        self.occupy(step);
+        self.room.take(step.to, Code::of_group(id));
+        self.occupy(Code::of_group(id), step);
         self.balance.shift(self.state, id, step);
         self.planned.insert(id, step);
     }
@@ -115,47 +114,48 @@ impl<'a> Mover<'a> {
 
     /// The nodes whose groups move before they are overdue, so that a job need not wait for that.
     /// A part of such a rebuild would fill disks and gain the job nothing.
-    fn rebuilt_early(&self, outages: &Outages, fitting: u64) -> BTreeSet<NodeId> {
+    fn rebuilt_early(&self, outages: &Outages, fitting: &Room) -> BTreeSet<NodeId> {
         let early = &outages.awaited_by_jobs() - &outages.overdue();
         let unmoved = self.state.view.groups.values().flat_map(|group| {
-            group.nodes().filter(|node| group.moving.is_none_or(|step| step.from != *node))
+            let unmoved =
+                group.nodes().filter(|node| group.moving.is_none_or(|step| step.from != *node));
+            unmoved.filter(|node| early.contains(node)).map(|_| group.code())
         });
-        let fits = unmoved.filter(|node| early.contains(node)).count() as u64 <= fitting;
-        if fits { early } else { BTreeSet::new() }
+        if fitting.fits_all(unmoved) { early } else { BTreeSet::new() }
     }
 
     /// Each group is judged by itself, whether or not its member may be evicted yet.
     fn rebuild(&mut self, outages: &Outages, loads: &Loads) {
         let (state, view) = (self.state, &self.state.view);
-        let mut fitting = groups_that_fit(state, loads, &self.ready);
-        let all_fitting = fitting.values().fold(0, |sum: u64, count| sum.saturating_add(*count));
+        let mut fitting = Room::beside_clients(state, loads, &self.ready);
         let (overdue, early) = match outages.is_widespread() {
             true => Default::default(),
-            false => (outages.overdue(), self.rebuilt_early(outages, all_fitting)),
+            false => (outages.overdue(), self.rebuilt_early(outages, &fitting)),
         };
-        let is_on_all_nodes =
-            count_nodes(state.staying_disks().map(|(id, _)| id)) <= Code::Copies.seats();
-        let has_many_takers = |from: NodeId| {
+        let nodes = count_nodes(state.staying_disks().map(|(id, _)| id));
+        let has_many_takers = |code: Code, from: NodeId| {
+            let is_on_all_nodes = nodes <= code.seats();
             // A group that has a copy on every node can move only within one.
             let takers =
                 self.ready.iter().filter(|to| !is_on_all_nodes || to.node() == from.node());
             takers.take(FEWEST_DISKS_TO_SPREAD_OVER).count() == FEWEST_DISKS_TO_SPREAD_OVER
         };
         // A disk that is too small would never end its refill.
-        let spreads_refill = |node: NodeId| has_many_takers(node) || view.condition(node).full;
-        let must_go = |GroupMember { node, filled }: &GroupMember| {
+        let spreads_refill =
+            |code, node: NodeId| has_many_takers(code, node) || view.condition(node).full;
+        let must_go = |code, GroupMember { node, filled }: &GroupMember| {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
             view.nodes[node].membership != Membership::Member
                 || view.condition(*node).catalog_only
                 || overdue.contains(node)
                 || early.contains(node)
-                || (!filled && spreads_refill(*node) && refills_slowly())
+                || (!filled && spreads_refill(code, *node) && refills_slowly())
         };
         let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);
         let going = view.groups.iter().filter_map(|(id, group)| {
             // Of two that go, the one that can still be copied from goes last.
-            let members = group.members.into_iter().filter(must_go);
+            let members = group.members.into_iter().filter(|it| must_go(group.code(), it));
             let from = members.min_by_key(|member| (serves(member), view.is_up(member.node)))?;
             Some((id, group, from))
         });
@@ -167,17 +167,21 @@ impl<'a> Mover<'a> {
             }
             let (cohort, from) = (cohort_of(self.state, *id), member.node);
             let staying = without(group.nodes(), from);
-            let has_copies = |node| view.condition(node).groups_due_back.contains_key(id);
-            let has_room = |node| self.room_on(node) > 0 || has_copies(node);
+            // A former member's shards are of use only in the seat that it had.
+            let has_copies = |node| {
+                let taker = view.condition(node).groups_due_back.get(id);
+                taker.is_some_and(|taker| group.code() == Code::Copies || *taker == from)
+            };
+            let has_room = |node| self.room_on(node, group.code()) > 0 || has_copies(node);
             let free = self.ready.iter().copied().filter(|node| {
                 !group.has_member(*node)
                     && has_room(*node)
                     && node.is_apart_from(&staying)
-                    && self.may_move(*node, MAX_REBUILDS_PER_NODE)
+                    && self.may_move(group.code(), *node, MAX_REBUILDS_PER_NODE)
             });
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
             let stays = view.nodes[&from].membership == Membership::Member;
-            let fits = |node| self.zones.fits(&staying, node);
+            let fits = |node| self.zones.fits(group.code(), &staying, node);
             let is_of_use = member.filled && can_wait(state, from);
             if is_of_use && self.keeps_groups {
                 continue;
@@ -190,15 +194,14 @@ impl<'a> Mover<'a> {
                     .iter()
                     .any(|node| fits(*node) && (has_room(*node) || self.busy.contains_key(node))),
             };
-            let has_space = |node: &NodeId| {
-                !early.contains(&from) || fitting.get(node).is_some_and(|count| *count > 0)
-            };
+            let has_space =
+                |node: &NodeId| !early.contains(&from) || fitting.has_one(*node, group.code());
             let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
             let best = best.min_by_key(|node| {
                 (!has_copies(*node), self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
             });
             if let Some(to) = best {
-                fitting.entry(to).and_modify(|count| *count = count.saturating_sub(1));
+                fitting.take(to, group.code());
                 self.start(*id, Move { from, to });
             }
         }
@@ -225,7 +228,7 @@ impl<'a> Mover<'a> {
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
                 });
                 let step = Move { from: from.expect("a group has members"), to };
-                if self.may_move(to, MAX_REBUILDS_PER_NODE)
+                if self.may_move(group.code(), to, MAX_REBUILDS_PER_NODE)
                     && self.is_idle(id, group, group.code().majority())
                 {
                     self.start(id, step);

@@ -1,6 +1,6 @@
 //! Which groups to move off the nodes whose sweeps crawl, so that a job ends sooner.
 //!
-//! These are ordinary moves (rule 10). The new member copies from the two others, and the slow node
+//! These are ordinary moves (rule 10). The new member copies from the others, and the slow node
 //! then drops its copies unread. But a move carries every tenant's data, at a rebuild's rate, so it
 //! pays only where the sweep would take longer still.
 //!
@@ -10,12 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{Code, Group, Move};
+use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::moves::{GROUPS_PER_MOVE, MAX_BALANCING_PER_NODE};
-use super::space::groups_that_fit;
-use super::zones::{Zones, shuffle, without};
+use super::space::{Room, seat_bytes};
+use super::zones::{GroupZones, shuffle, without};
 use super::{Loads, can_fill, keeps_groups_for_backup};
 use crate::state::State;
 
@@ -75,19 +75,20 @@ pub(super) fn plan(
 
 /// The mean group counts, since a straggler's own bytes would include groups that it has shed.
 fn seconds_to_copy_a_group(state: &State, loads: &Loads) -> f64 {
-    let stored = state.storage_members().filter_map(|(id, _)| Some(loads.get(&id)?.stored_bytes));
-    let group_bytes =
-        stored.sum::<u64>() as f64 / (state.view.groups.len() * Code::Copies.seats()).max(1) as f64;
-    group_bytes / COPIED_BYTES_PER_S
+    let members = Vec::from_iter(state.storage_members().map(|(id, _)| id));
+    let seat_bytes = seat_bytes(state, loads, &members);
+    // A shard that is not taken from the straggler is decoded from several others.
+    let fetched = state.view.codes().map(|code| seat_bytes[&code] * code.needed() as u64);
+    fetched.sum::<u64>() as f64 / COPIED_BYTES_PER_S
 }
 
 struct Helpers<'a> {
     state: &'a State,
     behind: &'a BTreeMap<NodeId, Outlook>,
-    zones: Zones<'a>,
-    /// The nodes that may take groups, and how many each has space for.
-    fitting: BTreeMap<NodeId, u64>,
-    /// In halves of a move: each of its two sources has one, and its target two.
+    zones: GroupZones<'a>,
+    /// The nodes that may take groups, and their space.
+    fitting: Room,
+    /// In halves of a move: each of its sources has one, and its target two.
     burden: BTreeMap<NodeId, u32>,
     moves: usize,
     planned: BTreeMap<GroupId, Move>,
@@ -95,12 +96,11 @@ struct Helpers<'a> {
 
 impl<'a> Helpers<'a> {
     fn new(state: &'a State, loads: &Loads, behind: &'a BTreeMap<NodeId, Outlook>) -> Self {
-        let (zones, (fitting, burden, planned)) =
-            (Zones::new(state, Code::Copies.seats()), Default::default());
+        let (zones, (fitting, burden, planned)) = (GroupZones::new(state), Default::default());
         let mut helpers = Self { state, behind, zones, fitting, burden, moves: 0, planned };
         let staying = state.staying_storage().map(|(id, _)| id);
         let able = staying.filter(|id| can_fill(state, *id) && helpers.is_quick(*id));
-        helpers.fitting = groups_that_fit(state, loads, &Vec::from_iter(able));
+        helpers.fitting = Room::beside_clients(state, loads, &Vec::from_iter(able));
         for group in state.view.groups.values() {
             group.moving.inspect(|step| helpers.occupy(group, *step));
         }
@@ -133,7 +133,8 @@ impl<'a> Helpers<'a> {
                 && group.moving.is_none()
                 && !self.planned.contains_key(id)
                 && view.witnesses_up(group).count() == group.members.len()
-                && group.nodes().any(|node| self.is_quick(node))
+                && group.nodes().filter(|node| self.is_quick(*node)).count()
+                    >= group.code().needed()
         });
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_cached_key(|(_, group)| {
@@ -142,17 +143,16 @@ impl<'a> Helpers<'a> {
         });
         let (id, group, to) = idle.into_iter().find_map(|(id, group)| {
             let staying = without(group.nodes(), from);
-            let targets = self.fitting.iter().filter(|(node, fitting)| {
-                **fitting > 0
-                    && self.burden_of(**node) < 2 * MAX_BALANCING_PER_NODE
-                    && self.zones.fits(&staying, **node)
+            let targets = self.fitting.nodes().filter(|node| {
+                self.fitting.has_one(*node, group.code())
+                    && self.burden_of(*node) < 2 * MAX_BALANCING_PER_NODE
+                    && self.zones.fits(group.code(), &staying, *node)
             });
-            let targets = targets.map(|(node, _)| *node);
             let to = targets.min_by_key(|node| (self.burden_of(*node), shuffle(*node, id.0)))?;
             Some((*id, group, to))
         })?;
         self.occupy(group, Move { from, to });
-        self.fitting.entry(to).and_modify(|fitting| *fitting -= 1);
+        self.fitting.take(to, group.code());
         self.planned.insert(id, Move { from, to });
         Some(())
     }

@@ -2,7 +2,7 @@
 
 use keyfall_proto::view::Code;
 
-use super::balance::groups_of;
+use super::balance::{code_of, groups_of};
 use super::new_groups::FEWEST_GROUPS_PER_NODE;
 use crate::state::{State, Step};
 
@@ -15,12 +15,15 @@ pub(super) fn splits(state: &State) -> Option<Step> {
     if state.view.conditions.values().any(|condition| condition.behind) {
         return None;
     }
-    let per_node = (FEWEST_GROUPS_PER_NODE / state.cohorts.len().max(1)).max(FEWEST_OF_EACH_COHORT);
-    let fewest_copies = per_node * state.staying_disks().count();
+    let disks = state.staying_disks().count();
     let mut chosen = Vec::new();
     for cohort in 1..=state.cohorts.len() {
+        // Any one code may have nearly all the data, so each needs enough groups by itself.
+        let code = code_of(state, cohort);
+        let alike = state.cohorts.iter().filter(|first| Code::of_group(**first) == code).count();
+        let per_node = (FEWEST_GROUPS_PER_NODE / alike).max(FEWEST_OF_EACH_COHORT);
         let ids = || groups_of(state, cohort).map(|(id, _)| id);
-        if ids().count() * Code::Copies.seats() < fewest_copies {
+        if ids().count() * code.seats() < per_node * disks {
             // A restore can join cohorts that have not split equally often.
             let least = ids().map(|id| id.splits()).min();
             chosen.extend(ids().filter(|id| Some(id.splits()) == least && id.halves().is_some()));

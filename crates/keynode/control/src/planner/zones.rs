@@ -9,6 +9,41 @@ use crate::state::State;
 
 pub(super) const FEWEST_VOTERS: usize = 3;
 
+/// What a cluster lacks for a code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    Nodes { needed: usize },
+    Zones,
+}
+
+/// For the placement groups of each code.
+pub(super) struct GroupZones<'a>([Zones<'a>; Code::ALL.len()]);
+
+impl<'a> GroupZones<'a> {
+    pub fn new(state: &'a State) -> Self {
+        Self(Code::ALL.map(|code| Zones::new(state, code)))
+    }
+
+    /// Whether `node` may have a seat beside `others`.
+    pub fn fits(&self, code: Code, others: &[NodeId], node: NodeId) -> bool {
+        self.0[code as usize].fits(others, node)
+    }
+}
+
+/// Why the cluster should make no groups of `code`. Shards need a node to spare, since a job cannot
+/// end while too few of a group's seats are filled.
+pub fn shortage(state: &State, code: Code) -> Option<Shortage> {
+    let needed = code.seats() + 1;
+    if code == Code::Copies {
+        None
+    } else if state.count_staying_nodes(&[]) < needed {
+        Some(Shortage::Nodes { needed })
+    } else {
+        let most = most_in_one_zone(state.staying_disks(), code.seats(), &[]);
+        (most > code.seats_per_zone()).then_some(Shortage::Zones)
+    }
+}
+
 pub(super) struct Zones<'a> {
     zone_of: BTreeMap<NodeId, &'a str>,
     /// The fewest replicas in one zone that the staying nodes allow.
@@ -28,7 +63,7 @@ fn most_in_one_zone<'a>(
     (1..replicas).find(|limit| capacity(*limit) >= replicas).unwrap_or(replicas)
 }
 
-/// Whether one zone would have to hold more of a chunk's copies, or newly most of a range's voters.
+/// Whether one zone would have to hold more of a group's seats, or newly most of a range's voters.
 /// The members in `gone` count neither before nor after.
 pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) -> bool {
     let leaving = &[gone, leaving].concat()[..];
@@ -37,9 +72,11 @@ pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) 
         let voters = most_voters(staying.count());
         most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
     };
-    let most_copies =
-        |leaving| most_in_one_zone(state.staying_disks(), Code::Copies.seats(), leaving);
-    most_copies(leaving) > most_copies(gone) || (outlasts_a_zone(gone) && !outlasts_a_zone(leaving))
+    let is_crowded = |code: Code| {
+        let most = |leaving| most_in_one_zone(state.staying_disks(), code.seats(), leaving);
+        most(leaving) > most(gone).max(code.seats_per_zone())
+    };
+    state.view.codes().any(is_crowded) || (outlasts_a_zone(gone) && !outlasts_a_zone(leaving))
 }
 
 /// How many of `nodes` the zone with most of them has.
@@ -78,8 +115,8 @@ pub fn voters_wanted(state: &State) -> usize {
 
 impl<'a> Zones<'a> {
     /// For a placement group.
-    pub fn new(state: &'a State, copies: usize) -> Self {
-        Self::with(state, most_in_one_zone(state.staying_disks(), copies, &[]))
+    pub fn new(state: &'a State, code: Code) -> Self {
+        Self::with(state, most_in_one_zone(state.staying_disks(), code.seats(), &[]))
     }
 
     pub fn for_range(state: &'a State, voters: usize) -> Self {

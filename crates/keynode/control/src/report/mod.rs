@@ -2,6 +2,7 @@
 
 mod blockers;
 mod certificate;
+mod coding;
 mod credentials;
 mod dry_run;
 mod evictions;

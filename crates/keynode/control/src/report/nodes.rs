@@ -133,6 +133,7 @@ impl Reporter {
             write_p99_us: self.waits.write_p99_us,
             stall_us: self.waits.stall_us,
             format: view.format,
+            coding: self.coding(),
             problems: [
                 Vec::from_iter(self.lost_ranges()),
                 self.service_problems(),
@@ -148,6 +149,7 @@ impl Reporter {
                 .chain(self.unmounted_disks())
                 .chain(self.crowded_voters())
                 .chain(self.small_zones())
+                .chain(self.too_small_for_code())
                 .chain(self.unfinished_ca_replacement())
                 .chain(self.certificates_at_limit())
                 .collect(),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::operator::{Blocker, abandon_command, quoted};
-use keyfall_proto::view::{Code, Membership};
+use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
 use super::Reporter;
@@ -61,7 +61,7 @@ impl Reporter {
     /// Nodes that were given up and run again, while too few others are left to take writes.
     fn needed_returners(&self) -> Vec<Blocker> {
         let state = &self.state;
-        let is_short = state.count_staying_nodes(&[]) < Code::Copies.seats();
+        let is_short = state.count_staying_nodes(&[]) < state.most_seats();
         let is_back =
             |id: &NodeId| is_short && state.is_up(*id) && state.nodes[id].departure.is_some();
         // If the whole node was given up, it is named once, and one order covers all its disks.
@@ -137,7 +137,7 @@ impl Reporter {
         let advice = || {
             format!(
                 "It runs on another disk than before, which may be a bare mount point. One of its \
-                 groups has only one other copy, and takes no writes while it waits for the earlier \
+                 groups has too few other copies, and takes no writes while it waits for the earlier \
                  disk. Mount that disk. If it is lost, end the wait with `keyfall node resume {}`.",
                 quoted(self.name(node))
             )
@@ -160,12 +160,12 @@ impl Reporter {
         })
     }
 
-    /// The node keeps a group of which no member has the disk that it had.
+    /// The node keeps a group of which too few members have the disks that they had.
     fn lost_group(&self, node: NodeId) -> Option<Blocker> {
         let advice = || {
             format!(
-                "Every member of one of its groups runs on another disk than before. Start one on its own disk. \
-             If all are lost, give up that group's data with `keyfall node resume {}`.",
+                "Too many members of one of its groups run on other disks than before. Start them on their own. \
+             If those are lost, give up that group's data with `keyfall node resume {}`.",
                 quoted(self.name(node))
             )
         };

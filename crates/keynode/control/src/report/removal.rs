@@ -1,7 +1,7 @@
 //! How to go on without a node, by a step that control would not refuse.
 
 use keyfall_proto::operator::{abandon_command, quoted};
-use keyfall_proto::view::{Code, Membership};
+use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
 use super::Reporter;
@@ -34,7 +34,7 @@ impl Reporter {
         let stays = |id: &NodeId| view.nodes[id].membership == Membership::Member;
         let gap = match disks {
             _ if !disks.iter().any(stays) => None,
-            [_, _, ..] if state.count_staying_nodes(disks) < Code::Copies.seats() => {
+            [_, _, ..] if state.count_staying_nodes(disks) < state.most_seats() => {
                 Some(Gap::TooFewNodes(hardest))
             }
             _ => state.departure_gaps(hardest).into_iter().next(),

@@ -77,14 +77,15 @@ impl Reporter {
     fn groups_without_source(&self) -> Option<Blocker> {
         let view = &self.state.view;
         let awaited = |group: &Group| {
-            let is_out = view.witnesses_up(group).next().is_none();
-            Vec::from_iter(group.witnesses().filter(|node| is_out && !view.is_abandoned(*node)))
+            let is_out = view.witnesses_up(group).count() < group.code().needed();
+            let down = group.witnesses().filter(|node| !view.is_up(*node));
+            Vec::from_iter(down.filter(|node| is_out && !view.is_abandoned(*node)))
         };
         let lists: Vec<_> = view.groups.values().map(awaited).filter(|it| !it.is_empty()).collect();
         let (count, names) = (lists.len(), self.words_for(BTreeSet::from_iter(lists.concat())));
         let advice = format!(
-            "{count} group(s) have no copy on a node that is up, so their objects cannot be read or \
-             rebuilt. Start their nodes. If those are gone for good, give up that data with \
+            "{count} group(s) have no copy, or too few shards, on nodes that are up, so their objects \
+             cannot be read or rebuilt. Start their nodes. If those are gone for good, give up that data with \
              `keyfall node abandon {names}`."
         );
         (count > 0).then(|| Blocker::new("repair-waits", advice))
@@ -202,13 +203,17 @@ impl Reporter {
 
     fn shared_zones(&self) -> Option<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
-        let groups = view.groups.values();
-        let groups = groups.filter(|group| planner::most_in_a_zone(state, group.nodes()) > 1);
+        let is_crowded = |group: &&Group| {
+            planner::most_in_a_zone(state, group.nodes()) > group.code().seats_per_zone()
+        };
+        let groups = Vec::from_iter(view.groups.values().filter(is_crowded));
+        let zones_for = |code: Code| code.seats() / code.seats_per_zone();
+        let zones_needed = groups.iter().map(|group| zones_for(group.code())).max();
         let ranges = state
             .directory
             .onward_from(&Position::default())
             .filter(|range| !planner::outlast_a_zone(state, &range.voters));
-        let (groups, ranges) = (groups.count(), ranges.count());
+        let (groups, ranges) = (groups.len(), ranges.count());
         (groups + ranges > 0).then_some(())?;
         let takers = state.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));
         let zones: BTreeSet<_> = takers.map(|(_, node)| &node.zone).collect();
@@ -216,13 +221,16 @@ impl Reporter {
             zones if zones < Code::Copies.seats() => {
                 "Start the nodes of the missing zone, or add nodes in a third zone"
             }
+            zones if Some(zones) < zones_needed => {
+                "Start the nodes of the missing zone, or add nodes in another, since 4+2 needs six"
+            }
             _ => {
                 "The cluster moves them apart by itself. If this lasts, the smallest zones have too \
                  few nodes with free space, so add some there"
             }
         };
         let advice = format!(
-            "{groups} group(s) have two or more copies in one zone, and {ranges} catalog range(s) \
+            "{groups} group(s) have too many copies or shards in one zone, and {ranges} catalog range(s) \
              would lose their majority with one zone. {next}: `keyfall node add`."
         );
         Some(Blocker::new("zones-shared", advice))

@@ -256,6 +256,9 @@ pub enum Step {
     SetRestless(std::collections::BTreeMap<NodeId, u8>),
     #[serde(with = "keyfall_types::only_v5")]
     SplitGroups(Vec<GroupId>),
+    /// `AddGroups` for any code, which `first` names. Each list is in the order of the seats.
+    #[serde(with = "keyfall_types::only_v7")]
+    AddCodedGroups((GroupId, Vec<Vec<NodeId>>)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -141,10 +141,12 @@ impl FormerDisks {
 }
 
 impl State {
-    /// Whether a group with no witness waits for this node's earlier disk, or an operator's word.
+    /// Whether a group with too few witnesses waits for this node's earlier disk, or an operator's word.
     pub fn awaits_disk_for_group(&self, id: NodeId) -> bool {
         self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
-            && self.groups_kept_on(id).any(|(_, group)| group.witnesses().next().is_none())
+            && self.groups_kept_on(id).any(|(_, group)| {
+                group.has_too_few_witnesses() && group.witnesses().all(|witness| witness != id)
+            })
     }
 
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
@@ -163,7 +165,7 @@ impl State {
     }
 
     /// An earlier disk lacks what the present one took meanwhile. So it may displace a witness only
-    /// beside two others, of which one has every write, and a voter only beside a majority.
+    /// beside a majority of others, which have every write, and a voter only beside a majority.
     /// A stand-in, like an empty disk, is a fault and no choice, so it is always taken.
     pub(super) fn check_returning_disk(
         &self,

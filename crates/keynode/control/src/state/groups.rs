@@ -6,7 +6,9 @@ mod stand_ins;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
-use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, NodeKind, count_nodes};
+use keyfall_proto::view::{
+    ClusterView, Code, Group, GroupMember, Membership, Move, NodeKind, Seats, count_nodes,
+};
 use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId};
 
 use super::{State, Step, invalid};
@@ -17,13 +19,37 @@ impl State {
         groups.filter(move |(_, group)| group.is_kept_on(node))
     }
 
-    pub fn next_group(&self) -> GroupId {
-        self.view.groups.get_max().map(|(id, _)| *id).unwrap_or_default().next()
+    pub fn next_group(&self, code: Code) -> GroupId {
+        self.view.origins(code).map_or(code.group_ids().start, |it| GroupId(it.end() + 1))
+    }
+
+    /// The seats of the largest group, which is the fewest nodes that must stay.
+    pub fn most_seats(&self) -> usize {
+        self.view.codes().max().unwrap_or_default().seats()
+    }
+
+    /// Makes a cohort of each code's groups that only `later` has, and returns those groups.
+    pub(super) fn note_later_cohorts(&mut self, later: &ClusterView) -> Vec<(GroupId, Group)> {
+        let mut unknown = Vec::new();
+        for code in Code::ALL {
+            let (first, known) = (self.next_group(code), unknown.len());
+            let groups = later.groups_with(code).filter(|(id, _)| *id >= first);
+            unknown.extend(groups.map(|(id, group)| (id, group.clone())));
+            if unknown.len() > known {
+                self.begin_cohort(first);
+            }
+        }
+        unknown
+    }
+
+    fn begin_cohort(&mut self, first: GroupId) {
+        self.cohorts.insert(self.cohorts.partition_point(|other| *other <= first), first);
     }
 
     pub(super) fn take_step(&mut self, step: Step) {
         match step {
             Step::AddGroups { first, members } => self.add_groups(first, &members),
+            Step::AddCodedGroups((first, members)) => self.add_groups(first, &members),
             Step::StartMove(id, epoch, step) => {
                 let fits = |group: &Group| {
                     let staying = Vec::from_iter(group.nodes().filter(|it| *it != step.from));
@@ -60,7 +86,7 @@ impl State {
     }
 
     /// The new member is unfilled, as an empty disk is. Whoever has the group's copies hands them over,
-    /// and keeps them until two members have them.
+    /// and keeps them until enough members have them.
     fn replace_retired(&mut self, id: GroupId, Move { from, to }: Move) {
         for member in self.change_group(id).members.iter_mut().filter(|m| m.node == from) {
             *member = GroupMember { node: to, filled: false };
@@ -86,18 +112,18 @@ impl State {
         group
     }
 
-    fn add_groups(&mut self, first: GroupId, groups: &[[NodeId; Code::Copies.seats()]]) {
-        let fits = |nodes: &[NodeId; Code::Copies.seats()]| {
-            count_nodes(*nodes) == Code::Copies.seats()
-                && nodes.iter().all(|n| self.takes_groups(*n))
+    fn add_groups(&mut self, first: GroupId, groups: &[impl AsRef<[NodeId]>]) {
+        let code = Code::of_group(first);
+        let seat = |nodes: &[NodeId]| {
+            let fits = count_nodes(nodes.iter().copied()) == nodes.len()
+                && nodes.iter().all(|node| self.takes_groups(*node));
+            let members = nodes.iter().map(|&node| GroupMember { node, filled: true });
+            Seats::new(code, &Vec::from_iter(members)).filter(|_| fits).map(Group::new)
         };
-        if first == self.next_group() && groups.iter().all(fits) {
-            self.cohorts.push(first);
-            for nodes in groups {
-                let members = nodes.map(|node| GroupMember { node, filled: true });
-                let group = Group::new(members);
-                self.view.groups.insert(self.next_group(), group);
-            }
+        let groups: Option<Vec<_>> = groups.iter().map(|nodes| seat(nodes.as_ref())).collect();
+        if let Some(groups) = groups.filter(|_| first == self.next_group(code)) {
+            self.begin_cohort(first);
+            self.view.groups.extend((first.0..).map(GroupId).zip(groups));
         }
     }
 
@@ -114,12 +140,12 @@ impl State {
             return invalid(format!("group {id} has changed since epoch {}", filled.epoch));
         };
         // The group would take writes on stand-ins alone, and lose them when the disks return.
-        if group.witnesses().next().is_none()
+        if group.has_too_few_witnesses()
             && self.nodes[&node].former_disks.awaits_one_before(filled.incarnation)
         {
             return invalid(format!(
-                "all its members have other disks than before; start them on those, or if they are \
-                 lost, run `keyfall node resume {}`",
+                "too many of its members have other disks than before; start them on those, or if \
+                 they are lost, run `keyfall node resume {}`",
                 quoted(&self.view.nodes[&node].name)
             ));
         }

@@ -146,9 +146,7 @@ impl State {
                 self.add_later_node(id, node);
             }
         }
-        if later.groups.range(self.next_group()..).next().is_some() {
-            self.cohorts.push(self.next_group());
-        }
+        self.note_later_cohorts(later);
         self.view.groups = later.groups.clone();
         for id in later.nodes.keys() {
             // The voters have abandoned one since, and the others have told control better.

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::standing::Work;
-use keyfall_proto::view::{Code, Membership, NodeKind};
+use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{
     FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
 };
@@ -299,7 +299,7 @@ impl State {
             return Vec::new();
         }
         let left = self.count_staying_nodes(&[&unfit[..], &leaving].concat());
-        let gap = if left < self.count_staying_nodes(&unfit).min(Code::Copies.seats()) {
+        let gap = if left < self.count_staying_nodes(&unfit).min(self.most_seats()) {
             Gap::TooFewNodes(leaving[0])
         } else if planner::crowds_zones_without(self, &unfit, &leaving) {
             Gap::TooFewZones(leaving[0])
@@ -314,7 +314,7 @@ impl State {
         if self.awaits_confirmation() || self.may_have_retired(id) {
             return Vec::new();
         }
-        if self.count_staying_nodes(&[id]) < Code::Copies.seats() {
+        if self.count_staying_nodes(&[id]) < self.most_seats() {
             return vec![Gap::TooFewNodes(id)];
         }
         // The copies of a node that is unfit are lost to its zone already.

@@ -6,6 +6,7 @@ use keyfall_control::planner::forgotten_groups;
 use keyfall_control::state::{Command, Step};
 use keyfall_proto::control::GroupFilled;
 use keyfall_proto::operator::NodeChange;
+use keyfall_proto::view::Code;
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use crate::growth_model::{figures, resize};
@@ -105,6 +106,9 @@ fn a_restored_control_deals_the_origins_that_format_4_added_after_its_backup() {
     world.apply(Command::Plan(vec![step])).unwrap();
     raise_format(&mut world);
     split_all(&mut world);
-    assert_eq!((world.state.view.groups.len(), world.state.next_group()), (100, GroupId(51)));
+    assert_eq!(
+        (world.state.view.groups.len(), world.state.next_group(Code::Copies)),
+        (100, GroupId(51))
+    );
     assert_eq!(forgotten_groups(&world.state, GroupId(50)), None);
 }

@@ -4,6 +4,7 @@ mod advice;
 mod backup_waits;
 mod catalog;
 mod client_waits;
+mod coding;
 mod credentials;
 mod destruction;
 mod disk_history;

@@ -16,10 +16,12 @@ use keyfall_proto::control::{
     ControlResult, GroupFilled, KeyReport, NodeLoad, SurveyCounts, SurveyFinding, SweepTotals,
 };
 use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Registered, Renewal};
-use keyfall_proto::operator::{Destruction, NodeChange, NodeInfo, Order};
-use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::operator::{
+    Administer, Administration, Destruction, NodeChange, NodeInfo, Order,
+};
+use keyfall_proto::settings::{Founder, Genesis, SettingsChange};
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind, Rights, ViewUpdate};
+use keyfall_proto::view::{ClusterView, Code, KeyState, Membership, NodeKind, Rights, ViewUpdate};
 use keyfall_types::*;
 
 pub const TENANT: TenantId = TenantId(7);
@@ -201,6 +203,14 @@ impl World {
         let bytes = Backup(backup.clone()).encode();
         self.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
         KEY_NODES.into_iter().for_each(|id| _ = self.wipe(id));
+    }
+
+    /// The planner then makes the code's groups, if the cluster is large enough.
+    pub fn set_code(&mut self, code: Code) {
+        let change = SettingsChange { code: Some(code), ..SettingsChange::default() };
+        let change = Administration::Settings(change);
+        self.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+        self.plan();
     }
 
     pub fn raise_to_newest_format(&mut self) {

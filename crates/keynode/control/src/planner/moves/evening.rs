@@ -1,16 +1,16 @@
-//! Moving groups toward each node's share, several of one triple at a time.
+//! Moving groups toward each node's share, several of one copyset at a time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{Group, Move};
+use keyfall_proto::view::{Code, Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::{MAX_BALANCING_PER_NODE, Mover};
-use crate::planner::balance::groups_of;
-use crate::planner::triples::{GROUPS_PER_TRIPLE, Triple};
+use crate::planner::balance::{code_of, groups_of};
+use crate::planner::copysets::{Copyset, GROUPS_PER_COPYSET};
 
-/// A triple with over this part of a node's share would make that node's rebuild slow.
+/// A copyset with over this part of a node's share would make that node's rebuild slow.
 const LARGEST_PART: f64 = 0.15;
 
 #[derive(Clone, Copy)]
@@ -28,15 +28,16 @@ struct Targets {
     free: Vec<NodeId>,
 }
 
-/// Groups of one triple that make the same move.
+/// Groups of one copyset that make the same move.
 struct Batch {
     groups: Vec<GroupId>,
-    triple: Triple,
+    copyset: Copyset,
     step: Move,
 }
 
 impl Mover<'_> {
     pub(super) fn even_out(&mut self, cohort: usize) {
+        let code = code_of(self.state, cohort);
         let mut groups_on = BTreeMap::<_, Vec<_>>::new();
         for (id, group) in groups_of(self.state, cohort) {
             group.nodes().for_each(|node| groups_on.entry(node).or_default().push((id, group)));
@@ -45,9 +46,10 @@ impl Mover<'_> {
         let count: u32 = nodes.iter().map(|id| self.balance.count(cohort, *id)).sum();
         let shares: u64 = nodes.iter().map(|id| self.balance.share(*id)).sum();
         for _ in 0..MAX_BALANCING_PER_NODE {
-            let mut able = Vec::from_iter(nodes.iter().copied().filter(|node| self.is_able(*node)));
+            let mut able =
+                Vec::from_iter(nodes.iter().copied().filter(|node| self.is_able(code, *node)));
             able.sort_by_key(|node| self.balance.next_weight(cohort, *node));
-            let free = able.iter().copied().filter(|node| self.takes_more(*node)).collect();
+            let free = able.iter().copied().filter(|node| self.takes_more(code, *node)).collect();
             let mut targets = Targets { able, free };
             let is_full = |node| self.state.view.condition(node).full;
             nodes.sort_by_key(|node| (is_full(*node), self.balance.last_weight(cohort, *node)));
@@ -62,14 +64,14 @@ impl Mover<'_> {
         }
     }
 
-    fn is_able(&self, node: NodeId) -> bool {
+    fn is_able(&self, code: Code, node: NodeId) -> bool {
         self.ready.binary_search(&node).is_ok()
-            && self.room_on(node) > 0
+            && self.room_on(node, code) > 0
             && self.state.view.condition(node).limp.is_none()
     }
 
-    fn takes_more(&self, node: NodeId) -> bool {
-        self.is_able(node) && self.may_move(node, MAX_BALANCING_PER_NODE)
+    fn takes_more(&self, code: Code, node: NodeId) -> bool {
+        self.is_able(code, node) && self.may_move(code, node, MAX_BALANCING_PER_NODE)
     }
 
     fn find_batch(
@@ -79,45 +81,50 @@ impl Mover<'_> {
         targets: &Targets,
     ) -> Option<Batch> {
         let Giver { id: from, cohort, .. } = giver;
-        if !self.may_move(from, MAX_BALANCING_PER_NODE) {
+        let code = code_of(self.state, cohort);
+        if !self.may_move(code, from, MAX_BALANCING_PER_NODE) {
             return None;
         }
         let mut idle = BTreeMap::<_, Vec<_>>::new();
         for (id, group) in
             groups.iter().filter(|(id, group)| self.is_idle(*id, group, group.members.len()))
         {
-            idle.entry(Triple::of(group.nodes())).or_default().push(*id);
+            idle.entry(Copyset::of(group.nodes())).or_default().push(*id);
         }
         let weight = self.balance.last_weight(cohort, from);
         let is_lighter = |to: &NodeId| self.balance.next_weight(cohort, *to) < weight;
         let [able, free] =
             [&targets.able, &targets.free].map(|nodes| &nodes[..nodes.partition_point(is_lighter)]);
-        let fits = |triple: Triple, to| to != from && self.zones.fits(&triple.without(from), to);
+        let fits =
+            |copyset: Copyset, to| to != from && self.zones.fits(code, &copyset.without(from), to);
         let emptiest = able.iter().copied().find(|to| idle.keys().any(|it| fits(*it, *to)));
         let own_disk = free.iter().copied().find(|to| to.node() == from.node());
-        let batches = idle.iter().flat_map(|(&triple, ids)| {
-            let (staying, fits) = (triple.without(from), move |to: &NodeId| fits(triple, *to));
+        let batches = idle.iter().flat_map(|(&copyset, ids)| {
+            let (staying, fits) = (copyset.without(from), move |to: &NodeId| fits(copyset, *to));
             // Members share a zone only if the cluster once had too few zones.
-            let is_crowded = !self.zones.fits(&staying, from);
+            let is_crowded = !self.zones.fits(code, &staying, from);
             let emptiest_free =
                 if is_crowded { &targets.free } else { free }.iter().copied().find(fits);
-            let known = self.balance.triples.completing(staying).chain(own_disk).filter(fits);
-            known.filter(|to| self.takes_more(*to)).chain(emptiest_free).filter_map(move |to| {
-                let step = Move { from, to };
-                let size = match is_crowded && Some(to) == emptiest_free {
-                    true => GROUPS_PER_TRIPLE,
-                    false => self.batch_size(giver, to, Some(to) == emptiest),
-                };
-                let size = u64::from(size).min(self.room_on(to));
-                let groups = Vec::from_iter(ids.iter().copied().take(size as usize));
-                (size > 0).then_some(Batch { groups, triple, step })
-            })
+            let known = self.balance.copysets.completing(staying).chain(own_disk).filter(fits);
+            known.filter(|to| self.takes_more(code, *to)).chain(emptiest_free).filter_map(
+                move |to| {
+                    let step = Move { from, to };
+                    let size = match is_crowded && Some(to) == emptiest_free {
+                        true => GROUPS_PER_COPYSET,
+                        false => self.batch_size(giver, to, Some(to) == emptiest),
+                    };
+                    let size = u64::from(size).min(self.room_on(to, code));
+                    let groups = Vec::from_iter(ids.iter().copied().take(size as usize));
+                    (size > 0).then_some(Batch { groups, copyset, step })
+                },
+            )
         });
         let batch = batches.min_by_key(|batch| self.rank(giver, batch))?;
         // To wait for the whole batch costs less than to scatter it.
         let most_busy = MAX_BALANCING_PER_NODE - batch.groups.len() as u32;
-        let are_free = [from, batch.step.to].iter().all(|node| self.may_move(*node, most_busy + 1));
-        (are_free && batch.groups.len() <= self.moves_allowed).then_some(batch)
+        let are_free =
+            [from, batch.step.to].iter().all(|node| self.may_move(code, *node, most_busy + 1));
+        (are_free && batch.groups.len() <= self.moves_allowed[&code]).then_some(batch)
     }
 
     /// Each group of the batch makes the two nodes more even, so moves come to an end.
@@ -130,29 +137,29 @@ impl Mover<'_> {
         let its_due = due * self.balance.share(to) as f64 / self.balance.share(from) as f64;
         let room = (its_due.ceil() as u32).saturating_sub(self.balance.count(cohort, to));
         let wanted = surplus.min(room.max(is_emptiest.into()));
-        let sizes = 1..=wanted.min(GROUPS_PER_TRIPLE);
+        let sizes = 1..=wanted.min(GROUPS_PER_COPYSET);
         sizes.take_while(|size| self.balance.evens_out(cohort, step, *size)).last().unwrap_or(0)
     }
 
     /// The best is lowest.
-    fn rank(&self, giver: Giver, Batch { groups, triple, step }: &Batch) -> impl Ord + use<> {
+    fn rank(&self, giver: Giver, Batch { groups, copyset, step }: &Batch) -> impl Ord + use<> {
         let size = groups.len() as u32;
         let [source, target] =
-            [*triple, triple.after(*step)].map(|it| self.balance.triples.groups_on(it));
+            [*copyset, copyset.after(*step)].map(|it| self.balance.copysets.groups_on(it));
         let excess = |count: u32| {
-            count.saturating_sub(GROUPS_PER_TRIPLE.max((giver.due * LARGEST_PART) as u32))
+            count.saturating_sub(GROUPS_PER_COPYSET.max((giver.due * LARGEST_PART) as u32))
         };
-        let triples_added = i32::from(target == 0) - i32::from(source == size);
+        let copysets_added = i32::from(target == 0) - i32::from(source == size);
         let weight = self.balance.next_weight(giver.cohort, step.to);
-        // A rebuild leaves a pair with several thirds, which one node can replace.
-        let thirds = self.balance.triples.completing(triple.without(step.from)).count();
+        // A rebuild gives the other members several partners, which one node can replace.
+        let partners = self.balance.copysets.completing(copyset.without(step.from)).count();
         (
-            // A move between a node's own disks makes no new triple of whole nodes.
+            // A move between a node's own disks makes no new copyset of whole nodes.
             step.to.node() != step.from.node(),
             excess(target + size),
             Reverse(excess(source)),
-            triples_added,
-            Reverse((size, thirds)),
+            copysets_added,
+            Reverse((size, partners)),
             weight,
         )
     }

@@ -12,7 +12,7 @@ use crate::state::State;
 const EARLIER_DISK_AWAITED: Duration = Duration::from_mins(10);
 
 impl State {
-    /// Whether the present disk may not become a witness of `group` yet. Only beside two others can it
+    /// Whether the present disk may not become a witness of `group` yet. Only beside a majority can it
     /// give way, at any time, to the disk that it stands in for.
     pub(super) fn must_not_join(&self, id: NodeId, group: &Group) -> bool {
         let ranges_wait = || {
@@ -26,11 +26,12 @@ impl State {
             && (self.waits_by_time(id) || ranges_wait())
     }
 
-    /// Whether a group with one witness takes no writes, as it waits for this node's earlier disk.
+    /// Whether a group without a majority takes no writes, as it waits for this node's earlier disk.
     pub fn is_held_as_stand_in(&self, id: NodeId) -> bool {
         self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
             && self.groups_kept_on(id).any(|(_, group)| {
-                group.witnesses().any(|witness| witness != id) && self.must_not_join(id, group)
+                group.witnesses().filter(|witness| *witness != id).count() >= group.code().needed()
+                    && self.must_not_join(id, group)
             })
     }
 
@@ -81,14 +82,13 @@ impl State {
     }
 
     /// An operator's order, which takes a bare mount point for the node's disk. Otherwise it counts
-    /// only if a group waits. In a group with no witness it says
-    /// that all three disks are lost.
+    /// only if a group waits. In a group with too few witnesses it says that the other disks are lost.
     pub(in crate::state) fn give_up_earlier_disk(&mut self, id: NodeId) {
         if self.view.condition(id).is_unmounted() {
             self.note_segments_depth(id, None);
         }
         let groups = || self.groups_kept_on(id).map(|(_, group)| group);
-        let lost = groups().filter(|group| group.witnesses().next().is_none());
+        let lost = groups().filter(|group| group.has_too_few_witnesses());
         let lost = Vec::from_iter(lost.flat_map(Group::nodes));
         if !lost.is_empty() || groups().any(|group| self.must_not_join(id, group)) {
             self.nodes[&id].former_disks.forbid_resuming();

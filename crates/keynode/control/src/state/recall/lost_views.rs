@@ -188,14 +188,9 @@ impl State {
             mine.peek().is_none() || mine.any(|(_, mine)| mine.members != theirs.members)
         });
         let moved = BTreeSet::from_iter(moved.map(|(id, _)| *id));
-        let first_unknown = self.next_group();
-        if lost.groups.range(first_unknown..).next().is_some() {
-            self.cohorts.push(first_unknown);
-        }
-        for (id, theirs) in lost.groups.range(first_unknown..) {
-            let mut group = theirs.clone();
+        for (id, mut group) in self.note_later_cohorts(lost) {
             (group.epoch.0, group.moving) = (group.epoch.0.max(self.least_start.0), None);
-            self.view.groups.insert(*id, group);
+            self.view.groups.insert(id, group);
         }
         self.void_surveys();
         if !moved.is_empty() {
@@ -221,7 +216,8 @@ impl State {
             range_split_bytes,
             access_log_keep,
             access_log_bytes,
-            trust_syncs
+            trust_syncs,
+            code
         );
         if mine.with(&change) != *mine {
             let advice = format!(
