@@ -4,6 +4,10 @@
 //! block but not past its first, and where the block lies. Index and filter stay in memory, and
 //! so does each block that may have other rows than objects'. No start can do without these parts.
 //!
+//! Each part is sealed with AES-256-GCM-SIV, bound to the run's id and its own offset. A block is stored
+//! as its length (4), then its LZ4. The filter is a Bloom filter in lines of 64 bytes. Of a key's
+//! XXH3-128, the high half picks the line, and the lowest six groups of 9 bits pick the bits.
+//!
 //! Format 4 could *cut* the first blocks off a run. They are then no part of it, and may be a hole.
 
 use std::collections::{BTreeMap, BTreeSet};

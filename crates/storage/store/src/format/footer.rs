@@ -3,6 +3,17 @@
 //! A start reads only the entries. A sweep reads the keys too, so that it can call the key service
 //! for thousands of copies before it reads any of them. A footer is written only after all that it
 //! lists is synced, and need not be synced itself: whatever follows the last one is scanned.
+//!
+//! | Part | Bytes | Fields |
+//! |---|---|---|
+//! | Wrapped key | 48 | As in the record |
+//! | Entry | 44 | Group (4), chunk id (16), first half of the digest (16), offset (4), record length (4) |
+//! | Trailer | 16 | Number of records (4), checksum of the keys (4), checksum of the entries (4), `FF 4B 46 31` |
+//!
+//! The top byte of an entry's length has the shard's id, and its top bit means damaged. Each checksum
+//! covers the segment's number (8) first, and the entries' is stored XOR the keys'. The digests are
+//! encrypted as in a record. The IV comes from the segment's number, the entries' length and the keys'
+//! checksum (8 each), and the first entry's group and chunk id.
 
 use std::io;
 

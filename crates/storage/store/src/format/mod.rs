@@ -1,7 +1,11 @@
 //! The segment file: `header | records | footer`, with zeroes allowed between any two parts.
 //!
 //! A file holds one (tenant, key version), so a purge is an unlink. Records and a further footer may
-//! follow a footer, but not after a restart. `docs/formats.md` has the bytes.
+//! follow a footer, but not after a restart. On a full disk, a footer may list only the live records,
+//! with holes in place of the others.
+//!
+//! The header is a framed small file `KFSG`. [`record`] and [`footer`] give the other parts' bytes.
+//! Integers are little-endian, and checksums are CRC32C.
 
 pub mod footer;
 pub mod record;

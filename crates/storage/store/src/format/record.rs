@@ -1,4 +1,23 @@
 //! One record: a head that describes it, then its ciphertext.
+//!
+//! | Offset | Bytes | Field |
+//! |---|---|---|
+//! | 0 | 4 | [`MAGIC`] |
+//! | 4 | 4 | Checksum of the segment's number (8), the record's offset (4), and the head from offset 8 on |
+//! | 8 | 2, 2 | Lengths of the bucket's name and of the object's key |
+//! | 12 | 4, 4 | Length and checksum of the ciphertext |
+//! | 20 | 4 | How much of the file was synced before this record; 0 in a rewritten segment |
+//! | 24 | 8, 4 | Tenant id and key version |
+//! | 36 | 16, 4 | Chunk id, and the origin of its group |
+//! | 56 | 32, 4 | BLAKE3 digest and length of the plaintext. The length's top byte has the shard's id |
+//! | 92 | 32, 16 | Wrapped data key and its tag (AES-256-GCM-SIV) |
+//! | 140 | 4, 8, 8 | The owning write: node, start and sequence number |
+//! | 160 | | Bucket name and object key, which end the head |
+//! | | | Ciphertext and its 16-byte tag (AES-256-GCM, bound to the fields from offset 24 on) |
+//!
+//! The digest and the names are encrypted under the sealing key, as one string, with AES-256-CTR. The
+//! IV is the start of the BLAKE3 of bytes 8 to 160, with the digest zeroed. The head's checksum covers
+//! the encrypted bytes.
 
 use std::borrow::Cow;
 
