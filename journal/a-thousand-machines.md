@@ -4,7 +4,7 @@
 machines were full, and everyone else's hedges, retries and probes then filled the key nodes. Control lost its leader, and leases ended.
 
 There were 987 storage nodes (837 with one core, 150 with two) and 13 key nodes with two cores each, which is under what
-[scaling](../docs/scaling.md#sizing-key-nodes) advises. At this size the machines' network opens a tunnel anew for any pair that has been silent
+[scaling](scaling-estimates.md#sizing-key-nodes) advises. At this size the machines' network opens a tunnel anew for any pair that has been silent
 for half a minute, and reported dead links to one to three machines at a time. Every storage node sent its share of the load. In each run with a job, five
 storage nodes and control's leader were killed for 12 to 15 s.
 

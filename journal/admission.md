@@ -31,7 +31,7 @@ thousand commands.
 
 **Problem.** The budgets above bound memory, not waiting. At twice the peak rate 021fbf0 let every request in, and a quiet tenant's p99 was 1.3 to 4.8 s.
 
-A gateway now bounds the requests that are working, and the rest queue by tenant ([the rule](../docs/scaling.md#overload)). Three runs each of `bench/overload`; the two rows ran on different machines.
+A gateway now bounds the requests that are working, and the rest queue by tenant ([the rule](../docs/nodes.md#overload)). Three runs each of `bench/overload`; the two rows ran on different machines.
 
 | Version | Kept at twice the peak | p99 until `SlowDown` | Quiet tenant's p99 | At five times |
 |---|---|---|---|---|

@@ -210,7 +210,7 @@ disk was full, just after a `stale-pair` had ended. Their cause is not known.
 | Objects of 16 to 96 MiB written, and reads of them | 26, 52 |
 | Backups made, backups that ended with an error, restores of every voter | 102, 3, 1 |
 
-The [simulation](../docs/simulation.md) ran 5,000 seeds from 799215275.
+The [simulation](../docs/testing.md#the-simulation) ran 5,000 seeds from 799215275.
 
 A rolling upgrade of eight nodes from `12d64c1` passed, with two jobs and a SIGKILL in each mix of builds: 60,554 checked operations, and no wait
 over 0.1 s. 748 requests could not reach their node or lost their connection; healthy nodes' clients were not counted apart.

@@ -38,7 +38,7 @@ On those twenty machines, 8b37ca8's first job took 51 s, against 56 s for the tr
 
 ## Question 2: the goal is missed, with no gain during a job
 
-[The manual](../docs/performance.md#150-aged-machines) has the table. The build was 147944e1 with trial switches that were all off. The set had just run [300 million chunks](three-hundred-million.md).
+[The page of tables](tables-of-0.2.md#150-aged-machines) has the table. The build was 147944e1 with trial switches that were all off. The set had just run [300 million chunks](three-hundred-million.md).
 Three machines were marked as limping after the first job, and the worst host took 2.4 of a machine's four cores.
 
 | Seconds into the first job | Median node's sweep, MB/s | Mean of moves, MB/s a node | Most left on a node at the end |

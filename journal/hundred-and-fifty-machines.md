@@ -8,7 +8,7 @@
 
 **In short: the goal is missed, and no gain over 8b37ca8 was shown** in a first job's time or in p99. With no job the median read is a third quicker. Writes beside a job are [slower](writes-beside-a-job.md). The runs found four faults, which are mended.
 
-Each node had 30,000 objects' share, or 12.5 GB of the tenant's copies, and was aged as `docs/bench.md` says, with about 370 ranges. No build had link-time optimisation. Pairs are reads, writes, in ms, and each row is one run. No answer was wrong.
+Each node had 30,000 objects' share, or 12.5 GB of the tenant's copies, and was aged as `docs/performance.md` says, with about 370 ranges. No build had link-time optimisation. Pairs are reads, writes, in ms, and each row is one run. No answer was wrong.
 A few jobs outlasted their load by up to 4 s, and the one of 66 s by 26. The trial builds' switches are not in the tree.
 
 ## Three sets of machines

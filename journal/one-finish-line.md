@@ -3,7 +3,7 @@
 **Problem.** On 150 machines the median node swept at about 640 MB/s, which is 21 minutes for 800 GB. The slowest swept at 46 to 284, so the first job projected to 57.
 Each node saw only its own disk's waits, so most hurried and then idled. Shares that followed speed helped only the next job, and the slowest node was [seldom the same twice](short-transfers.md).
 
-**Chosen.** [The manual](../docs/pacing.md) has the rules: an allowance with each lease, steered by all clients' waits, and moves off the nodes that will miss the line. The mark `ahead`, the marking by clients' p90 and shares by speed are gone.
+**Chosen.** The rules were an allowance with each lease, steered by all clients' waits, and moves off the nodes that will miss the line. The mark `ahead`, the marking by clients' p90 and shares by speed are gone.
 The mark `behind` stays, since peers and fills need to know whom to avoid. **None of this had run on separate machines when this was written.** [Those runs](hundred-and-fifty-machines.md) showed the model's cost of gaps to be wrong, and both it and the rules have changed since these tables.
 The allowance and relief's cost model were [later deleted](less-tuning.md), and `job_options` prints only the columns without pacing.
 

@@ -22,7 +22,7 @@ Those 4 calls grow with the cluster, since each range calls every holder. So a n
 
 **Second wrong guess.** I first chose 512 MiB, from seven ranges a node at 64 MiB. But 60 real machines with the old limit, scaled to their data, made 18 a node: 1,104 splits by size and 26
 by load. That implies larger rows and emptier ranges than I had assumed, and over two ranges a node at 512 MiB. So the limit is 1 GiB. A move took 23 s at 2.6 million objects and 36 s at 5 million, with no error;
-`docs/scaling.md` has the rest.
+[The estimates](scaling-estimates.md) have the rest.
 
 Two later runs of `full_range`, with sealed files, had no error. With 5 and 5.5 million objects a survey took 21 and 22 s, a move 33 and 35 s, and a failover held a write up for 128 and 162 ms. All four nodes
 together peaked at 551 and 639 MB. Neither range split within two minutes of the limit being set to 1 GiB. They were probably still under it, but their size was not read, so a split at exactly the default limit has not been seen.

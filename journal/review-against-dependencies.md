@@ -111,7 +111,7 @@ root. The hand-over's race with a segment that becomes readable now has a scenar
 
 ### Left as it is
 
-- Keys cross the network in buffers that nobody wipes, and jemalloc does not either. `docs/keys.md` now says so.
+- Keys cross the network in buffers that nobody wipes, and jemalloc does not either. The manual of that day said so.
 - HTTPS is TLS 1.3 alone, as rustls is built without 1.2. `docs/s3.md` now says so.
 - An idle-class thread shares jemalloc's four arenas with the others, and could be set aside while it holds one's lock. No stall was looked for.
 - A `drops` file that cannot be read stops a start. Going on would be worse: segment numbers could be reused, and the old drops applied to them.

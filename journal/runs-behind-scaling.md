@@ -1,6 +1,6 @@
 # The runs behind the page on scaling
 
-[Scaling](../docs/scaling.md) gives what an operator needs of these single runs, on several builds. [A thousand machines](a-thousand-machines.md) has the largest:
+[Scaling](scaling-estimates.md) gives what an operator needs of these single runs, on several builds. [A thousand machines](a-thousand-machines.md) has the largest:
 there, thirteen key nodes of two cores were too few for 987 storage nodes.
 
 ## A cold span of names

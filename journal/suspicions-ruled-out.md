@@ -30,7 +30,7 @@ This is so until it restarts, and was left. Its memory is then the only sign tha
 ## A certificate dates a recalled revocation from the restore
 
 This is so, by reading, and was left. Storage nodes remember that a version was revoked, but not when or by whom, and the audit of it is gone. So the certificate gives the time at which the restored control revoked it,
-and names `cluster` as the one who did. The key was surely revoked by then. [The manual](../docs/backup.md#what-comes-back) now says so.
+and names `cluster` as the one who did. The key was surely revoked by then. [The manual](../docs/disasters.md#what-comes-back) now says so.
 
 ## A node that runs through a restore, and that the backup has as evicted, erases later groups
 

@@ -28,7 +28,7 @@ The script `restores-operator-migrated` is as strict as its original. It only ad
 ## What else the second model-run review found
 
 - The first review passed a wider write-off in the restart model, made after seeds had failed. It hid [a second leader](bugs/abandoning-forgets-later-voters.md). That is fixed for ranges, and the model now checks for two leaders.
-- Control's search does not wait for silent key nodes, which the model calls the flaw `SilentNodesHaveNoReplica`. `docs/restarts.md` states that limit, and `docs/promises.md` now does too.
+- Control's search does not wait for silent key nodes, which the model calls the flaw `SilentNodesHaveNoReplica`. `docs/known-issues.md` states that limit, and `docs/promises.md` now does too.
 - Seed 102197 showed [a bug](bugs/move-trusts-a-short-rollback.md) that was fixed later. The simulation's draws have changed since, so a scenario forces it. Seed 300717 was not run again after its check was changed.
 - A key node had begun to end when its `keys/` went, though an earlier fix chose to run on. [That is undone](bugs/volume-mounted-over-running-key-node.md).
 

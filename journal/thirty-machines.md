@@ -27,7 +27,7 @@ A profile of a calm node had no large item. The largest were the disk's doorbell
 
 ## The two builds
 
-Thirty storage and five key machines of four cores, with 12,000 objects and 5.4 GB of the tenant's copies a node, aged as `docs/bench.md` says. That is under the 12 GB that a projection should have. Neither build had link-time optimisation.
+Thirty storage and five key machines of four cores, with 12,000 objects and 5.4 GB of the tenant's copies a node, aged as `docs/performance.md` says. That is under the 12 GB that a projection should have. Neither build had link-time optimisation.
 The new one is c0a8897b with [a deadlock](bugs/relays-deadlock.md) mended. Rows are in the order of time, over 40 minutes. No request failed at a live node, and no answer was wrong.
 
 | Build, case | Cores that the worst host took | p50 | p99 | Worst 10 s | Job | 800 GB would take |

@@ -33,7 +33,7 @@ The question is the same, and it needs all 995 machines: only there does each of
 A cluster of over 500 machines was refused again. A narrower question can be put to fewer: do 995 real *nodes*, with their chunks, keys, leases and handshakes, carry the whole load through the job and the kills?
 They need about 470 cores, so one machine cannot say. 199 machines of four cores, with five nodes of one thread on each, leave that some slack. 8b37ca8 runs on the same set, to show whether such a set can collapse at all.
 
-**They do, but so does 8b37ca8.** [The manual](../docs/performance.md#995-nodes) has the figures. The new build was 1ac928bc, and ran first. So the first question is still open, and only the model shows that relays cure the collapse.
+**They do, but so does 8b37ca8.** [The page of tables](tables-of-0.2.md#995-nodes) has the figures. The new build was 1ac928bc, and ran first. So the first question is still open, and only the model shows that relays cure the collapse.
 
 | Read / write p99 in each ten seconds, ms | 0 | 10 | 20 | 30 | 40: job and kills | 50 | 60 | 70 | 80 | 90 |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -62,7 +62,7 @@ The question is still the first one, and only 995 one-core machines answer it. T
 Over 500 machines were refused a third time. Two narrower questions remain, which need hundreds of one-core machines. Does this build serve each machine's share from a *young* bucket? The first run had split the bucket before it measured that.
 And does control's limit, which was tried on 100 machines, prevent the collapse that 495 had under the whole load?
 
-**Yes to both, but p99 is ten times the floor's.** [The manual](../docs/performance.md#machines-with-one-core) has the figures. The build was a2dedd86, and the catalog had 78 ranges in all when the load began.
+**Yes to both, but p99 is ten times the floor's.** [The page of tables](tables-of-0.2.md#machines-with-one-core) has the figures. The build was a2dedd86, and the catalog had 78 ranges in all when the load began.
 
 | Load, in order | p50 | p99 | p99 in the worst 10 s |
 |---|---|---|---|

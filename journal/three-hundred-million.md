@@ -5,7 +5,7 @@ Does a job rewrite 900 million copies under the reference rates in ten minutes, 
 
 Eight storage machines with the same count on each come first, to rehearse the script and to size the preload.
 
-**The answer is yes: 303 s.** [The manual](../docs/performance.md#300-million-chunks) has each phase. The build was 1483bad5 with trial switches, so it lacks the later [patience of relief](writes-beside-a-job.md). 164 groups were moving 100 s into the job.
+**The answer is yes: 303 s.** [The page of tables](tables-of-0.2.md#300-million-chunks) has each phase. The build was 1483bad5 with trial switches, so it lacks the later [patience of relief](writes-beside-a-job.md). 164 groups were moving 100 s into the job.
 
 ## The preload
 

@@ -6,7 +6,7 @@
 
 ## The run
 
-One run of b179733b, in the default release profile, on 150 storage machines of four cores and five key machines of eight. A machine has 32 GiB of disk, so this is the full number of machines with a sixty-sixth of the bytes: 1,804 GB of the tenant's copies. The cluster was [aged](../docs/bench.md#an-aged-cluster), had 3,000 tenants, and served the reference load. The job was its first, and began after 60 s of that load. `bench/phases.py` sampled each machine twice a second.
+One run of b179733b, in the default release profile, on 150 storage machines of four cores and five key machines of eight. A machine has 32 GiB of disk, so this is the full number of machines with a sixty-sixth of the bytes: 1,804 GB of the tenant's copies. The cluster was [aged](../docs/performance.md#measuring), had 3,000 tenants, and served the reference load. The job was its first, and began after 60 s of that load. `bench/phases.py` sampled each machine twice a second.
 
 **This was a bad set of machines.** Their hosts took 15% of the cores on average, and up to 71%. An empty round trip took 126 ms at p99 with no job. The network runs through tunnels that use the machines' cores. No answer was wrong, and 52,955 objects read back.
 

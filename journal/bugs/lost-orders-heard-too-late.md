@@ -29,7 +29,7 @@ Terms had the same fault: two recoveries from one image both added 2^20 to term 
 | **The same, if the disk's view says that this control began that era** | Chosen (`Restoration::recalled_by`). It needs no right clock |
 
 A running node that is ahead gets no lease, so it starts again and its disk is read. A gap's term is now at least 4,096 times the date in milliseconds. Random terms would only be distinct:
-a voter that returned with the older gap's higher term would still outvote the others. That can still happen if clocks went back between the two gaps, which `docs/restarts.md` lists.
+a voter that returned with the older gap's higher term would still outvote the others. That can still happen if clocks went back between the two gaps, which `docs/known-issues.md` lists.
 
 Two lost parts need not follow from each other, so "the newest view wins" missed the older part's revocations. Control now also takes withdrawals and added nodes from older lost views.
 

@@ -1,4 +1,4 @@
-"""Root keys that SoftHSM wraps, by the recipe in docs/backup.md."""
+"""Root keys that SoftHSM wraps, by the recipe in docs/keys.md."""
 
 from __future__ import annotations
 

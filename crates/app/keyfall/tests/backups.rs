@@ -1,4 +1,4 @@
-//! The procedures of `docs/backup.md` and `docs/audit.md`, and the slips that they must survive.
+//! The manual's procedures for backups and the audit, and the slips that they must survive.
 
 mod common;
 

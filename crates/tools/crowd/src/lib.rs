@@ -1,7 +1,7 @@
 //! The catalog under many gateways, in simulated time.
 //!
 //! The catalog's client and server, `net` and Raft are real. Control and a gateway's admission are
-//! stand-ins, and there are no chunks, keys or leases. `docs/scaling.md` says how to run it.
+//! stand-ins, and there are no chunks, keys or leases. `bench/crowd` says how to run it.
 //!
 //! | Module | Job |
 //! |---|---|

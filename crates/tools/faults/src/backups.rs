@@ -96,7 +96,7 @@ impl<'a> Backup<'a> {
         Ok(())
     }
 
-    /// As "Restoring every key node" in `docs/backup.md` has it.
+    /// As "Restoring every key node" in `docs/disasters.md` has it.
     async fn restore_every_voter(&self) -> Result<()> {
         let (context, cluster) = (self.context, self.context.cluster);
         context.note(format!("restoring every voter from {}", self.folder.display()));

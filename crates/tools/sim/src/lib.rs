@@ -11,7 +11,7 @@
 //! | `nemesis` | Faults, within what the promises allow |
 //! | `oracle` | What the disks must hold: after a write, a move and a destruction, and at the end |
 //!
-//! A broken promise is a panic. `docs/simulation.md` lists the faults and the checks.
+//! A broken promise is a panic. `docs/testing.md` says how to run it.
 
 pub mod clients;
 pub mod cluster;

@@ -93,7 +93,7 @@ impl Tenants {
 /// Something that stands in the way of a destruction or an eviction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocker {
-    /// Such as `node-down` or `paused`. `docs/blockers.md` lists them.
+    /// Such as `node-down` or `paused`. `docs/runbook.md` lists them.
     pub kind: String,
     pub node: Option<String>,
     /// `bucket/key`.

@@ -1,15 +1,6 @@
-# Scaling
+# Estimates of what limits a cluster's size
 
-This page says what limits a cluster's size, and how to size its key nodes. [Concepts](concepts.md) defines the terms.
-
-| The largest that has been measured | What set the limit |
-|---|---|
-| [995 storage nodes](performance.md#995-nodes) on 199 machines, under the whole reference load and without errors | No limit was reached. The machines were half busy |
-| [495 storage machines](performance.md#machines-with-one-core), without errors | No larger cluster was available. One core carried 42 requests a second, and nine tenths of twice that |
-| [300 million chunks in one job](performance.md#300-million-chunks), on 150 nodes | The slowest storage nodes. The five key nodes' machines were also about 70% busy |
-| [1.9 TB of copies in one job](performance.md#150-aged-machines), on 150 nodes | The slowest machines' disks and cores |
-
-Those runs, and the other measurements on this page, are from before [release 0.3.0](performance.md#release-030). That release sends each commit to all of a range's voters at once, so a write costs more calls than these figures allow for.
+This is the arithmetic behind the manual's [limits of size](../docs/performance.md#limits-of-size), with the constants of the first builds of format 7. The measurements are from before release 0.3.0, which sends each commit to all of a range's voters at once, so a write costs more calls than they allow for.
 
 Figures for anything larger come from [a model](#the-model), or are arithmetic from the code's constants.
 
@@ -71,9 +62,9 @@ Each node keeps one score for each peer, and takes the best where it has a choic
 
 | Score | When |
 |---|---|
-| Slow | Its calls lately took 1.5 times as long as the same calls to others, or it is [very restless](nodes.md#restless-nodes) |
-| Avoided | It refused a call in the last 2 s, or control marks it as [behind in a job](pacing.md#relief-of-stragglers). It also gives up its busy ranges' leaderships |
-| Limping | Control marks it as sick or [limping](nodes.md#limping-nodes). It gives up all its leaderships |
+| Slow | Its calls lately took 1.5 times as long as the same calls to others, or it is very restless |
+| Avoided | It refused a call in the last 2 s, or control marks it as behind in a job. It also gives up its busy ranges' leaderships |
+| Limping | Control marks it as sick or limping. It gives up all its leaderships |
 | Silent | It cannot be reached, or has left a probe unanswered for 200 ms |
 
 Among equal scores, reads go to the node itself, then to the calmest peer, and then to one in the same zone. A machine that is always marked gets few new copies, so the others fill sooner. It still serves its own clients, so give it fewer.
@@ -234,7 +225,7 @@ It was taken with an earlier release, which made more key calls than this one, s
 |---|---|---|---|---|---|
 | Minting and unwrapping | All key nodes, shared | 0.022 cores | 3.3 cores | 22 | 220 |
 | Control, and copies of every audit chain | Each voter | 0.0027 cores | 0.4 cores | 2.7 | 27 |
-| [Shares of keys](audit.md#how-a-read-is-audited), if every read needs the custodian | Each of five voters | 0.009 cores | 1.3 cores | 9 | 90 |
+| Shares of keys, if every read needs the custodian | Each of five voters | 0.009 cores | 1.3 cores | 9 | 90 |
 | Audit, in that case | Each voter's disk | 22 KB/s | 3.3 MB/s | 22 MB/s | 220 MB/s |
 
 The last two rows scale the dearest run of `cargo run -p keyfall-keys --example audited_reads` at 30,000 reads a second, a development build on a busy 32-core machine. Learners take none of that work.
@@ -245,7 +236,7 @@ The last two rows scale the dearest run of `cargo run -p keyfall-keys --example 
 - A key node has two sets of `--threads` threads. One takes handshakes and storage nodes' calls, and the other Raft, leases and other key nodes' calls.
   So too many key calls make requests slow or fail, but leave control about half of the CPU. A voter for which that is too little cannot renew leases, and then no node serves.
 - On 150 nodes with uniform reads, a job's first seconds kept up to 2.9 of a voter's four cores busy, half of that outside Keyfall.
-- The table is for objects of 133 KB. A job costs the key nodes about 3.4 µs of CPU for each copy, whatever its size, so tiny objects [need far more](performance.md#300-million-chunks).
+- The table is for objects of 133 KB. A job costs the key nodes about 3.4 µs of CPU for each copy, whatever its size, so tiny objects need far more.
 - Prefer whole cores to a CPU quota, which stops both sets once key calls have used it up.
-- Audit chains grow until they are [archived](audit.md#archiving). Half an hour of a job on 150 nodes adds at most 5.9 GB on each voter.
+- Audit chains grow until they are archived. Half an hour of a job on 150 nodes adds at most 5.9 GB on each voter.
 - 1 GiB of memory is ample at 150 nodes.
