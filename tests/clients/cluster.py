@@ -135,8 +135,14 @@ class Tenant:
         return replace(self, access_key=keys["access_key"], secret_key=keys["secret_key"])
 
     def audit(self) -> list[Any]:
+        return self.listed("audit", "list")
+
+    def access_log(self) -> list[Any]:
+        return self.listed("access-log")
+
+    def listed(self, *command: str) -> list[Any]:
         config = {"KEYFALL_CONFIG": str(self.cluster.directory / "admin.toml")}
-        lines = run(os.environ["KEYFALL"], "audit", "list", self.name, "--json", env=config)
+        lines = run(os.environ["KEYFALL"], *command, self.name, "--json", env=config)
         return [json.loads(line) for line in lines.splitlines()]
 
     def reprotect(self) -> None:

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import pytest
 
 import raw
-from cluster import Tenant
+from cluster import Tenant, refused
 
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
@@ -52,6 +52,49 @@ def test_a_setting_that_keyfall_lacks_reads_as_not_set(tenant: Tenant, s3: S3Cli
     for setting in [*NEVER_SET, *EMPTY]:
         assert raw.send_signed(tenant, "GET", f"/missing?{setting}").code == "NoSuchBucket", setting
     assert "LoggingEnabled" not in s3.get_bucket_logging(Bucket="data")
+
+
+def test_a_bucket_is_made_with_its_tags(s3: S3Client) -> None:
+    def create(*keys: str) -> None:
+        tags: Any = [{"Key": key, "Value": "<é>"} for key in keys]
+        s3.create_bucket(Bucket="tagged", CreateBucketConfiguration={"Tags": tags})
+
+    with refused("InvalidTag"):
+        create("a", "a")
+    with refused("404"):
+        s3.head_bucket(Bucket="tagged")
+    create("a", "b")
+    create("b", "a")
+    with refused("BucketAlreadyOwnedByYou"):
+        create("c")
+    stored = s3.get_bucket_tagging(Bucket="tagged")["TagSet"]
+    assert stored == [{"Key": key, "Value": "<é>"} for key in "ab"]
+
+
+def test_settings_of_privacy_read_back_and_open_nothing(tenant: Tenant, s3: S3Client) -> None:
+    flags = ["BlockPublicAcls", "IgnorePublicAcls", "BlockPublicPolicy", "RestrictPublicBuckets"]
+    for chosen in flags:
+        block: Any = {flag: flag == chosen for flag in flags}
+        s3.put_public_access_block(Bucket="data", PublicAccessBlockConfiguration=block)
+        assert s3.get_public_access_block(Bucket="data")["PublicAccessBlockConfiguration"] == block
+    with refused("NotImplemented"):
+        s3.put_bucket_acl(Bucket="data", ACL="public-read")
+    with refused("AccessDenied"):
+        tenant.with_new_key("--read-only").client().delete_public_access_block(Bucket="data")
+    s3.delete_public_access_block(Bucket="data")
+    with refused("NoSuchPublicAccessBlockConfiguration"):
+        s3.get_public_access_block(Bucket="data")
+
+    enforced: Any = {"Rules": [{"ObjectOwnership": "BucketOwnerEnforced"}]}
+    s3.put_bucket_ownership_controls(Bucket="data", OwnershipControls=enforced)
+    with refused("NotImplemented"):
+        s3.put_bucket_ownership_controls(
+            Bucket="data", OwnershipControls={"Rules": [{"ObjectOwnership": "ObjectWriter"}]}
+        )
+    assert s3.get_bucket_ownership_controls(Bucket="data")["OwnershipControls"] == enforced
+    s3.delete_bucket_ownership_controls(Bucket="data")
+    with refused("OwnershipControlsNotFoundError"):
+        s3.get_bucket_ownership_controls(Bucket="data")
 
 
 @pytest.mark.parametrize("cluster", ["http"], indirect=True)

@@ -70,7 +70,7 @@ def upload_in_parts(s3: S3Client, key: str, bodies: dict[int, bytes], **asked: A
         (
             "PUT /other",
             {},
-            b"<CreateBucketConfiguration><Tags>%s</Tags></CreateBucketConfiguration>" % TAGS,
+            b"<CreateBucketConfiguration><Location/></CreateBucketConfiguration>",
         ),
     ],
 )
@@ -407,3 +407,36 @@ def test_too_many_headers_are_refused_under_a_request_id(tenant: Tenant) -> None
     answer = raw.send_signed(tenant, "GET", "/", {f"x-{n}": "v" for n in range(101)})
     assert (answer.status, answer.code) == (431, "RequestHeaderSectionTooLarge")
     assert answer.headers["x-amz-request-id"]
+
+
+def test_a_completion_may_have_the_root_that_older_sdks_give_it(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
+    part = s3.upload_part(Bucket="data", Key="key", UploadId=upload, PartNumber=1, Body=b"body")
+    document = (
+        '<CompletedMultipartUpload xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Part>'
+        f"<PartNumber>1</PartNumber><ETag>{part['ETag']}</ETag></Part></CompletedMultipartUpload>\n"
+    ).encode()
+    digest = {"Content-MD5": encoded("md5", document)}
+    assert (
+        raw.send_signed(tenant, "POST", f"{KEY}?uploadId={upload}", digest, document).status == 200
+    )
+    assert raw.send_signed(tenant, "GET", KEY).body == b"body"
+
+
+def test_a_refused_range_gives_the_size_as_the_crt_client_needs_it(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    s3.put_object(Bucket="data", Key="key", Body=b"")
+    answer = raw.send_signed(tenant, "GET", KEY, {"Range": "bytes=0-8388607"})
+    assert answer.status == 416
+    assert b"<ActualObjectSize>0</ActualObjectSize>" in answer.body
+
+
+def test_a_signed_header_that_a_proxy_dropped_is_named(tenant: Tenant, s3: S3Client) -> None:
+    headers = raw.sign(tenant, "PUT", KEY, {"x-amz-meta-case_id": "7"})
+    del headers["x-amz-meta-case_id"]
+    answer = raw.send(tenant, "PUT", KEY, headers)
+    assert answer.code == "SignatureDoesNotMatch"
+    assert b"x-amz-meta-case_id did not arrive" in answer.body

@@ -131,6 +131,7 @@ def test_a_long_copy_is_answered_and_logged_as_it_ended(lab: Lab) -> None:
         targets = ["/data/made", "/data/left", "/target/failed", part]
         made, left, *failed = pool.map(lambda target: begin_copy(bucket, target), targets)
         require(all(it.status == 200 for it in [made, left, *failed]), "a copy got no early answer")
+        assert made.headers["x-accel-buffering"] == "no", "nginx would hold the spaces back"
         time.sleep(1)
         left.close()
         s3.delete_bucket(Bucket="target")

@@ -21,6 +21,8 @@ pub(crate) const MAX_HEADERS: usize = 100;
 /// Names and values of the headers that are kept with an object.
 pub(crate) const MAX_METADATA_BYTES: usize = 8 << 10;
 pub(crate) const MAX_XML_BYTES: u64 = 4 << 20;
+/// Of an HTML form before its file.
+pub(crate) const MAX_FORM_BYTES: usize = 64 << 10;
 pub(crate) const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
 /// Between a node's clock and the time of a signature that it accepts.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);

@@ -86,7 +86,13 @@ pub(crate) fn change_home(
 fn new_home(rows: &dyn Rows, key: &[u8], config: BucketConfig, clock: Clock) -> Home {
     let epoch = load::<u64>(rows, Table::FormerHomes, key).unwrap_or(0) + 1;
     let state = BucketState { epoch, phase: Phase::Open, config };
-    Home { state, installed: false, created: clock.now, tags: Vec::new() }
+    Home {
+        state,
+        installed: false,
+        created: clock.now,
+        tags: Vec::new(),
+        privacy: Default::default(),
+    }
 }
 
 fn change_home_as(
@@ -139,6 +145,8 @@ fn next_home(mut home: Home, change: &HomeChange, clock: Clock) -> Result<Home, 
             config.lifecycle = (!new.rules.is_empty()).then_some(current + 1)
         }
         HomeChange::SetCors(_) => {}
+        HomeChange::SetPublicAccessBlock(block) => home.privacy.public_access_block = block,
+        HomeChange::SetOwnershipControls(are_set) => home.privacy.has_ownership_controls = are_set,
         HomeChange::SetMoveEnd(end) => {
             config.moves_until = end;
             config.is_importing &= end.is_some();

@@ -37,7 +37,13 @@ pub(crate) fn adopt(
     let home = buckets::home(rows, bucket).unwrap_or_else(|_| {
         let epoch = load(rows, Table::FormerHomes, &key).unwrap_or(0);
         let state = BucketState { epoch, phase: Phase::Gone, ..state };
-        Home { state, installed: true, created: clock.now, tags: Vec::new() }
+        Home {
+            state,
+            installed: true,
+            created: clock.now,
+            tags: Vec::new(),
+            privacy: Default::default(),
+        }
     });
     if state.epoch <= home.state.epoch {
         return home;

@@ -52,6 +52,14 @@ pub(crate) fn amend_response(response: &mut HttpResponse, condition: Option<&str
         let element = Elements(format!("<Condition>{condition}</Condition>").into());
         response.extensions_mut().insert(Amendment::Append(element));
     }
+    // AWS's CRT client learns only from this element that an object is empty.
+    if response.status() == StatusCode::RANGE_NOT_SATISFIABLE
+        && let Some(range) = response.headers().get(CONTENT_RANGE)
+        && let Some(size) = range.to_str().ok().and_then(|range| range.strip_prefix("bytes */"))
+    {
+        let element = Elements(format!("<ActualObjectSize>{size}</ActualObjectSize>").into());
+        response.extensions_mut().insert(Amendment::Append(element));
+    }
     // s3s ignores the status that a read asks for.
     if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;

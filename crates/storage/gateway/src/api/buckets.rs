@@ -6,7 +6,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::import::importing_header;
 use super::list::{parse_token, token_after};
-use super::{Caller, Reply, convert};
+use super::{Caller, Reply, convert, tags};
 use crate::data::Failure;
 use crate::error::{lacking, refused};
 
@@ -101,6 +101,8 @@ impl Caller {
             return Ok(S3Response::new(CreateBucketOutput::default()));
         }
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
+        let tags = self.exchange.document().map(|xml| tags::of_new_bucket(&xml)).transpose()?;
+        let tags = tags.filter(|tags| !tags.is_empty());
         // Many clients make their bucket anew before they list or delete anything.
         if self.backend.is_at_quota(self.tenant) {
             match self.backend.home(&bucket).await {
@@ -121,7 +123,7 @@ impl Caller {
             Err(Failure::Refused(Refusal::BucketExists))
                 if self.backend.region == CLASSIC_REGION =>
             {
-                if object_lock {
+                if object_lock || tags.is_some() {
                     let home = match self.backend.home(&bucket).await {
                         // It was deleted just now.
                         Err(Failure::Refused(Refusal::NoSuchBucket)) => {
@@ -129,12 +131,27 @@ impl Caller {
                         }
                         home => home?,
                     };
-                    if !home.state.config.object_lock {
+                    let has_other_tags =
+                        tags.as_ref().is_some_and(|it| !home.tags.is_empty() && home.tags != *it);
+                    if object_lock && !home.state.config.object_lock || has_other_tags {
                         return Err(refused(Refusal::BucketExists));
+                    }
+                    // A bucket with no tags may be what an earlier try left.
+                    if tags.is_some() {
+                        self.backend.check_quota(self.tenant)?;
                     }
                 }
             }
             outcome => outcome?,
+        }
+        if let Some(tags) = tags {
+            let change = HomeChange::SetTags(tags).by(self.author());
+            self.backend.change_bucket(self.warrant(), &bucket, change).await.map_err(|_| {
+                s3_error!(
+                    ServiceUnavailable,
+                    "The bucket exists, but may lack its tags. Try again."
+                )
+            })?;
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", input.bucket)) }))
     }

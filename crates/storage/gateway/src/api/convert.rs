@@ -40,7 +40,7 @@ pub(super) fn modified(time: Timestamp) -> Option<dto::Timestamp> {
     date(Timestamp(time.0 / 1000 * 1000))
 }
 
-pub(super) fn fits_in_xml(character: char) -> bool {
+pub(crate) fn fits_in_xml(character: char) -> bool {
     matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)
 }
 

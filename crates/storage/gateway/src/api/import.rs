@@ -26,6 +26,10 @@ pub(super) fn importing_header(home: &Home) -> HeaderMap {
 
 impl Caller {
     pub(super) fn knows_reimports(&self) -> bool {
+        self.has_format_7()
+    }
+
+    pub(super) fn has_format_7(&self) -> bool {
         self.backend.member.view().format >= FormatVersion::V7
     }
 

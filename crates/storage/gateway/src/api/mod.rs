@@ -38,7 +38,7 @@ use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response, sole_condition};
 pub(crate) use self::convert::http_date;
-pub(crate) use self::convert::number_header;
+pub(crate) use self::convert::{fits_in_xml, number_header};
 pub(crate) use self::late::{Late, Unfinished, element};
 pub(crate) use self::touched::Touched;
 
@@ -72,6 +72,8 @@ pub(crate) struct Caller {
     pub withheld: HeaderMap,
     pub trailers: Trailers,
     pub touched: Touched,
+    /// The body is a form's file, which may be shorter than `Content-Length` says.
+    pub is_length_a_bound: bool,
     exchange: Exchange,
 }
 
@@ -94,6 +96,7 @@ impl Caller {
             withheld,
             trailers,
             touched: Touched::default(),
+            is_length_a_bound: false,
             exchange,
         }
     }
@@ -310,14 +313,23 @@ operations! {
         -> PutBucketEncryptionOutput, "encryption";
     DeleteBucketEncryption delete_bucket_encryption(DeleteBucketEncryptionInput)
         -> DeleteBucketEncryptionOutput, "encryption";
+    GetPublicAccessBlock get_public_access_block(GetPublicAccessBlockInput)
+        -> GetPublicAccessBlockOutput, "publicAccessBlock";
+    PutPublicAccessBlock put_public_access_block(PutPublicAccessBlockInput)
+        -> PutPublicAccessBlockOutput, "publicAccessBlock";
+    DeletePublicAccessBlock delete_public_access_block(DeletePublicAccessBlockInput)
+        -> DeletePublicAccessBlockOutput, "publicAccessBlock";
+    GetBucketOwnershipControls get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
+        -> GetBucketOwnershipControlsOutput, "ownershipControls";
+    PutBucketOwnershipControls put_bucket_ownership_controls(PutBucketOwnershipControlsInput)
+        -> PutBucketOwnershipControlsOutput, "ownershipControls";
+    DeleteBucketOwnershipControls
+        delete_bucket_ownership_controls(DeleteBucketOwnershipControlsInput)
+        -> DeleteBucketOwnershipControlsOutput, "ownershipControls";
 
     GetBucketPolicy get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput, "policy";
     GetBucketPolicyStatus get_bucket_policy_status(GetBucketPolicyStatusInput)
         -> GetBucketPolicyStatusOutput, "policyStatus";
-    GetPublicAccessBlock get_public_access_block(GetPublicAccessBlockInput)
-        -> GetPublicAccessBlockOutput, "publicAccessBlock";
-    GetBucketOwnershipControls get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
-        -> GetBucketOwnershipControlsOutput, "ownershipControls";
     GetBucketReplication get_bucket_replication(GetBucketReplicationInput)
         -> GetBucketReplicationOutput, "replication";
     GetBucketWebsite get_bucket_website(GetBucketWebsiteInput) -> GetBucketWebsiteOutput, "website";

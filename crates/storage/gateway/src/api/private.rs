@@ -1,10 +1,11 @@
-//! ACLs and default encryption. Everything is private and encrypted: clients may ask whether
-//! that is so, and may ask for it, but not for anything else.
+//! ACLs, public access blocks, ownership controls and default encryption. Everything is private and
+//! encrypted: clients may ask whether that is so, and may ask for it, but not for anything else.
 
-use keyfall_objects::Wanted;
+use keyfall_objects::{HomeChange, PublicAccessBlock, Wanted};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result};
 
+use super::unset::not_found;
 use super::{Caller, Reply};
 use crate::error::lacking;
 
@@ -91,6 +92,82 @@ impl Caller {
         Ok(S3Response::new(DeleteBucketEncryptionOutput::default()))
     }
 
+    pub(super) async fn get_public_access_block(
+        self,
+        request: S3Request<GetPublicAccessBlockInput>,
+    ) -> Reply<GetPublicAccessBlockOutput> {
+        let home = self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let Some(block) = home.privacy.public_access_block else {
+            return not_found("NoSuchPublicAccessBlockConfiguration");
+        };
+        let public_access_block_configuration = Some(PublicAccessBlockConfiguration {
+            block_public_acls: Some(block.blocks_acls),
+            ignore_public_acls: Some(block.ignores_acls),
+            block_public_policy: Some(block.blocks_policies),
+            restrict_public_buckets: Some(block.restricts_buckets),
+        });
+        Ok(S3Response::new(GetPublicAccessBlockOutput { public_access_block_configuration }))
+    }
+
+    /// A flag that is off grants nothing, in S3 or here. The ACL or policy that would is refused.
+    pub(super) async fn put_public_access_block(
+        self,
+        request: S3Request<PutPublicAccessBlockInput>,
+    ) -> Reply<PutPublicAccessBlockOutput> {
+        let asked = request.input.public_access_block_configuration;
+        let block = PublicAccessBlock {
+            blocks_acls: asked.block_public_acls == Some(true),
+            ignores_acls: asked.ignore_public_acls == Some(true),
+            blocks_policies: asked.block_public_policy == Some(true),
+            restricts_buckets: asked.restrict_public_buckets == Some(true),
+        };
+        self.set_privacy(&request.input.bucket, HomeChange::SetPublicAccessBlock(Some(block))).await
+    }
+
+    pub(super) async fn delete_public_access_block(
+        self,
+        request: S3Request<DeletePublicAccessBlockInput>,
+    ) -> Reply<DeletePublicAccessBlockOutput> {
+        self.set_privacy(&request.input.bucket, HomeChange::SetPublicAccessBlock(None)).await
+    }
+
+    pub(super) async fn get_bucket_ownership_controls(
+        self,
+        request: S3Request<GetBucketOwnershipControlsInput>,
+    ) -> Reply<GetBucketOwnershipControlsOutput> {
+        let home = self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        if !home.privacy.has_ownership_controls {
+            return not_found("OwnershipControlsNotFoundError");
+        }
+        let ownership_controls = Some(owner_enforced());
+        Ok(S3Response::new(GetBucketOwnershipControlsOutput { ownership_controls }))
+    }
+
+    pub(super) async fn put_bucket_ownership_controls(
+        self,
+        request: S3Request<PutBucketOwnershipControlsInput>,
+    ) -> Reply<PutBucketOwnershipControlsOutput> {
+        if request.input.ownership_controls != owner_enforced() {
+            return Err(lacking("any object ownership but BucketOwnerEnforced"));
+        }
+        self.set_privacy(&request.input.bucket, HomeChange::SetOwnershipControls(true)).await
+    }
+
+    pub(super) async fn delete_bucket_ownership_controls(
+        self,
+        request: S3Request<DeleteBucketOwnershipControlsInput>,
+    ) -> Reply<DeleteBucketOwnershipControlsOutput> {
+        self.set_privacy(&request.input.bucket, HomeChange::SetOwnershipControls(false)).await
+    }
+
+    async fn set_privacy<T: Default>(&self, bucket: &str, change: HomeChange) -> Reply<T> {
+        if !self.has_format_7() {
+            return Err(lacking("this setting until every node has been upgraded"));
+        }
+        self.configure(&self.bucket(bucket), change).await?;
+        Ok(S3Response::new(T::default()))
+    }
+
     fn grants(&self) -> Option<Vec<Grant>> {
         let grantee = self.owner().map(|Owner { id, display_name }| Grantee {
             id,
@@ -123,4 +200,9 @@ impl Caller {
 fn default_encryption() -> ServerSideEncryptionByDefault {
     let sse_algorithm = ServerSideEncryption::from_static(ServerSideEncryption::AES256);
     ServerSideEncryptionByDefault { sse_algorithm, kms_master_key_id: None }
+}
+
+fn owner_enforced() -> OwnershipControls {
+    let object_ownership = ObjectOwnership::from_static(ObjectOwnership::BUCKET_OWNER_ENFORCED);
+    OwnershipControls { rules: vec![OwnershipControlsRule { object_ownership }] }
 }

@@ -68,9 +68,9 @@ impl Caller {
             .or(text_header(&headers, checksum::ALGORITHM_HEADER))
             .map(checksum::parse);
         let algorithm = offered.claims.algorithm().or(named.transpose()?);
-        let (name, size, tags) =
-            (self.object(&input.bucket, &input.key), offered.size, attributes.tags.clone());
+        let (name, tags) = (self.object(&input.bucket, &input.key), attributes.tags.clone());
         let staged = self.receive(name.clone(), offered, algorithm, None).await?;
+        let size = staged.size;
 
         let mut answer = attributes::encryption_headers(&attributes);
         convert::set_checksum(&mut answer, &staged.checksum, 0);
@@ -155,7 +155,8 @@ impl Caller {
         let body = stream::iter(offered.body).flatten().map_err(|_| incomplete());
         let body = body.inspect_ok(|bytes| second.iter_mut().for_each(|sum| sum.update(bytes)));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
-        let staged = data::stage(&self.backend, name, offered.size, algorithm, body).await?;
+        let sizes = if self.is_length_a_bound { 0 } else { offered.size }..=offered.size;
+        let staged = data::stage(&self.backend, name, sizes, algorithm, body).await?;
         let trailers = self.trailers.get().ok_or_else(incomplete)?;
         offered.claims.check(staged.md5, &staged.checksum, Some(trailers))?;
         self.confirm_access().await?;

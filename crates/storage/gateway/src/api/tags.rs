@@ -2,6 +2,7 @@
 
 use keyfall_objects::{Amendment, HomeChange, Pairs, Wanted};
 use s3s::dto::*;
+use s3s::xml::Deserializer;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, convert};
@@ -85,6 +86,19 @@ pub(super) fn from_header(query: &str) -> S3Result<Pairs> {
         return Err(s3_error!(InvalidTag, "Escape tags as UTF-8, and a percent sign as %25."));
     }
     checked(form_urlencoded::parse(query.as_bytes()).into_owned().collect(), MAX_OBJECT_TAGS)
+}
+
+/// The tags in the body of a `CreateBucket`, which s3s skips.
+pub(super) fn of_new_bucket(xml: &[u8]) -> S3Result<Pairs> {
+    let mut tag_set = Vec::new();
+    let read = Deserializer::new(xml).named_element("CreateBucketConfiguration", |root| {
+        root.for_each_element(|element, name| match name {
+            b"Tags" => element.for_each_element(|tag, _| tag.content().map(|it| tag_set.push(it))),
+            _ => element.content::<String>().map(drop),
+        })
+    });
+    read.map_err(|_| s3_error!(MalformedXML, "The bucket's tags are not well formed."))?;
+    from_elements(Tagging { tag_set }, MAX_BUCKET_TAGS)
 }
 
 pub(super) fn from_elements(tagging: Tagging, limit: usize) -> S3Result<Pairs> {

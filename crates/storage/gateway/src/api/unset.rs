@@ -26,7 +26,7 @@ macro_rules! empty_list {
     };
 }
 
-fn not_found<T>(code: &'static str) -> Reply<T> {
+pub(super) fn not_found<T>(code: &'static str) -> Reply<T> {
     Err(custom(StatusCode::NOT_FOUND, code, "The bucket has no such configuration."))
 }
 
@@ -39,10 +39,6 @@ answers! {
         -> GetBucketPolicyOutput = not_found("NoSuchBucketPolicy");
     get_bucket_policy_status(GetBucketPolicyStatusInput)
         -> GetBucketPolicyStatusOutput = not_found("NoSuchBucketPolicy");
-    get_public_access_block(GetPublicAccessBlockInput)
-        -> GetPublicAccessBlockOutput = not_found("NoSuchPublicAccessBlockConfiguration");
-    get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
-        -> GetBucketOwnershipControlsOutput = not_found("OwnershipControlsNotFoundError");
     get_bucket_replication(GetBucketReplicationInput)
         -> GetBucketReplicationOutput = not_found("ReplicationConfigurationNotFoundError");
     get_bucket_website(GetBucketWebsiteInput)

@@ -3,12 +3,13 @@
 mod hashing;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use keyfall_catalog::{Warrant, WriteTicket};
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
@@ -24,6 +25,7 @@ use crate::error::{store_failed, unavailable};
 
 /// A body whose chunks are stored, but to which nothing refers yet.
 pub(crate) struct Staged {
+    pub size: u64,
     pub md5: [u8; 16],
     pub checksum: Checksum,
     chunks: Chunks,
@@ -41,11 +43,11 @@ struct Chunks {
     _ticket: WriteTicket,
 }
 
-/// Stores `body`, which must have exactly `size` bytes.
+/// Stores `body`, whose size must be among `sizes`.
 pub(crate) async fn stage(
     backend: &Arc<Backend>,
     object: ObjectName,
-    size: u64,
+    sizes: RangeInclusive<u64>,
     algorithm: Algorithm,
     body: impl Stream<Item = S3Result<Bytes>>,
 ) -> S3Result<Staged> {
@@ -61,11 +63,11 @@ pub(crate) async fn stage(
     };
     let mut digests = Hashing::new(algorithm);
     let mut uploading = Uploading::new(backend, chunks.owner.object.tenant);
-    chunks.receive(size, body, &mut digests, &mut uploading).await?;
+    let size = chunks.receive(sizes, body, &mut digests, &mut uploading).await?;
     chunks.wait_until_storing(0).await?;
     backend.check_quota(chunks.owner.object.tenant)?;
     let (md5, checksum) = backend.replicas.stages().time("digests", pin!(digests.finish())).await?;
-    Ok(Staged { md5, checksum, chunks })
+    Ok(Staged { size, md5, checksum, chunks })
 }
 
 impl Staged {
@@ -91,35 +93,42 @@ impl Staged {
 }
 
 impl Chunks {
+    /// Returns the body's size.
     async fn receive(
         &mut self,
-        size: u64,
+        sizes: RangeInclusive<u64>,
         body: impl Stream<Item = S3Result<Bytes>>,
         digests: &mut Hashing,
         uploading: &mut Uploading<'_>,
-    ) -> S3Result {
+    ) -> S3Result<u64> {
         let wrong_size = || s3_error!(IncompleteBody, "The body is not of the announced length.");
-        let mut body = pin!(body);
-        let (mut left, mut unused) = (size, Bytes::new());
-        while left > 0 {
-            let chunk_bytes = left.min(self.backend.chunk_bytes as u64) as usize;
+        let mut body = pin!(body.fuse());
+        let (mut size, mut most, mut unused) = (0, *sizes.end(), Bytes::new());
+        while size < most {
+            let chunk_bytes = (most - size).min(self.backend.chunk_bytes as u64) as usize;
             // Always a copy: a slice would keep the connection's whole buffer alive in a cache.
             let mut chunk = BytesMut::with_capacity(chunk_bytes);
-            while chunk.len() < chunk_bytes {
+            while chunk.len() < chunk_bytes && size < most {
                 if unused.is_empty() {
-                    unused = body.try_next().await?.ok_or_else(wrong_size)?;
+                    match body.try_next().await? {
+                        Some(more) => unused = more,
+                        // The copy frees the unused space, which a cache would not count.
+                        None if sizes.contains(&size) => (most, chunk) = (size, chunk[..].into()),
+                        None => return Err(wrong_size()),
+                    }
                 }
-                chunk.extend_from_slice(
-                    &unused.split_to(unused.len().min(chunk_bytes - chunk.len())),
-                );
-                uploading.reach(size - left + chunk.len() as u64);
+                let taken = unused.split_to(unused.len().min(chunk_bytes - chunk.len()));
+                chunk.extend_from_slice(&taken);
+                size += taken.len() as u64;
+                uploading.reach(size);
             }
-            left -= chunk_bytes as u64;
-            self.store(chunk.freeze(), digests).await?;
+            if !chunk.is_empty() {
+                self.store(chunk.freeze(), digests).await?;
+            }
         }
         // Reading to the end is what checks the last signature, and brings the trailers.
         while unused.is_empty() {
-            let Some(more) = body.try_next().await? else { return Ok(()) };
+            let Some(more) = body.try_next().await? else { return Ok(size) };
             unused = more;
         }
         Err(wrong_size())

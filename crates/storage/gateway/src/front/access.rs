@@ -9,7 +9,6 @@ use http::{HeaderMap, Method};
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
@@ -37,11 +36,11 @@ pub(super) async fn view_for_key(member: &Member, id: &str) -> S3Result<Arc<Clus
 pub(super) async fn authenticate(
     backend: &Arc<Backend>,
     keys: &KeyClient,
+    claim: Claim<'_>,
     head: &Parts,
     parameters: &Parameters<'_>,
     exchange: &Exchange,
 ) -> S3Result<(Caller, Chain)> {
-    let claim = Claim::of(head, parameters, Timestamp::now())?;
     let (member, id) = (&backend.member, claim.access_key);
     if let Some(end) = claim.expires_at.filter(|end| *end < member.url_clock(claim.signed_at)) {
         return Err(s3_error!(AccessDenied, "The URL expired at {end}, by the cluster's clocks."));
@@ -72,8 +71,9 @@ impl S3Access for Rights {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let caller: Caller = request.extensions_mut().remove().expect("the front adds it");
         let target = Target::new(Some(request.s3_op().name()), request.s3_path());
-        request.extensions_mut().get::<Exchange>().expect("the front adds it").lock().target =
-            Some(target);
+        let exchange = request.extensions_mut().get::<Exchange>().expect("the front adds it");
+        // A form has its target already.
+        exchange.lock().target.get_or_insert(target);
         check_operation(request, &caller)?;
         let operation = request.s3_op().name();
         let is_timed =

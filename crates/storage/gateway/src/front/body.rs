@@ -1,5 +1,6 @@
 //! A request's body on its way from hyper to s3s.
 
+use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -16,6 +17,7 @@ use s3s::{S3Error, S3Result, StdError, s3_error};
 
 use super::aws_chunked::Decoder;
 use super::documents::Document;
+use super::form::{self, Form};
 use super::key_watch::KeyWatch;
 use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 use super::slow_clients::Allowance;
@@ -55,6 +57,11 @@ pub(super) struct ExchangeState {
     pub is_over_rate: bool,
     pub cors_headers: Option<HeaderMap>,
     pub request_id: u64,
+    pub is_form: bool,
+    /// The access key that a form names, whether or not its signature holds.
+    pub key_in_form: Option<String>,
+    /// The XML body as s3s got it.
+    pub checked_document: Option<Bytes>,
 }
 
 pub(super) fn request_id_text(id: u64) -> String {
@@ -62,6 +69,11 @@ pub(super) fn request_id_text(id: u64) -> String {
 }
 
 impl ExchangeState {
+    pub fn note_form(&mut self, form: &Form) {
+        self.target = Some(super::logging::Target::new(Some(form::OPERATION), &form.path()));
+        self.key_in_form = form.access_key().map(String::from);
+    }
+
     pub fn request_id(&self) -> String {
         request_id_text(self.request_id)
     }
@@ -79,6 +91,11 @@ impl Exchange {
 
     pub fn request_id(&self) -> String {
         self.lock().request_id()
+    }
+
+    /// For what s3s skips in an XML body.
+    pub fn document(&self) -> Option<Bytes> {
+        self.lock().checked_document.clone()
     }
 
     /// Admission does not count the request as load meanwhile.
@@ -105,6 +122,11 @@ pub(super) enum Payload {
     /// A plain one that calls itself `aws-chunked`, as a copy of an object's headers may. It has a
     /// decoder for as long as it reads as chunks.
     MaybeChunked(Box<Self>, Option<Box<Decoder>>),
+    /// The file of a form, with the sizes that its policy allows and its size so far.
+    File {
+        sizes: RangeInclusive<u64>,
+        size: u64,
+    },
 }
 
 impl Payload {
@@ -154,6 +176,10 @@ impl Payload {
             }
             Self::Hashed { hasher, .. } => hasher.update(input),
             Self::Unsigned => {}
+            Self::File { sizes, size } => {
+                *size += input.len() as u64;
+                form::check_size(*size, false, sizes)?;
+            }
         }
         Ok(Some(std::mem::take(input)).filter(|data| !data.is_empty()))
     }
@@ -170,6 +196,9 @@ impl Payload {
                 (hasher.finish() == sha256).then(HeaderMap::new).ok_or_else(sha256_mismatch)
             }
             Self::Unsigned => Ok(HeaderMap::new()),
+            Self::File { sizes, size } => {
+                form::check_size(size, true, &sizes).map(|()| HeaderMap::new())
+            }
         }
     }
 }
@@ -228,6 +257,7 @@ impl RequestBody {
                 let trailers = payload.finish()?;
                 let document = self.exchange.lock().document.take();
                 let document = document.map(|document| document.finish(&trailers)).transpose()?;
+                self.exchange.lock().checked_document.clone_from(&document);
                 self.trailers.get_or_init(|| trailers);
                 return Poll::Ready(Ok(document));
             }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -28,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Front;
-use super::logging::PeerAddress;
+use super::logging::Connection;
 use super::slow_clients::{WriteTimeout, discard_rest};
 use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
@@ -127,7 +128,7 @@ impl Server {
     /// A failure is the client's affair, and ends only its connection.
     async fn connect(self: &Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let peer = PeerAddress(stream.peer_addr()?.ip());
+        let peer = stream.peer_addr()?.ip();
         let server = self.clone();
         let stream = WriteTimeout::new(stream, self.front.limits.client_timeout, move || {
             server.is_crowded()
@@ -148,7 +149,7 @@ impl Server {
     async fn converse(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        peer: PeerAddress,
+        peer: IpAddr,
         tls: Option<ProtocolVersion>,
     ) -> io::Result<()> {
         let records_left = RecordsLeft::under(tls);
@@ -156,7 +157,7 @@ impl Server {
         let answers = Arc::<Answers>::default();
         let respond = |mut request: Request<Incoming>| async {
             let answer = Answer::begin(&answers);
-            request.extensions_mut().insert(peer);
+            request.extensions_mut().insert(Connection { peer, is_tls: tls.is_some() });
             has_asked.store(true, Ordering::Relaxed);
             let mut response = self.front.handle(request.map(Into::into)).await;
             if records_left.end_with(&response) || self.stop.announced.load(Ordering::Relaxed) {

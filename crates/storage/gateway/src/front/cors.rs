@@ -17,6 +17,7 @@ use s3s::{HttpResponse, S3Result};
 
 use super::Front;
 use super::access::view_for_key;
+use super::form::Form;
 use super::guards::Parameters;
 use crate::data::Failure;
 use crate::error::custom;
@@ -36,9 +37,11 @@ impl Front {
         &self,
         head: &Parts,
         parameters: &Parameters<'_>,
+        form: Option<&Form>,
     ) -> S3Result<Option<HeaderMap>> {
         let Some(wish) = Wish::of(head) else { return Ok(None) };
-        let Some(id) = claimed_access_key(head, parameters) else { return Ok(None) };
+        let id = form.map_or_else(|| claimed_access_key(head, parameters), Form::access_key);
+        let Some(id) = id else { return Ok(None) };
         let bucket = self.claimed_bucket(head, id, &*view_for_key(&self.member, id).await?);
         let Some(bucket) = bucket else { return Ok(None) };
         let _pass = self.gate.admit(bucket.tenant).await?;
@@ -83,7 +86,10 @@ pub(super) fn answer_preflight(
             "A CORS preflight needs Origin and Access-Control-Request-Method.",
         ))
     } else if claimed_access_key(head, parameters).is_none() {
-        forbidden("CORS needs a presigned URL, since only that tells whose bucket is meant.")
+        forbidden(
+            "CORS needs X-Amz-Credential in the URL, as a presigned URL has it, since only that \
+             tells whose bucket is meant.",
+        )
     } else {
         forbidden("No CORS rule of the bucket allows this origin, method and headers.")
     }

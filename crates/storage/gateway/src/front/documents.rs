@@ -60,9 +60,24 @@ impl Document {
         digests.update(&self.bytes);
         let (md5, checksum) = digests.finish();
         self.claims.check(md5, &checksum, Some(trailers))?;
+        rename_completion(&mut self.bytes);
         let references = check(&self.bytes)?;
         spell_out(&mut self.bytes, references);
         Ok(self.bytes.into())
+    }
+}
+
+/// Older SDKs name a completion's root after its type, which S3 accepts.
+fn rename_completion(xml: &mut [u8]) {
+    const SENT: &[u8] = b"CompletedMultipartUpload";
+    const RIGHT: &[u8; SENT.len()] = b"CompleteMultipartUpload ";
+    let Some(end_tag) = xml.iter().rposition(|byte| *byte == b'<') else { return };
+    if xml[end_tag..].strip_prefix(b"</").is_some_and(|name| name.starts_with(SENT))
+        && let Some(start_tag) =
+            xml.windows(1 + SENT.len()).position(|it| it[0] == b'<' && it[1..] == *SENT)
+    {
+        xml[start_tag + 1..][..SENT.len()].copy_from_slice(RIGHT);
+        xml[end_tag + 2..][..SENT.len()].copy_from_slice(RIGHT);
     }
 }
 
@@ -89,11 +104,15 @@ fn children_of(root: &[u8], element: &[u8]) -> &'static str {
             "PartNumber ETag ChecksumCRC32 ChecksumCRC32C ChecksumCRC64NVME ChecksumSHA1 \
              ChecksumSHA256 Size LastModified"
         }
-        // `Tags` passes only if it is empty.
         b"CreateBucketConfiguration" => "LocationConstraint Tags",
         b"VersioningConfiguration" => "Status MfaDelete",
         b"ObjectLockConfiguration" => "ObjectLockEnabled Rule",
         b"ServerSideEncryptionConfiguration" => "Rule",
+        b"PublicAccessBlockConfiguration" => {
+            "BlockPublicAcls IgnorePublicAcls BlockPublicPolicy RestrictPublicBuckets"
+        }
+        b"OwnershipControls" => "Rule",
+        b"Rule" if root == b"OwnershipControls" => "ObjectOwnership",
         b"Rule" => {
             "DefaultRetention ApplyServerSideEncryptionByDefault BucketKeyEnabled \
              BlockedEncryptionTypes"
@@ -104,7 +123,7 @@ fn children_of(root: &[u8], element: &[u8]) -> &'static str {
         b"Retention" => "Mode RetainUntilDate",
         b"LegalHold" => "Status",
         b"Tagging" => "TagSet",
-        b"TagSet" => "Tag",
+        b"TagSet" | b"Tags" => "Tag",
         b"Tag" => "Key Value",
         b"AccessControlPolicy" => "Owner AccessControlList",
         b"Owner" => "ID DisplayName",
@@ -185,7 +204,7 @@ fn is_refused_as_reference(character: char) -> bool {
 }
 
 /// Returns where the references to characters are that s3s would refuse.
-fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
+pub(super) fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
     let (mut reader, mut path) = (Reader::from_reader(xml), Vec::<Open>::new());
     reader.config_mut().expand_empty_elements = true;
     let (mut references, mut unknown, mut root) = (Vec::new(), None, None);

@@ -45,6 +45,8 @@ impl Front {
         mut entry: LogEntry,
     ) -> HttpResponse {
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+        // nginx would otherwise hold the spaces back until its buffer is full.
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
         let request_id = response.headers()[REQUEST_ID].to_str().unwrap_or_default().to_owned();
         entry.await_outcome();
         let running = tokio::spawn(async move {

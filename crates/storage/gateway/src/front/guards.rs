@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::io;
 
-use http::header::{AUTHORIZATION, CONTENT_TYPE, Entry};
+use http::header::{AUTHORIZATION, Entry};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use keyfall_objects::Algorithm;
@@ -34,11 +34,6 @@ const NUMBER_HEADERS: [&str; 3] =
     ["x-amz-if-match-size", "x-amz-max-parts", "x-amz-part-number-marker"];
 
 pub(super) type Parameters<'a> = Vec<(Cow<'a, str>, Cow<'a, str>)>;
-
-pub(super) fn check_before_signature(head: &Parts) -> S3Result {
-    check_size(head)?;
-    refuse_form_upload(head)
-}
 
 /// Makes of a signed request one that s3s takes. Returns the headers that operations read themselves.
 pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<HeaderMap> {
@@ -89,7 +84,7 @@ pub(super) fn parameters(uri: &http::Uri) -> form_urlencoded::Parse<'_> {
     form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
 }
 
-fn check_size(head: &Parts) -> S3Result {
+pub(super) fn check_size(head: &Parts) -> S3Result {
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
     let header_bytes = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
     if target_bytes + header_bytes.sum::<usize>() > MAX_HEAD_BYTES {
@@ -98,22 +93,6 @@ fn check_size(head: &Parts) -> S3Result {
     if head.headers.len() > MAX_HEADERS {
         let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
         return Err(custom(status, "RequestHeaderSectionTooLarge", "Send at most 100 headers."));
-    }
-    Ok(())
-}
-
-fn refuse_form_upload(head: &Parts) -> S3Result {
-    const FORM: &[u8] = b"multipart/form-data";
-    let is_form = |value: &HeaderValue| {
-        let start = value.as_bytes().trim_ascii_start().get(..FORM.len());
-        start.is_some_and(|start| start.eq_ignore_ascii_case(FORM))
-    };
-    // In an upload in parts, the header describes the object.
-    if head.method == Method::POST
-        && head.headers.get_all(CONTENT_TYPE).iter().any(is_form)
-        && !parameters(&head.uri).any(|(name, _)| name == "uploads" || name == "uploadId")
-    {
-        return Err(lacking("uploads from HTML forms; use a presigned PUT"));
     }
     Ok(())
 }
@@ -235,8 +214,8 @@ mod tests {
         let request = http::Request::builder().method(method).uri(uri);
         let request = headers.iter().fold(request, |request, pair| request.header(pair.0, pair.1));
         let (mut head, uri) = (request.body(()).unwrap().into_parts().0, uri.parse().unwrap());
-        let prepared = check_before_signature(&head)
-            .and_then(|()| prepare(&mut head, &parameters(&uri).collect()));
+        let prepared =
+            check_size(&head).and_then(|()| prepare(&mut head, &parameters(&uri).collect()));
         prepared.map_err(|error| error.code().as_str().to_owned())
     }
 
@@ -248,12 +227,6 @@ mod tests {
             assert_eq!(with(size).unwrap_err(), "InvalidArgument");
         }
         assert!(prepared("DELETE", "/b/k?x-amz-if-match-size=5GB", &[]).is_err());
-    }
-
-    #[test]
-    fn forms_are_refused() {
-        let form = ("content-type", "Multipart/Form-Data; boundary=x");
-        assert_eq!(prepared("POST", "/b", &[form]).unwrap_err(), "NotImplemented");
     }
 
     #[test]

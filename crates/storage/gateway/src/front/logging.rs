@@ -25,9 +25,12 @@ use crate::config::AddressRange;
 /// Of an access key or a version id. Nothing longer is either.
 const MAX_ID_BYTES: usize = 256;
 
-/// The other end of a request's connection.
+/// The connection that a request came by.
 #[derive(Clone, Copy)]
-pub(super) struct PeerAddress(pub IpAddr);
+pub(super) struct Connection {
+    pub peer: IpAddr,
+    pub is_tls: bool,
+}
 
 /// What a request asks for.
 #[derive(Clone)]
@@ -64,8 +67,8 @@ pub(super) struct LogEntry {
 impl LogEntry {
     pub fn begin(front: &Arc<Front>, request: &Request<Body>, exchange: &Exchange) -> Self {
         front.recorder.begin_request();
-        let (headers, peer) = (request.headers(), request.extensions().get::<PeerAddress>());
-        let address = peer.map(|peer| client_address(peer.0, headers, &front.trusted_proxies));
+        let (headers, connection) = (request.headers(), request.extensions().get::<Connection>());
+        let address = connection.map(|it| client_address(it.peer, headers, &front.trusted_proxies));
         Self {
             front: front.clone(),
             exchange: exchange.clone(),
@@ -187,7 +190,8 @@ impl LogEntry {
         self.is_recorded = true;
         let mut record = std::mem::take(&mut self.record);
         let mut state = self.exchange.lock();
-        record.access_key = state.access_key.take().or_else(|| self.claimed_key());
+        let in_form = state.key_in_form.take().filter(|id| id.len() <= MAX_ID_BYTES);
+        record.access_key = state.access_key.take().or(in_form).or_else(|| self.claimed_key());
         let owner =
             || Some(self.front.member.view().access_keys.get(record.access_key.as_ref()?)?.tenant);
         let tenant = state.tenant.or_else(owner);

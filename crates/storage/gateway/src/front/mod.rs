@@ -7,6 +7,8 @@ mod connections;
 mod cors;
 mod documents;
 mod early_answer;
+mod form;
+mod form_policy;
 mod guards;
 mod key_watch;
 mod logging;
@@ -42,6 +44,8 @@ pub(crate) use self::connections::{Stop, serve};
 
 use self::body::{ExchangeState, Payload, RequestBody};
 use self::documents::Document;
+use self::form::Form;
+use self::signature::Claim;
 use crate::admission::Gate;
 use crate::api::{self, Late, Operations};
 use crate::budget::{Share, counted};
@@ -157,7 +161,8 @@ impl Front {
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
         }
-        if state.body_unread || skips_continue {
+        // Nothing reads what follows the file of a form.
+        if state.body_unread || skips_continue || state.is_form {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         let sent_bytes =
@@ -233,8 +238,8 @@ impl Front {
     }
 
     async fn route(&self, request: Request<Body>, exchange: &Exchange) -> S3Result<HttpResponse> {
-        let (mut head, body) = request.into_parts();
-        guards::check_before_signature(&head)?;
+        let (mut head, mut body) = request.into_parts();
+        guards::check_size(&head)?;
         if self.member.is_denied_keys() {
             // One that has just returned is a member again in a moment.
             let (mut views, me) = (self.member.watch(), self.member.me());
@@ -250,16 +255,29 @@ impl Front {
                 "The cluster is being restored from a backup."
             ));
         }
+        let (mut form, timeout) = (None, self.limits.client_timeout);
+        if form::is_form(&head) {
+            exchange.lock().is_form = true;
+            let (read, file) =
+                Box::pin(Form::read(&head, self.domain.as_ref(), body, timeout)).await?;
+            exchange.lock().note_form(&read);
+            (form, body) = (Some(read), file);
+        }
         let uri = head.uri.clone();
-        let parameters = guards::parameters(&uri).collect();
-        let cors_headers = self.cors_headers(&head, &parameters).await?;
+        let mut parameters = guards::parameters(&uri).collect();
+        let cors_headers = self.cors_headers(&head, &parameters, form.as_ref()).await?;
         let is_allowed = cors_headers.is_some();
         exchange.lock().cors_headers = cors_headers;
         if head.method == Method::OPTIONS {
             return cors::answer_preflight(&head, &parameters, is_allowed);
         }
+        let claim = match &form {
+            Some(form) => Claim::of_form(form, Timestamp::now())?,
+            None => Claim::of(&head, &parameters, Timestamp::now())?,
+        };
         let (mut caller, chain) =
-            access::authenticate(&self.backend, &self.keys, &head, &parameters, exchange).await?;
+            access::authenticate(&self.backend, &self.keys, claim, &head, &parameters, exchange)
+                .await?;
         exchange.lock().access_key = Some(caller.access_key.0.clone());
         exchange.lock().tenant = Some(caller.tenant);
         exchange.lock().touched = Some(caller.touched.clone());
@@ -267,9 +285,16 @@ impl Front {
             exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
             return Err(refusal);
         }
+        let (sizes, receipt) = form.map(|form| form.into_put(&mut head)).transpose()?.unzip();
+        if receipt.is_some() {
+            parameters.clear();
+            caller.is_length_a_bound = true;
+        }
         caller.withheld = guards::prepare(&mut head, &parameters)?;
-        let payload = Payload::of(&mut head.headers, &caller.withheld, chain)?;
-        let timeout = self.limits.client_timeout;
+        let payload = match sizes {
+            Some(sizes) => Payload::File { sizes, size: 0 },
+            None => Payload::of(&mut head.headers, &caller.withheld, chain)?,
+        };
         let body = RequestBody::new(body, payload, exchange.clone(), &caller, timeout);
         caller.trailers = body.trailers.clone();
         let mut body = Body::http_body(body);
@@ -291,6 +316,9 @@ impl Front {
             tracing::error!(?error, "an S3 response could not be encoded");
             s3_error!(InternalError, "The response could not be encoded.")
         })?;
+        if let Some(receipt) = receipt {
+            receipt.amend(&mut response);
+        }
         if let Some(caller) = paced_caller {
             response.extensions_mut().insert(caller);
         }

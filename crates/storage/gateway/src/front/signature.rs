@@ -1,4 +1,4 @@
-//! Signature Version 4, in a header or in a presigned URL.
+//! Signature Version 4, in a header, in a presigned URL or in a form.
 //!
 //! It is checked here and not by s3s, which would refuse any signed header that it cannot parse.
 
@@ -14,6 +14,8 @@ use keyfall_types::Timestamp;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use s3s::{S3Error, S3Result, s3_error};
 
+use super::form::Form;
+use super::form_policy::Policy;
 use super::guards::{Parameters, counts_in_query};
 use crate::config::{MAX_CLOCK_SKEW, MAX_PRESIGNED_SECONDS};
 use crate::dates;
@@ -22,7 +24,8 @@ const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 pub(super) const PAYLOAD_HEADER: &str = "x-amz-content-sha256";
 pub(super) const SIGNATURE_PARAMETER: &str = "X-Amz-Signature";
 pub(super) const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+pub(super) const ESCAPED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const ESCAPED_IN_PATH: &AsciiSet = &ESCAPED.remove(b'/');
 
 /// What a request says of its signature.
@@ -33,11 +36,13 @@ pub(super) struct Claim<'a> {
     pub signed_at: Timestamp,
     /// The same, as it is signed.
     time: String,
-    /// Of a presigned URL.
+    /// Of a presigned URL or a form.
     pub expires_at: Option<Timestamp>,
     signed_headers: Vec<&'a str>,
     payload: &'a str,
     signature: &'a str,
+    /// A form signs this in place of its request.
+    policy: Option<&'a str>,
 }
 
 /// One way to write what clients sign in different ways.
@@ -106,31 +111,62 @@ impl<'a> Claim<'a> {
                     )
                 }
             };
-        let malformed = || {
-            s3_error!(AuthorizationHeaderMalformed, "The signature is not one for S3 on its date.")
-        };
         let [Some(credential), Some(signed_headers), Some(signature)] = fields else {
             return Err(malformed());
         };
+        let claim = Self::new(credential, signed_at, signature)?;
+        let mut signed_headers: Vec<_> = signed_headers.split(';').collect();
+        signed_headers.sort_unstable();
+        signed_headers.dedup();
+        check_coverage(head, &signed_headers)?;
+        Ok(Self { expires_at, signed_headers, payload, ..claim })
+    }
+
+    /// A form lasts no longer than a presigned URL can, whatever its policy says.
+    pub fn of_form(form: &'a Form, now: Timestamp) -> S3Result<Self> {
+        if form.field("signature").is_some() {
+            return Err(version_2());
+        }
+        let Some(policy) = form.field("policy") else {
+            return Err(s3_error!(AccessDenied, "A form needs a signed policy before its file."));
+        };
+        let field = |name| {
+            let missing = || s3_error!(InvalidArgument, "A form needs {name} before its file.");
+            form.field(name).ok_or_else(missing)
+        };
+        if field("x-amz-algorithm")? != ALGORITHM {
+            return Err(version_2());
+        }
+        let signed_at = signing_time(Some(field("x-amz-date")?))?;
+        let claim = Self::new(field("x-amz-credential")?, signed_at, field("x-amz-signature")?)?;
+        let latest = signed_at.plus(Duration::from_secs(MAX_PRESIGNED_SECONDS));
+        let end = Policy::parse(policy)?.expires_at.min(latest);
+        if signed_at.since(now) > MAX_CLOCK_SKEW || now > end {
+            return Err(s3_error!(
+                AccessDenied,
+                "The form has expired, or is not valid yet. This node's clock says {now}."
+            ));
+        }
+        Ok(Self { expires_at: Some(end), policy: Some(policy), ..claim })
+    }
+
+    fn new(credential: &'a str, signed_at: Timestamp, signature: &'a str) -> S3Result<Self> {
         let (access_key, scope) = credential.split_once('/').ok_or_else(malformed)?;
         let time = dates::basic_iso(signed_at);
         if !matches!(scope.split('/').collect::<Vec<_>>()[..], [day, _region, "s3", "aws4_request"] if time.get(..8) == Some(day))
         {
             return Err(malformed());
         }
-        let mut signed_headers: Vec<_> = signed_headers.split(';').collect();
-        signed_headers.sort_unstable();
-        signed_headers.dedup();
-        check_coverage(head, &signed_headers)?;
         Ok(Self {
             access_key,
             scope,
             signed_at,
             time,
-            expires_at,
-            signed_headers,
-            payload,
+            expires_at: None,
+            signed_headers: Vec::new(),
+            payload: UNSIGNED_PAYLOAD,
             signature,
+            policy: None,
         })
     }
 
@@ -141,6 +177,12 @@ impl<'a> Claim<'a> {
         });
         let context = format!("{}\n{}", self.time, self.scope);
         let chain = Chain { key, context, previous: self.signature.into() };
+        if let Some(policy) = self.policy {
+            return chain
+                .signs(policy, self.signature)
+                .then_some(chain)
+                .ok_or_else(wrong_signature);
+        }
         let holds = |spelling| {
             let hash = digest(&SHA256, &self.canonical_request(head, spelling, parameters));
             chain.signs(
@@ -171,7 +213,18 @@ impl<'a> Claim<'a> {
                 }
             }
         }
-        Err(s3_error!(SignatureDoesNotMatch, "The signature is wrong. Check the secret key."))
+        let has_arrived = |name: &str| {
+            head.headers.contains_key(name)
+                || counts_in_query(name)
+                    && parameters.iter().any(|it| it.0.eq_ignore_ascii_case(name))
+        };
+        Err(match self.signed_headers.iter().find(|name| !has_arrived(name)) {
+            Some(name) => s3_error!(
+                SignatureDoesNotMatch,
+                "The signed header {name:.64} did not arrive. A proxy may have dropped it."
+            ),
+            None => wrong_signature(),
+        })
     }
 
     fn canonical_request(
@@ -284,10 +337,21 @@ fn check_coverage(head: &Parts, signed: &[&str]) -> S3Result {
     unsigned.map_or(Ok(()), |name| Err(s3_error!(AccessDenied, "The {name} header is not signed.")))
 }
 
+fn malformed() -> S3Error {
+    s3_error!(AuthorizationHeaderMalformed, "The signature is not one for S3 on its date.")
+}
+
+fn wrong_signature() -> S3Error {
+    s3_error!(
+        SignatureDoesNotMatch,
+        "The signature is wrong. Check the secret key, and that no proxy changes the Host header."
+    )
+}
+
 fn version_2() -> S3Error {
     s3_error!(
         InvalidRequest,
-        "Sign with AWS4-HMAC-SHA256. For boto3's presigned URLs, set signature_version='s3v4'."
+        "Sign with AWS4-HMAC-SHA256. For boto3's presigned URLs and forms, set signature_version='s3v4'."
     )
 }
 

@@ -91,4 +91,23 @@ pub struct Home {
     pub installed: bool,
     pub created: Timestamp,
     pub tags: Pairs,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub privacy: Privacy,
+}
+
+/// Settings that say what is true of every bucket. They are kept only to be read back, since tools
+/// such as OpenTofu wait until they see a setting come or go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privacy {
+    pub public_access_block: Option<PublicAccessBlock>,
+    /// They can only say that the bucket's owner owns every object.
+    pub has_ownership_controls: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicAccessBlock {
+    pub blocks_acls: bool,
+    pub ignores_acls: bool,
+    pub blocks_policies: bool,
+    pub restricts_buckets: bool,
 }

@@ -82,6 +82,10 @@ pub enum HomeChange {
     /// of format 6. Any other bucket stays as it is.
     #[serde(with = "keyfall_types::only_v7")]
     BeginImport(()),
+    #[serde(with = "keyfall_types::only_v7")]
+    SetPublicAccessBlock(Option<crate::PublicAccessBlock>),
+    #[serde(with = "keyfall_types::only_v7")]
+    SetOwnershipControls(bool),
 }
 
 impl HomeChange {
