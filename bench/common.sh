@@ -36,9 +36,11 @@ read_pids() {
 }
 
 # Sets PIDS, and TARGET to the options that aim `keyfall bench` at the cluster.
+# CODE=3+3 or CODE=4+2 stores shards, and needs NODES=7 or more.
 start_keyfall() {
     local nodes
-    quietly "${SERVERS[@]}" "$KEYFALL" dev up --dir "$SCRATCH/keyfall" --port "$PORT" --nodes "${1:-${NODES:-5}}"
+    quietly "${SERVERS[@]}" "$KEYFALL" dev up --dir "$SCRATCH/keyfall" --port "$PORT" --nodes "${1:-${NODES:-5}}" \
+        ${CODE:+--set "code=$CODE"}
     nodes=$("$KEYFALL" dev nodes --dir "$SCRATCH/keyfall" --json)
     read_pids
     export KEYFALL_CONFIG=$SCRATCH/keyfall/admin.toml

@@ -45,7 +45,7 @@ limited() {
 # Takes the options of `dev up`. Sets PLACES to the disks' folders, and ENDPOINTS.
 start_on_disks() {
     local nodes place
-    quietly "$KEYFALL" dev up --dir "$DIR" --port "$PORT" "$@"
+    quietly "$KEYFALL" dev up --dir "$DIR" --port "$PORT" ${CODE:+--set "code=$CODE"} "$@"
     "$KEYFALL" dev down --dir "$DIR"
     nodes=$("$KEYFALL" dev nodes --dir "$DIR" --json)
     mapfile -t PLACES < <(jq -r '.[].disks[]?' <<<"$nodes")

@@ -1059,6 +1059,14 @@ components:
         held_bytes: { type: integer }
         exposed_versions: { type: integer }
         exposed_digest: { type: string }
+        coded:
+          type: object
+          description: Those of the chunks that are stored as shards. It is left out if there are none
+          properties:
+            chunks: { type: integer }
+            bytes: { type: integer }
+            shards: { type: integer }
+            shard_bytes: { type: integer, description: With parity }
     DryRun:
       type: object
       properties:

@@ -110,7 +110,7 @@ pub struct OutstandingDisk {
     pub reason: String,
 }
 
-/// Chunks of which no member's disk had a copy, and which an admin let the proof pass over.
+/// Chunks of which no member's disk had a copy, nor all of them enough shards, and which an admin let the proof pass over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteOffRecord {
     pub chunks: Vec<String>,

@@ -127,6 +127,52 @@ pub struct SurveyCounts {
     /// The exclusive or of a hash of each.
     #[serde(default, with = "hex_since_v2")]
     pub exposed_digest: keyfall_types::Digest,
+    /// Those of the chunks that are stored as shards. A certificate leaves it out if there are none.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub coded: CodedCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodedCounts {
+    pub chunks: u64,
+    pub bytes: u64,
+    pub shards: u64,
+    /// With parity.
+    pub shard_bytes: u64,
+}
+
+impl CodedCounts {
+    pub fn of(chunks: &[crate::chunk::ChunkRef]) -> Self {
+        let each = chunks.iter().map(|chunk| (Code::of_group(chunk.group), u64::from(chunk.len)));
+        let coded = each.filter(|(code, _)| *code != Code::Copies).map(|(code, bytes)| {
+            let shards = code.seats() as u64;
+            let shard_bytes = bytes.div_ceil(code.needed() as u64) * shards;
+            Self { chunks: 1, bytes, shards, shard_bytes }
+        });
+        coded.fold(Self::default(), Self::plus)
+    }
+
+    fn plus(self, more: Self) -> Self {
+        Self {
+            chunks: self.chunks + more.chunks,
+            bytes: self.bytes + more.bytes,
+            shards: self.shards + more.shards,
+            shard_bytes: self.shard_bytes + more.shard_bytes,
+        }
+    }
+}
+
+impl SurveyCounts {
+    /// The copies and shards that all disks have of these chunks.
+    pub fn records(&self) -> u64 {
+        (self.chunks - self.coded.chunks) * Code::Copies.seats() as u64 + self.coded.shards
+    }
+
+    /// What those records hold.
+    pub fn stored_bytes(&self) -> u64 {
+        (self.bytes - self.coded.bytes) * Code::Copies.seats() as u64 + self.coded.shard_bytes
+    }
 }
 
 /// A certificate says nothing of an exposure that was not counted.
@@ -183,6 +229,7 @@ impl std::ops::Add for SurveyCounts {
             versions: self.versions + more.versions,
             held_versions: self.held_versions + more.held_versions,
             held_bytes: self.held_bytes + more.held_bytes,
+            coded: self.coded.plus(more.coded),
             exposed_versions: self
                 .exposed_versions
                 .into_iter()
@@ -199,6 +246,7 @@ impl std::ops::Add for SurveyCounts {
 pub struct LackingChunk {
     pub chunk: ChunkId,
     pub object: ObjectName,
+    /// See [`Code::copies_worth`].
     pub good_copies: u8,
 }
 

@@ -5,7 +5,7 @@
 
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
-use keyfall_proto::control::SurveyCounts;
+use keyfall_proto::control::{CodedCounts, SurveyCounts};
 use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_types::{NodeId, Start, Timestamp};
 
@@ -102,7 +102,12 @@ pub fn census(
     let tables = [Table::Homes, Table::Settings, Table::Uploads, Table::Parts];
     let others = tables.into_iter().flat_map(|it| scan_span(rows, it, span));
     let other_bytes: u64 = others.map(|(key, row)| (key.len() + row.len()) as u64).sum();
-    let counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..versions };
+    let counts = SurveyCounts {
+        chunks: chunks.len() as u64,
+        bytes,
+        coded: CodedCounts::of(&chunks),
+        ..versions
+    };
     Census { chunks, counts, record_bytes: marker_bytes + other_bytes, rest }
 }
 

@@ -8,6 +8,7 @@ use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
 use keyfall_disk::BLOCK_BYTES;
+use keyfall_proto::view::Code;
 use keyfall_types::{ChunkId, GroupId, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,8 @@ pub struct Inventory {
     /// No file, and no drop on disk, has this id or a later one.
     next_id: u64,
     file_bytes: u64,
+    /// Of the live shards of each code.
+    pub coded_bytes: BTreeMap<Code, u64>,
     dropped_count: usize,
     unsaved_drops: Vec<Place>,
     /// Saved with the drops that the rewrites made.
@@ -259,6 +262,7 @@ impl Inventory {
         dropped_offsets: Vec<u32>,
     ) {
         self.dropped_count += dropped_offsets.len();
+        live.iter().for_each(|(_, entry)| self.count_coded(entry, 1));
         let segment = self.segment_mut(id);
         live.iter().for_each(|(group, entry)| segment.count_descent(*group, entry));
         let live: Amount = live.iter().map(|(_, entry)| Amount::of(entry)).sum();
@@ -282,12 +286,21 @@ impl Inventory {
     }
 
     fn count_live(&mut self, entry: &Entry) {
+        self.count_coded(entry, 1);
         let info = &mut self.segment_mut(entry.segment).info;
         info.live_bytes += entry.bytes() as u64;
         info.live_copies += 1;
     }
 
+    fn count_coded(&mut self, entry: &Entry, sign: i64) {
+        if entry.shard().code() != Code::Copies {
+            let bytes = self.coded_bytes.entry(entry.shard().code()).or_default();
+            *bytes = bytes.saturating_add_signed(sign * entry.bytes() as i64);
+        }
+    }
+
     fn count_dead(&mut self, entry: &Entry) {
+        self.count_coded(entry, -1);
         let info = &mut self.segment_mut(entry.segment).info;
         info.live_bytes -= entry.bytes() as u64;
         info.live_copies -= 1;

@@ -241,8 +241,11 @@ impl Shared {
             free_bytes
         });
         let free_bytes = tended.await.unwrap_or(0);
-        self.member
-            .update_load(|load| (load.stored_bytes, load.free_bytes) = (stored_bytes, free_bytes));
+        let coded_bytes = self.inventory.lock().coded_bytes.clone();
+        self.member.update_load(|load| {
+            (load.stored_bytes, load.free_bytes) = (stored_bytes, free_bytes);
+            load.coded_bytes = coded_bytes;
+        });
     }
 }
 

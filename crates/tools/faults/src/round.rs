@@ -28,6 +28,9 @@ use crate::{backups, jobs, nemesis, watch};
 /// So that splits, scrubs, the collection of garbage and evictions for silence all happen within a round.
 const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000 --set evict_after=20s";
 
+/// In a round with a code.
+const LEAST_LARGE_PERCENT: u32 = 2;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// How long each round starts new faults and jobs
@@ -59,6 +62,9 @@ pub struct Options {
     /// Deal the nodes out to this many zones, of three storage nodes or more [default: a zone for each node]
     #[arg(long, value_parser = value_parser!(u16).range(3..))]
     pub zones: Option<u16>,
+    /// Store large chunks as shards, and make at least 2 writes in 100 large. Needs 8 nodes
+    #[arg(long, value_parser = ["3+3", "4+2"])]
+    pub code: Option<String>,
     /// Every second job is `reprotect --all`. That leaves no tenant for the checks of schedules and garbage
     #[arg(long)]
     pub reprotect_all: bool,
@@ -141,6 +147,10 @@ impl Round {
         ensure!(
             self.options.zones.is_none_or(|zones| self.options.nodes / zones >= 3),
             "a drain needs three storage nodes in each zone; raise --nodes"
+        );
+        ensure!(
+            self.options.code.is_none() || self.options.nodes >= 8,
+            "six nodes must outlast the loss of two; raise --nodes to 8"
         );
         ensure!(
             self.options.disks > 1 || !self.options.faults.contains(&Kind::PulledDisk),
@@ -237,6 +247,13 @@ impl Round {
     async fn torment_and_verify(&self, context: &Context<'_>) -> Result<()> {
         let (options, stop_load) = (&self.options, CancellationToken::new());
         let overlap = if options.single { Overlap::None } else { options.overlap };
+        let mut load = options.load.clone();
+        if options.code.is_some() {
+            load.large_percent = load.large_percent.max(LEAST_LARGE_PERCENT);
+        }
+        if !options.upgrade {
+            set_code(context).await?;
+        }
         watch::prepare(context).await?;
         backups::prepare(context).await?;
         let ranges_at_first = context.cluster.range_count().await?;
@@ -251,6 +268,9 @@ impl Round {
                 match nemesis::upgrade::run(context, released).await {
                     Ok(destroyed) => context.destroyed.lock().extend(destroyed),
                     Err(error) => context.give_up(format!("the upgrade: {error:#}")).await,
+                }
+                if let Err(error) = set_code(context).await {
+                    context.give_up(format!("{error:#}")).await;
                 }
             }
             let kinds = options.kinds();
@@ -277,7 +297,7 @@ impl Round {
             torment,
             watches,
             backups::keep_up_to_date(context, &stop_backups),
-            context.recorder.send_load(&options.load, self.seed, &stop_load)
+            context.recorder.send_load(&load, self.seed, &stop_load)
         );
 
         read_back(context).await;
@@ -323,6 +343,16 @@ impl Round {
         }
         Ok(())
     }
+}
+
+/// Fails unless the cluster then uses the round's code, if it has one.
+async fn set_code(context: &Context<'_>) -> Result<()> {
+    let Some(code) = &context.round.options.code else { return Ok(()) };
+    let cli = &context.cluster.cli;
+    cli.run(&format!("settings set code={code}")).await?;
+    let status: serde_json::Value = cli.json("status").await?;
+    ensure!(status["coding"]["in_use"] == **code, "{code} needs more zones; raise --zones");
+    Ok(())
 }
 
 /// `faults` is as the report has it, such as `syncs-fail storage` or `kill key + freeze storage`.

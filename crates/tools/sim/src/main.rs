@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::process::{ExitCode, exit};
 
 use clap::{ArgGroup, Parser};
+use keyfall_proto::view::Code;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -27,6 +28,9 @@ struct Args {
     /// Run these seeds, such as 0..1000, and end with a summary.
     #[arg(long, group = "which", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
+    /// The cluster's code: copies, 3+3 or 4+2. With shards it has more nodes, and may change its code.
+    #[arg(long, default_value_t = Code::Copies)]
+    code: Code,
     /// How many seeds run at once [default: one for each core].
     #[arg(long, requires = "seeds")]
     threads: Option<NonZero<usize>>,
@@ -52,7 +56,7 @@ impl FormatTime for SimulatedTime {
 }
 
 /// Prints the trace's hash, and how often each thing happened.
-fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
+fn run_seed(seed: u64, code: Code, filter: Option<tracing_subscriber::filter::Targets>) {
     use tracing_subscriber::prelude::*;
 
     keyfall_sim::world::seed_this_thread(seed);
@@ -64,7 +68,7 @@ fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
         if let Some(filter) = filter {
             tracing_subscriber::registry().with(layer).with(filter).init();
         }
-        keyfall_sim::run().await
+        keyfall_sim::run(code).await
     });
     let counts: Vec<_> = report.counts.iter().map(|(event, n)| format!("{event}={n}")).collect();
     println!("seed {seed} passed, trace {:016x}: {}", report.trace_hash, counts.join(" "));
@@ -72,10 +76,10 @@ fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, seeds, threads, until_failure, trace } = Args::parse();
+    let Args { seed, seeds, code, threads, until_failure, trace } = Args::parse();
     if let Some(seeds) = seeds {
         let cores = std::thread::available_parallelism().ok();
-        return many::run(seeds, threads.or(cores).map_or(1, NonZero::get), until_failure);
+        return many::run(seeds, code, threads.or(cores).map_or(1, NonZero::get), until_failure);
     }
     let seed = seed.expect("one of the two is required");
     // A task that spins stops simulated time.
@@ -89,7 +93,7 @@ fn main() -> ExitCode {
     // A thread of its own has drawn nothing yet.
     _ = std::thread::Builder::new()
         .stack_size(16 << 20)
-        .spawn(move || run_seed(seed, trace))
+        .spawn(move || run_seed(seed, code, trace))
         .map(|t| t.join());
     ExitCode::FAILURE
 }

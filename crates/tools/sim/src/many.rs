@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::time::Instant;
 
+use keyfall_proto::view::Code;
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -16,9 +17,9 @@ struct Totals {
 }
 
 /// The seed's line, as an error if it failed.
-fn run_one(seed: u64) -> Result<String, String> {
-    let run =
-        || Command::new(std::env::current_exe()?).args(["--seed", &seed.to_string()]).output();
+fn run_one(seed: u64, code: Code) -> Result<String, String> {
+    let args = [format!("--seed={seed}"), format!("--code={code}")];
+    let run = || Command::new(std::env::current_exe()?).args(args).output();
     let output =
         run().map_err(|error: io::Error| format!("seed {seed} FAILED to start: {error}"))?;
     let line = String::from_utf8_lossy(&output.stdout).trim().to_owned();
@@ -46,14 +47,16 @@ impl Totals {
     }
 }
 
-pub fn run(seeds: Range<u64>, threads: usize, until_failure: bool) -> ExitCode {
+pub fn run(seeds: Range<u64>, code: Code, threads: usize, until_failure: bool) -> ExitCode {
     let (began, left, totals) =
         (Instant::now(), Mutex::new(seeds.clone()), Mutex::<Totals>::default());
     let next = || left.lock().next().filter(|_| !until_failure || totals.lock().failed == 0);
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
-                std::iter::from_fn(next).map(run_one).for_each(|one| totals.lock().add(one))
+                std::iter::from_fn(next)
+                    .map(|seed| run_one(seed, code))
+                    .for_each(|one| totals.lock().add(one))
             });
         }
     });
@@ -63,7 +66,7 @@ pub fn run(seeds: Range<u64>, threads: usize, until_failure: bool) -> ExitCode {
         println!("{}", counts.join(" "));
     }
     if failed > 0 && !until_failure {
-        println!("To see what happened: keyfall-sim --seed N --trace info");
+        println!("To see what happened: keyfall-sim --seed N --code {code} --trace info");
     }
     println!("seeds {seeds:?}: {passed} passed, {failed} failed in {:.0?}", began.elapsed());
     ExitCode::from(u8::from(failed > 0))

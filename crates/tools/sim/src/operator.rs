@@ -12,7 +12,8 @@ use keyfall_proto::audit::{
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{AccessSecret, KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::settings::SettingsChange;
+use keyfall_proto::view::{Code, NodeKind};
 use keyfall_s3_client::Credentials;
 use keyfall_store::SegmentKey;
 use keyfall_types::{NodeId, TenantId, Timestamp};
@@ -171,6 +172,13 @@ async fn change_by_name(
     Ok(())
 }
 
+pub async fn set_code(cluster: &Cluster, code: Code) -> ControlResult<()> {
+    cluster.trace.note("set-code", code);
+    let change =
+        Administration::Settings(SettingsChange { code: Some(code), ..Default::default() });
+    ask(cluster, Administer { order: order(), change }).await
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Kind {
     Reprotect,
@@ -186,6 +194,7 @@ enum Kind {
     Evict,
     Resume,
     ReplaceKeyNode,
+    SetCode,
 }
 
 /// Orders overlap, and control may refuse any of them. Each run has its own mix.
@@ -197,6 +206,8 @@ pub(crate) async fn give_orders(cluster: Arc<Cluster>, moves_nodes: bool) {
         {
             0
         }
+        Kind::SetCode if cluster.shape().settings.code == Code::Copies => 0,
+        Kind::SetCode => one_of([0, 0, 0, 1]),
         _ => one_of([0, 1, 2, 2, 12]),
     });
     let kinds = WeightedIndex::new(weights).expect("one is positive");
@@ -278,6 +289,7 @@ async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
         Kind::Evict => change_node(&cluster, node, NodeChange::Evict).await,
         Kind::Resume | Kind::Join => change_node(&cluster, node, NodeChange::Resume).await,
         Kind::ReplaceKeyNode => replace_key_node(&cluster).await,
+        Kind::SetCode => set_code(&cluster, one_of(Code::ALL)).await,
     }
 }
 

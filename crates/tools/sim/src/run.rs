@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::view::Code;
 use keyfall_raft::HostConfig;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -23,23 +24,31 @@ pub struct Report {
     pub counts: BTreeMap<&'static str, u64>,
 }
 
-fn random_shape() -> Shape {
+fn random_shape(code: Code) -> Shape {
     let mut shape = Shape::of(match rand::random_range(0..100) {
         0 => rand::random_range(16..=20),
+        // Six are too few, until a node joins.
+        _ if code != Code::Copies => one_of([6, 7, 7, 7, 7, 8, 8, 9]),
         1..=9 => rand::random_range(6..=8),
         _ => rand::random_range(3..=5),
     });
     shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
     shape.disks = if shape.storage_nodes <= 5 { one_of([1, 1, 1, 1, 1, 1, 2, 3]) } else { 1 };
     shape.zones = one_of([None, None, Some(3), Some(4)]);
+    if code != Code::Copies {
+        shape.disks = if shape.storage_nodes == 7 { one_of([1, 1, 1, 1, 1, 1, 1, 2]) } else { 1 };
+        shape.zones = shape.zones.map(|zones| zones * 2 / code.seats_per_zone() as u32);
+        shape.zones = shape.zones.filter(|zones| *zones <= shape.storage_nodes);
+        shape.settings.code = code;
+    }
     shape.settings.trust_syncs = rand::random_bool(0.05);
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
     shape
 }
 
 /// Draws everything from the thread's random generator. Call it inside a story.
-pub async fn run() -> Report {
-    let shape = random_shape();
+pub async fn run(code: Code) -> Report {
+    let shape = random_shape(code);
     let log_entries = one_of([16, 100, 20_000]);
     HostConfig::cut_logs_after(log_entries);
     let cluster = Cluster::start(shape.clone()).await;
@@ -93,6 +102,11 @@ pub async fn run() -> Report {
     }
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
     operator::check_audit(&cluster, cluster.trace.counts().contains_key("damaged-file")).await;
+    let copies = oracle::Copies::of(&cluster);
+    for (_, piece) in oracle::live_pieces(&cluster) {
+        let codes = copies.chunks_of(piece).into_iter().map(|chunk| Code::of_group(chunk.group));
+        codes.filter(|it| *it != Code::Copies).for_each(|_| cluster.trace.note("coded-chunk", ()));
+    }
     cluster.trace.note("end", rand::random::<u64>());
     Report { trace_hash: cluster.trace.hash(), counts: cluster.trace.counts() }
 }

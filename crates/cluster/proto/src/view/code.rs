@@ -28,6 +28,14 @@ impl std::fmt::Display for Code {
     }
 }
 
+impl std::str::FromStr for Code {
+    type Err = de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(de::value::StrDeserializer::new(name))
+    }
+}
+
 impl Code {
     pub const ALL: [Self; 3] = [Self::Copies, Self::ThreePlusThree, Self::FourPlusTwo];
 
@@ -56,6 +64,18 @@ impl Code {
     /// proof each need that.
     pub const fn safe(self) -> usize {
         self.needed() + self.seats() - self.majority()
+    }
+
+    /// How many losses make a chunk unreadable that is on so many seats. For copies, that is their number.
+    pub const fn copies_worth(self, seats: usize) -> usize {
+        (seats + 1).saturating_sub(self.needed())
+    }
+
+    /// Whether these give the chunk back.
+    pub fn is_readable_from(self, shards: impl IntoIterator<Item = ShardId>) -> bool {
+        let own = shards.into_iter().filter(|shard| shard.code == self);
+        own.fold(0_u8, |bits, shard| bits | 1 << shard.number).count_ones() as usize
+            >= self.needed()
     }
 
     /// The most seats of a group that one zone should have.

@@ -599,6 +599,7 @@ pub struct Survey {
     pub span: Span,
     /// Only chunks in these groups, which may have split since, or all.
     pub groups: Option<BTreeSet<GroupId>>,
+    /// In a group of copies. Unless it is 0, a coded chunk needs the `safe` of its code.
     pub copies_needed: u8,
     /// Whether a copy under a revoked key counts. It does for an eviction during a job.
     pub accepts_revoked: bool,

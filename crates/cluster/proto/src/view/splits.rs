@@ -2,7 +2,7 @@
 
 use keyfall_types::GroupId;
 
-use super::{ClusterView, Group, Survey};
+use super::{ClusterView, Code, Group, Survey};
 use crate::chunk::ChunkRef;
 
 impl ClusterView {
@@ -28,6 +28,15 @@ impl ClusterView {
 }
 
 impl Survey {
+    /// How many seats must confirm a chunk of this code.
+    pub fn seats_needed(&self, code: Code) -> u8 {
+        if code == Code::Copies || self.copies_needed == 0 {
+            self.copies_needed
+        } else {
+            code.safe() as u8
+        }
+    }
+
     pub fn covers(&self, chunk: &ChunkRef) -> bool {
         let mut lineage = chunk.narrowest_group().lineage();
         self.groups.as_ref().is_none_or(|groups| lineage.any(|id| groups.contains(&id)))

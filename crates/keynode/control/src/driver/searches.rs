@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{ControlResult, LackingChunk};
-use keyfall_proto::write_off::{Found, SearchForCopies};
+use keyfall_proto::write_off::SearchForCopies;
 use keyfall_types::{ChunkId, Incarnation, NodeId};
 use tokio::time::sleep;
 
@@ -83,19 +83,14 @@ impl Service {
         let nodes = Vec::from_iter(state.nodes_to_search().map(|(id, _)| id));
         let calls = nodes.iter().map(|id| self.net.call(*id, request.clone(), SEARCH_TIMEOUT));
         let answers = join_all(Vec::from_iter(calls)).await;
-        let (mut disks, mut hopes) = (BTreeMap::new(), vec![Vec::new(); chunks.len()]);
-        for (id, answer) in nodes.into_iter().zip(answers) {
-            let answer = answer.ok().filter(|(_, found)| found.len() == chunks.len());
-            disks.extend(answer.as_ref().map(|(disk, _)| (id, *disk)));
-            for (nth, hopes) in hopes.iter_mut().enumerate() {
-                hopes.extend(match answer.as_ref().map(|(_, found)| found[nth]) {
-                    None => Some((id, Hope::NoAnswer)),
-                    Some(Found::Unreadable) => Some((id, Hope::Unreadable)),
-                    Some(Found::Copy | Found::Shard(_)) => Some((id, Hope::Copy)),
-                    Some(Found::NoCopy) => None,
-                });
-            }
-        }
-        Search { disks, hopes: chunks.iter().copied().zip(hopes).collect() }
+        let answers = answers.into_iter().map(|it| it.ok().filter(|it| it.1.len() == chunks.len()));
+        let answers = Vec::from_iter(nodes.into_iter().zip(answers));
+        let disks = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref()?.0)));
+        let hopes = chunks.iter().enumerate().map(|(nth, chunk)| {
+            let found =
+                answers.iter().map(|(id, it)| (*id, it.as_ref().map(|(_, found)| found[nth])));
+            (*chunk, Hope::of_all(&Vec::from_iter(found)))
+        });
+        Search { disks: disks.collect(), hopes: hopes.collect() }
     }
 }

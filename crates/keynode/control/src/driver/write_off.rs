@@ -99,8 +99,8 @@ fn objection(node: &str, object: &str, hope: Hope) -> Blocker {
         ),
         Hope::Copy => (
             "copy-found",
-            "This node has a sound copy, so that chunk is not lost. Repair spreads it. If that \
-             does not happen, see this node's log.",
+            "This node has a sound copy, or one of enough shards, so that chunk is not lost. Repair \
+             spreads it. If that does not happen, see this node's log.",
         ),
     };
     Blocker { object: Some(object.into()), ..Blocker::new(kind, advice).on(node) }

@@ -2,7 +2,6 @@
 
 use keyfall_proto::control::{SurveyCounts, SweepTotals};
 use keyfall_proto::operator::{DryRunReport, Holdings, NodeEstimate};
-use keyfall_proto::view::Code;
 use keyfall_types::{NodeId, TenantId};
 
 use super::tenants::rate;
@@ -61,13 +60,13 @@ impl Reporter {
         let members = u64::from(count(self.state.storage_members())).max(1);
         let silent = members.saturating_sub(holdings.len() as u64);
         let [share_bytes, share_copies] =
-            [data.bytes, data.chunks].map(|all| all * Code::Copies.seats() as u64 / members);
+            [data.stored_bytes(), data.records()].map(|all| all / members);
         let amounts = holdings.iter().map(|(_, held)| (held.bytes, held.copies));
         let amounts = amounts.chain((0..silent).map(|_| (share_bytes, share_copies)));
         let (bytes, copies) =
             amounts.clone().fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let longest = amounts.map(|(bytes, copies)| milliseconds(bytes, copies)).max();
-        let has_garbage = counted_all && copies > data.chunks * Code::Copies.seats() as u64;
+        let has_garbage = counted_all && copies > data.records();
         let estimate = |(node, holdings): (NodeId, Holdings)| NodeEstimate {
             node: self.name(node).into(),
             holdings,
@@ -83,11 +82,7 @@ impl Reporter {
             node_bytes_per_s: bytes_per_s,
             rate_measured: measured.is_some(),
             blockers: self.foreseen_blockers(id, bytes > 0 || data.chunks > 0),
-            bytes_deleted: if has_garbage {
-                bytes.saturating_sub(data.bytes * Code::Copies.seats() as u64)
-            } else {
-                0
-            },
+            bytes_deleted: if has_garbage { bytes.saturating_sub(data.stored_bytes()) } else { 0 },
             nodes: holdings.into_iter().map(estimate).collect(),
         }
     }

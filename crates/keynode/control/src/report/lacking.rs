@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::LackingChunk;
 use keyfall_proto::operator::{Blocker, abandon_command};
+use keyfall_proto::write_off::Found;
 use keyfall_types::{ChunkId, NodeId};
 
 use super::Reporter;
@@ -13,7 +14,28 @@ use super::Reporter;
 pub enum Hope {
     Unreadable,
     NoAnswer,
+    /// Or one of enough shards.
     Copy,
+}
+
+impl Hope {
+    /// From what each member has found of one chunk. Shards leave hope only if they suffice to read it.
+    pub fn of_all(answers: &[(NodeId, Option<Found>)]) -> Vec<(NodeId, Self)> {
+        let shards = answers.iter().filter_map(|(_, found)| match found {
+            Some(Found::Shard(shard)) => Some(*shard),
+            _ => None,
+        });
+        let hope = |found: Option<Found>| match found {
+            None => Some(Self::NoAnswer),
+            Some(Found::NoCopy) => None,
+            Some(Found::Unreadable) => Some(Self::Unreadable),
+            Some(Found::Copy) => Some(Self::Copy),
+            Some(Found::Shard(it)) => {
+                it.code().is_readable_from(shards.clone()).then_some(Self::Copy)
+            }
+        };
+        answers.iter().filter_map(|(node, found)| Some((*node, hope(*found)?))).collect()
+    }
 }
 
 /// For each chunk that was searched for, the members that have not shown that they lack it.
@@ -80,7 +102,7 @@ impl Reporter {
             }
             None => {
                 let advice = "Every node has searched its disk, and none has a good copy of part of \
-                              this object. Start any node that was given up, or one on the disk or \
+                              this object, nor do they have enough shards of it. Start any node that was given up, or one on the disk or \
                               directory that it ran on before. If none has it, delete the version \
                               that fails to download, by its version id and after lifting any hold. \
                               This clears once `delete_grace` has passed, ten minutes by default. If \

@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use keyfall_control::losses::abandonment;
 use keyfall_control::planner::{self, forgotten_groups};
+use keyfall_control::report::Hope;
 use keyfall_control::state::{Command, Gap, Step, Without};
 use keyfall_member::Memory;
-use keyfall_proto::control::NodeLoad;
-use keyfall_proto::operator::{AbandonedNodes, Administer, Administration, NodeChange};
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::control::{CodedCounts, NodeLoad, SurveyCounts};
+use keyfall_proto::operator::{AbandonedNodes, Administer, Administration, Holdings, NodeChange};
 use keyfall_proto::view::{Code, Group, Membership};
-use keyfall_types::{GroupId, NodeId};
+use keyfall_proto::write_off::Found;
+use keyfall_types::{ChunkId, GroupId, NodeId};
 
-use crate::world::{World, order};
+use crate::world::{TENANT, World, order};
 
 const SHARDED: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
 const HOUR: Duration = Duration::from_hours(1);
@@ -253,6 +256,51 @@ fn each_code_moves_by_the_size_of_its_own_groups() {
     };
     assert_eq!(moved(Code::Copies), [Code::ThreePlusThree].into());
     assert_eq!(moved(Code::ThreePlusThree), [Code::Copies].into());
+}
+
+#[test]
+fn a_search_leaves_hope_only_with_enough_different_shards_or_a_disk_unsearched() {
+    for code in SHARDED {
+        let hopes = |numbers: Vec<usize>, last| {
+            let shards = numbers.into_iter().map(|seat| code.shard_at(seat).map(Found::Shard));
+            let answers = Vec::from_iter((1..).map(NodeId).zip(shards.chain([last])));
+            BTreeSet::from_iter(Hope::of_all(&answers).into_iter().map(|(_, hope)| hope))
+        };
+        let too_few = || Vec::from_iter(1..code.needed());
+        assert_eq!(hopes(too_few(), Some(Found::NoCopy)), [].into());
+        assert_eq!(hopes(too_few().repeat(2), Some(Found::NoCopy)), [].into());
+        assert_eq!(hopes(too_few(), None), [Hope::NoAnswer].into());
+        assert_eq!(hopes(too_few(), Some(Found::Unreadable)), [Hope::Unreadable].into());
+        assert_eq!(hopes(too_few(), code.shard_at(5).map(Found::Shard)), [Hope::Copy].into());
+    }
+}
+
+#[test]
+fn a_dry_run_takes_no_shard_for_garbage() {
+    let world = coded(Code::FourPlusTwo, 7, 7);
+    let chunk = |code: Code| ChunkRef {
+        id: ChunkId::random(),
+        group: code.group_ids().start,
+        digest: Default::default(),
+        len: 4000,
+    };
+    let coded = CodedCounts::of(&Code::ALL.map(chunk));
+    let data = SurveyCounts { chunks: 3, bytes: 12_000, coded, ..SurveyCounts::default() };
+    let report = |holdings| world.reporter().dry_run(TENANT, (data, true), holdings);
+    let on_first_node = |bytes, copies| {
+        let holdings = |id| {
+            if id == 11 {
+                Holdings { bytes, copies, ..Default::default() }
+            } else {
+                Default::default()
+            }
+        };
+        report(Vec::from_iter((11..18).map(|id| (NodeId(id), holdings(id)))))
+    };
+    // Three copies, 3+3 and 4+2 take 12,000, 8,004 and 6,000 bytes.
+    assert_eq!(on_first_node(27_000, 15).bytes_deleted, 0);
+    assert_eq!(on_first_node(32_004, 21).bytes_deleted, 6000);
+    assert_eq!(report(Vec::new()).bytes_to_rewrite, 26_004 / 7 * 7);
 }
 
 #[test]

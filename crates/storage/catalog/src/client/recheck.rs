@@ -12,7 +12,7 @@ use super::{CatalogError, Client, DEADLINE};
 use crate::leader::find_lacking;
 
 impl Client {
-    /// Finds or mends a majority of copies of each chunk, in a view that is at least `surveyed`, and
+    /// Finds or mends each chunk on `safe` seats of its group, in a view that is at least `surveyed`, and
     /// returns that view.
     pub(super) async fn recheck(
         &self,

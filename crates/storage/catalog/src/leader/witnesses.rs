@@ -9,7 +9,7 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Request};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
-use keyfall_proto::view::{ClusterView, Survey};
+use keyfall_proto::view::{ClusterView, Code, Survey};
 use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
@@ -53,11 +53,10 @@ pub async fn find_lacking(
         poll.confirm().await;
     }
     let written_off = LazyCell::new(|| view.written_off_chunks());
-    let is_excused =
-        |index| poll.is_denied_by_all(index) && written_off.contains(&chunks[index].id);
+    let is_excused = |index| poll.is_lost_to_all(index) && written_off.contains(&chunks[index].id);
     excused.extend(poll.short().filter(|index| is_excused(*index)).map(|index| chunks[index].id));
     let lacking = poll.short().filter(|index| !is_excused(*index));
-    lacking.map(|index| (index, poll.tallies[index].good_copies())).collect()
+    lacking.map(|index| (index, poll.copies_worth(index))).collect()
 }
 
 struct Poll<'a> {
@@ -70,14 +69,28 @@ struct Poll<'a> {
 
 impl Poll<'_> {
     fn short(&self) -> impl Iterator<Item = usize> + '_ {
-        let needed = self.survey.copies_needed;
-        (0..self.chunks.len()).filter(move |index| self.tallies[*index].good_copies() < needed)
+        (0..self.chunks.len()).filter(|index| self.missing(*index) > 0)
     }
 
-    fn is_denied_by_all(&self, index: usize) -> bool {
+    fn missing(&self, index: usize) -> u8 {
+        let needed = self.survey.seats_needed(self.code(index));
+        needed.saturating_sub(self.tallies[index].good_copies())
+    }
+
+    fn code(&self, index: usize) -> Code {
+        Code::of_group(self.chunks[index].group)
+    }
+
+    /// 0 if the seats that have confirmed the chunk cannot give it back.
+    fn copies_worth(&self, index: usize) -> u8 {
+        self.code(index).copies_worth(self.tallies[index].good_copies().into()) as u8
+    }
+
+    /// Whether every seat has answered, and too few have the chunk to read it.
+    fn is_lost_to_all(&self, index: usize) -> bool {
         let Tally { confirmed, denied, .. } = self.tallies[index];
         let seats = self.view.group_of(&self.chunks[index]).map(|group| group.members.len());
-        confirmed == 0 && Some(denied.count_ones() as usize) == seats
+        self.copies_worth(index) == 0 && Some((confirmed | denied).count_ones() as usize) == seats
     }
 
     /// Asks only as many witnesses as are needed, and the rest only about what those lack.
@@ -113,8 +126,7 @@ impl Poll<'_> {
             let (group, tally) = (group.map(|(id, _)| id), self.tallies[index]);
             let order = order_of_groups.entry(group).or_insert_with(|| self.witnesses_of(index));
             let unasked = order.iter().filter(|(_, bit)| tally.asked & bit == 0);
-            let missing = self.survey.copies_needed - tally.good_copies();
-            for (node, bit) in unasked.take(missing.into()) {
+            for (node, bit) in unasked.take(self.missing(index).into()) {
                 questions.entry(*node).or_default().push((index, *bit));
             }
         }

@@ -4,11 +4,11 @@ use keyfall_catalog::CatalogError;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::SurveyFinding;
 use keyfall_proto::settings::Settings;
-use keyfall_proto::view::Survey;
+use keyfall_proto::view::{Code, Group, GroupMember, Seats, Survey};
 use keyfall_types::{ChunkId, GroupId, NodeId, SurveyId, TenantId};
 
 use crate::cluster::{Cluster, eventually};
-use crate::traffic::{TENANT, delete, put_command, put_many};
+use crate::traffic::{TENANT, delete, put_command, put_command_in, put_many};
 
 fn survey_of(tenant: TenantId) -> Arc<Survey> {
     let span = Span::of_tenant(tenant);
@@ -72,6 +72,39 @@ async fn rule_11_an_unfilled_member_is_no_witness() {
     cluster.change_view(|view| view.groups[&GroupId(1)].members[0].filled = true);
     eventually("a clean finding", || lacking(&cluster) == Some(Vec::new())).await;
     cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_a_survey_and_an_open_write_need_the_safe_seats_of_a_coded_chunk() {
+    for (code, safe) in [(Code::ThreePlusThree, 5), (Code::FourPlusTwo, 6)] {
+        let mut cluster = Cluster::in_memory(6, 3, Settings::default()).await;
+        let (catalog, group) = (cluster.catalog.clone(), code.group_ids().start);
+        let members = [1, 2, 3, 4, 5, 6].map(|id| GroupMember { node: NodeId(id), filled: true });
+        let seats = Seats::new(code, &members).unwrap();
+        cluster.change_view(|view| _ = view.groups.insert(group, Group::new(seats)));
+        let world = cluster.world.clone();
+        let begin_on = |seats: u32| {
+            let (chunk, mut world) = (ChunkId::random(), world.lock());
+            world.absent.extend((seats + 1..=6).map(|node| (NodeId(node), chunk)));
+            world.unmendable.insert(chunk);
+            (catalog.begin_write(), chunk)
+        };
+        let commit = async |key, (ticket, chunk): (keyfall_catalog::WriteTicket, _)| {
+            catalog.write(put_command_in(group, key, ticket.id(), chunk)).await.map(drop)
+        };
+        let needed = code.needed() as u32;
+        for (key, seats) in [("lost", needed - 1), ("safe", safe), ("short", safe - 1)] {
+            commit(key, begin_on(seats)).await.unwrap();
+        }
+        let [open_and_safe, open_and_short] = [safe, safe - 1].map(begin_on);
+        cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+        eventually("a finding", || lacking(&cluster).is_some()).await;
+        let named = [("lost".to_owned(), 0), ("short".to_owned(), (safe - needed) as u8)];
+        assert_eq!(lacking(&cluster).unwrap(), named);
+        assert_eq!(commit("late", open_and_safe).await, Ok(()));
+        assert_eq!(commit("later", open_and_short).await, Err(CatalogError::CopiesLost));
+        cluster.stop().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

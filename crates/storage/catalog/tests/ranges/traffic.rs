@@ -27,7 +27,11 @@ pub fn reference(chunk: ChunkId) -> ChunkRef {
 }
 
 pub fn put_command(key: &str, write: WriteId, chunk: ChunkId) -> Command {
-    let chunks = vec![reference(chunk)];
+    put_command_in(GroupId(1), key, write, chunk)
+}
+
+pub fn put_command_in(group: GroupId, key: &str, write: WriteId, chunk: ChunkId) -> Command {
+    let chunks = vec![ChunkRef { group, ..reference(chunk) }];
     let body = Body {
         second_checksum: None,
         written: Written { write, chunks },

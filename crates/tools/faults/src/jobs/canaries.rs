@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 
 use crate::context::Context;
-use crate::record::fresh_body;
+use crate::record::{LARGE_BYTES, fresh_body};
 use crate::report::Problem;
 
 pub const BUCKET: &str = "canaries";
@@ -21,7 +21,8 @@ impl Canaries {
     pub async fn write(context: &Context<'_>, tenant: &'static str) -> Result<Self> {
         let client = || context.client(tenant);
         context.eventually("a bucket", async || Ok(client().create_bucket(BUCKET).await?)).await?;
-        let fresh = |_| (format!("{:016x}", rand::random::<u64>()), fresh_body(2000));
+        let bytes = if context.round.options.code.is_some() { LARGE_BYTES.start } else { 2000 };
+        let fresh = |_| (format!("{:016x}", rand::random::<u64>()), fresh_body(bytes));
         let canaries = Self { tenant, objects: (0..COUNT).map(fresh).collect() };
         let write = async |(key, body): &(String, Bytes)| {
             let put = async || Ok(client().put(BUCKET, key, body.clone()).await?);

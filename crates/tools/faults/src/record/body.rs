@@ -7,9 +7,14 @@ use rand::{Rng, RngExt};
 /// Starts every body. It must never be found on a disk.
 pub const PLAINTEXT_MARKER: &[u8] = b"keyfall-faults plaintext";
 pub const PART_BYTES: usize = 5 << 20;
+/// Large enough for either code.
+pub const LARGE_BYTES: std::ops::Range<usize> = 256 << 10..320 << 10;
 
 /// Mostly tiny, so that millions of writes fit, but now and then of several chunks.
-pub fn draw_size(rng: &mut impl RngExt) -> usize {
+pub fn draw_size(rng: &mut impl RngExt, large_percent: u32) -> usize {
+    if rng.random_ratio(large_percent, 100) {
+        return rng.random_range(LARGE_BYTES);
+    }
     let most = match rng.random_range(0..5000) {
         0 => 2_500_000,
         1..100 => 32 << 10,

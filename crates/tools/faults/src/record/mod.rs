@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-pub use body::{PART_BYTES, PLAINTEXT_MARKER, fresh as fresh_body};
+pub use body::{LARGE_BYTES, PART_BYTES, PLAINTEXT_MARKER, fresh as fresh_body};
 
 use crate::history::{Event, Key, Writer, now_us};
 use calls::Session;
@@ -41,6 +41,9 @@ pub struct Load {
     /// Write only to one bucket, at its end. Over 1,000 requests a second make that range hot
     #[arg(long)]
     pub hot_range: bool,
+    /// So many writes in 100 are large enough to be stored as shards
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    pub large_percent: u32,
 }
 
 pub struct Recorder {
@@ -93,12 +96,8 @@ impl Recorder {
         for number in 0..load.clients {
             let session = self.session(number as usize);
             clients.spawn(
-                Worker::new(
-                    session,
-                    load.hot_range,
-                    seed.wrapping_mul(1000).wrapping_add(number.into()),
-                )
-                .run(gap, stop.clone()),
+                Worker::new(session, load, seed.wrapping_mul(1000).wrapping_add(number.into()))
+                    .run(gap, stop.clone()),
             );
         }
         for number in 0..self.endpoints.len() {

@@ -12,9 +12,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::body;
 use super::calls::Session;
 use super::writes::Guard;
+use super::{Load, body};
 use crate::history::{Answer, Key, now_us};
 
 const SLOT_US: u64 = 2_000_000;
@@ -32,12 +32,14 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 pub struct Worker {
     session: Session,
     one_bucket: bool,
+    large_percent: u32,
     rng: SmallRng,
 }
 
 impl Worker {
-    pub fn new(session: Session, one_bucket: bool, seed: u64) -> Self {
-        Self { session, one_bucket, rng: SmallRng::seed_from_u64(seed) }
+    pub fn new(session: Session, load: &Load, seed: u64) -> Self {
+        let (one_bucket, large_percent) = (load.hot_range, load.large_percent);
+        Self { session, one_bucket, large_percent, rng: SmallRng::seed_from_u64(seed) }
     }
 
     pub async fn run(mut self, gap: Duration, stop: CancellationToken) {
@@ -115,8 +117,10 @@ impl Worker {
 
     async fn write(&mut self, key: Key) -> Option<Answer> {
         let (session, rng) = (&self.session, &mut self.rng);
-        let (body, held) =
-            (body::fresh(body::draw_size(rng)), key.versioned && rng.random_bool(0.2));
+        let (body, held) = (
+            body::fresh(body::draw_size(rng, self.large_percent)),
+            key.versioned && rng.random_bool(0.2),
+        );
         let etag = session.recorder.memory.lock().etag(key);
         match (rng.random_range(0..100), etag) {
             (0..10, _) => session.put(key, body, held, Guard::IfAbsent).await,

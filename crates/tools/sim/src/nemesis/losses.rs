@@ -31,7 +31,7 @@ pub enum Loss {
     MissingFolder,
     /// In a segment or a chain of the audit, while the node runs.
     FlippedBit,
-    /// In one of a chunk's two copies, while the other's node is down and a job runs.
+    /// In a chunk that is on only `safe` members, while another of them is down and a job runs.
     FlippedBitInOneOfTwo,
     /// In the last frame of two of five voters' logs, while a third is cut off.
     FlippedBitsInLogs,
@@ -302,8 +302,8 @@ fn has_no_last_copy(cluster: &Cluster, node: &Node) -> bool {
         .flat_map(|(_, piece, _)| copies.chunks_of(piece))
         .filter(|chunk| rotted.contains(&chunk.id))
         .all(|chunk| {
-            let mut others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
-            others.any(|id| copies.is_kept(cluster, id, &chunk))
+            let others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
+            copies.can_give(cluster, others, &chunk)
         })
 }
 
@@ -368,7 +368,7 @@ fn lose_folder(cluster: &Cluster, node: &Node) -> Option<Drive> {
     Some(drive)
 }
 
-/// Anywhere in a segment, but in a chunk only once, and only if another member has a good copy.
+/// Anywhere in a segment, but in a chunk only once, and only if the other members can give it.
 fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
     let (files, view) = (node.drive.lock().files.clone(), cluster.control.view());
     let segments = files.shared_files().into_iter().filter(|(_, bytes)| !bytes.is_empty());
@@ -383,8 +383,8 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
         // The head hides the digest, which a good copy gives.
         let chunks = copies.chunks_of(piece?);
         let chunk = chunks.into_iter().find(|chunk| chunk.id == header.chunk.id)?;
-        let mut others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
-        let is_redundant = others.any(|id| copies.is_kept(cluster, id, &chunk));
+        let others = view.group_of(&chunk).unwrap().witnesses().filter(|id| *id != node.id);
+        let is_redundant = copies.can_give(cluster, others, &chunk);
         let is_garbage = cluster
             .history
             .lock()
@@ -407,11 +407,12 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
     let wanted: Vec<_> = cluster.history.lock().pieces().filter(|piece| piece.2 == fate).collect();
     let of_two = wanted.into_iter().filter_map(|(tenant, piece, _)| {
         let chunk = *copies.chunks_of(piece).first()?;
-        let witnesses = view.group_of(&chunk).unwrap().witnesses();
+        let group = view.group_of(&chunk).unwrap();
         let mut keepers: Vec<_> =
-            witnesses.filter(|id| copies.is_kept(cluster, *id, &chunk)).collect();
+            group.witnesses().filter(|id| copies.is_kept(cluster, *id, &chunk)).collect();
+        (keepers.len() == group.code().safe()).then_some(())?;
         let rotten = keepers.remove(pick(0..keepers.len())?);
-        let [holder] = keepers[..] else { return None };
+        let holder = pick(keepers)?;
         Some((tenant, chunk, cluster.node(rotten), cluster.node(holder)))
     });
     let found = pick(of_two);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::view::{Code, Membership};
+use keyfall_proto::view::Membership;
 use keyfall_types::TenantId;
 use tokio::time::{sleep, timeout};
 
@@ -96,8 +96,12 @@ fn can_do_without(cluster: &Cluster, lost: &[Arc<Node>]) -> bool {
     let state = cluster.state();
     let stays = |id| lost.iter().all(|node| node.id != id);
     let mut ranges = state.directory.onward_from(&Default::default());
-    cluster.gateways().iter().filter(|node| stays(node.id)).count() >= Code::Copies.seats()
-        && state.view.groups.values().all(|group| group.nodes().any(stays))
+    cluster.gateways().iter().filter(|node| stays(node.id)).count() >= state.most_seats()
+        && state
+            .view
+            .groups
+            .values()
+            .all(|group| group.nodes().filter(|id| stays(*id)).count() >= group.code().needed())
         && ranges.all(|range| {
             range.voters.iter().filter(|id| stays(**id)).count() * 2 > range.voters.len()
         })

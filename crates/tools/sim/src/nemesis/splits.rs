@@ -1,7 +1,6 @@
 //! Splits of placement groups, in the midst of whatever else happens to them.
 
 use keyfall_control::state::{Command, Step};
-use keyfall_proto::view::Code;
 use tokio::time::sleep;
 
 use super::choose_moment;
@@ -17,9 +16,8 @@ pub async fn keep_splitting(cluster: &Cluster) {
         sleep(random_ms(0..=longest_gap_ms)).await;
         choose_moment(cluster, 0.0).await;
         let view = cluster.control.view();
-        if view.groups.len() * Code::Copies.seats()
-            > MOST_GROUPS_PER_NODE * cluster.storage_nodes().len()
-        {
+        let seats: usize = view.groups.values().map(|group| group.members.len()).sum();
+        if seats / view.codes().count() > MOST_GROUPS_PER_NODE * cluster.storage_nodes().len() {
             return;
         }
         let chosen = view.groups.iter().filter(|(id, group)| {

@@ -59,21 +59,10 @@ impl Excuses {
 /// since then. Only a flipped bit may leave none.
 pub fn may_call_missing(cluster: &Cluster, chunk: &ChunkRef, since: Duration) -> bool {
     let (copies, view) = (Copies::of(cluster), cluster.control.view());
-    let keeps = |id: &NodeId| !view.is_evicted(*id) && copies.is_kept(cluster, *id, chunk);
-    let keepers = Vec::from_iter(copies.holders(chunk).filter(keeps));
-    keepers.iter().all(|id| cluster.node(*id).has_failed_a_read_since(since))
-        && (!keepers.is_empty() || cluster.rotted.lock().contains(&chunk.id))
-}
-
-fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {
-    let mut chunks = copies.piece_in(id).into_iter().flat_map(|piece| copies.chunks_of(piece));
-    let Some(chunk) = chunks.find(|chunk| chunk.id == id) else { return Vec::new() };
-    let view = cluster.control.view();
-    view.group_of(&chunk)
-        .unwrap()
-        .witnesses()
-        .filter(|it| copies.is_kept(cluster, *it, &chunk))
-        .collect()
+    let holders = || copies.holders(chunk).filter(|id| !view.is_evicted(*id));
+    let sound = holders().filter(|id| !cluster.node(*id).has_failed_a_read_since(since));
+    !copies.can_give(cluster, sound, chunk)
+        && (copies.can_give(cluster, holders(), chunk) || cluster.rotted.lock().contains(&chunk.id))
 }
 
 /// Whether the node takes its good copy for damaged, since its disk has failed a read.
@@ -83,9 +72,16 @@ fn doubts_its_copy(cluster: &Cluster, node: NodeId, chunk: ChunkId) -> bool {
         && node.storage().is_some_and(|it| it.store.damaged().iter().any(|(_, id)| *id == chunk))
 }
 
+/// One of the other witnesses, if they can give the chunk.
 fn other_holder(cluster: &Cluster, copies: &Copies, (node, id): Claim) -> Option<NodeId> {
-    let mut holders = holding_witnesses(cluster, copies, id).into_iter();
-    holders.find(|other| *other != node && !doubts_its_copy(cluster, *other, id))
+    let chunk = copies.chunks_of(copies.piece_in(id)?).into_iter().find(|it| it.id == id)?;
+    let view = cluster.control.view();
+    let holders = Vec::from_iter(view.group_of(&chunk).unwrap().witnesses().filter(|other| {
+        *other != node
+            && copies.is_kept(cluster, *other, &chunk)
+            && !doubts_its_copy(cluster, *other, id)
+    }));
+    holders.first().copied().filter(|_| copies.can_give(cluster, holders, &chunk))
 }
 
 pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {

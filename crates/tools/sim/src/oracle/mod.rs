@@ -66,15 +66,16 @@ fn is_in_doubt(state: &State, group: GroupId) -> bool {
     })
 }
 
-/// P1 and rule 10: a live chunk is on a majority of its group's present members.
+/// P1 and rule 10: a live chunk is on `safe` of its group's present members.
 fn check_majority(
     cluster: &Cluster,
     copies: &Copies,
     piece: Piece,
     asked: impl Fn(&ChunkRef) -> bool,
 ) {
-    let (view, chunks) = (cluster.control.view(), copies.chunks_of(piece));
-    assert!(!chunks.is_empty(), "P1: no disk has a good copy of {piece:?}");
+    let (view, mut chunks) = (cluster.control.view(), copies.chunks_of(piece));
+    chunks.retain(|chunk| copies.is_decodable(chunk));
+    assert!(!chunks.is_empty(), "P1: the disks have only {:?} of {piece:?}", copies.all_of(piece));
     let lacking = |chunk: &ChunkRef| -> Vec<NodeId> {
         let lacks =
             |id: &NodeId| !may_lack_copies(cluster, *id) && !copies.is_kept(cluster, *id, chunk);
@@ -83,12 +84,12 @@ fn check_majority(
     // A fill goes on without a copy that no node supplies. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
         let (mut left_behind, group) = (cluster.left_behind.lock(), chunk.narrowest_group());
-        let keepers =
-            Vec::from_iter(copies.holders(chunk).filter(|id| copies.is_kept(cluster, *id, chunk)));
-        let is_so = !keepers.is_empty()
+        let in_reach =
+            copies.holders(chunk).filter(|id| !cluster.moves.may_have_missed(cluster, chunk, *id));
+        let is_so = copies.can_give(cluster, copies.holders(chunk), chunk)
             && (left_behind.contains(&chunk.id)
                 || is_in_doubt(&cluster.state(), group)
-                    && keepers.iter().all(|id| cluster.moves.may_have_missed(cluster, chunk, *id)));
+                    && !copies.can_give(cluster, in_reach, chunk));
         if is_so {
             left_behind.insert(chunk.id);
         }
@@ -208,7 +209,10 @@ fn check_destruction(
     let copies = Copies::of(cluster);
     let is_safe = |chunk: &ChunkRef| {
         let group = view.group_of(chunk).unwrap();
-        let good = copies.holders(chunk).filter(|node| group.has_member(*node)).count();
+        let has_own = |node: &NodeId| {
+            copies.shards_on(*node, chunk).any(|it| Some(it) == copies::shard_of_seat(group, *node))
+        };
+        let good = group.nodes().filter(has_own).count();
         // A fault may take one copy after the survey has counted it.
         let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)
             || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
@@ -219,7 +223,8 @@ fn check_destruction(
         written_off.filter_map(|id| cluster.scans.piece_once_in(id)).collect();
     for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {
         let found = copies.all_of(piece);
-        if found.is_empty() && written_off.contains(&piece) {
+        let is_lost = !found.iter().any(|copy| copies.is_decodable(&copy.chunk));
+        if is_lost && written_off.contains(&piece) {
             continue;
         }
         assert!(copies.chunks_of(piece).iter().any(is_safe), "P4: {piece:?} has only {found:?}");

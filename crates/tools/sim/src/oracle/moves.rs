@@ -86,7 +86,8 @@ pub(super) fn sources(view: &ClusterView, group: &Group) -> usize {
     let is_sick = |id: &NodeId| view.condition(*id).limp.is_some_and(|it| it.is_sickness);
     let up = Vec::from_iter(group.witnesses().filter(|id| view.is_up(*id)));
     let well = up.iter().filter(|id| !is_sick(id)).count();
-    let leaves_out_the_sick = well > 0 && group.nodes().any(|id| !view.is_up(id));
+    let leaves_out_the_sick =
+        well >= group.code().needed() && group.nodes().any(|id| !view.is_up(id));
     if leaves_out_the_sick { well } else { up.len() }
 }
 

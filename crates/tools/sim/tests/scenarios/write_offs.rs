@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
 
 impl Scene {
-    async fn write_off(&self, chunk: &ChunkRef) -> ControlResult<WriteOffReport> {
+    pub async fn write_off(&self, chunk: &ChunkRef) -> ControlResult<WriteOffReport> {
         let tenant = self.cluster.control.view().tenants[&tenant()].name.clone();
         let order = WriteOff { order: Order::by("admin"), tenant, chunks: Some([chunk.id].into()) };
         operator::ask(&self.cluster, order).await
