@@ -21,7 +21,7 @@ const RETRY_FULL_DISK_AFTER: Duration = Duration::from_secs(2);
 ///
 /// Each method is called once at first, then after each published view in which a tenant's keys
 /// changed, or whether this node may hold any. The node acknowledges that revision, and uses leases
-/// granted at it, only once both have succeeded.
+/// granted at it, only once both have succeeded. The gateway's lease needs only the first.
 #[async_trait]
 pub trait FenceKeeper: Send + Sync + 'static {
     /// Wipes from memory what the node may no longer hold. It must not wait for a disk, which may hang.
@@ -55,8 +55,13 @@ impl Shared {
         let (mut views, mut last) = (self.views.subscribe(), None);
         loop {
             let view = views.borrow_and_update().clone();
-            if last.replace(view.clone()).is_none_or(|old| keys_changed(&old, &view, self.me)) {
+            let old = last.replace(view.clone());
+            if old.as_ref().is_none_or(|old| keys_changed(old, &view, self.me)) {
                 self.forget_keys(&view).await;
+            }
+            self.leases.send_modify(|leases| leases.gateway.note_fences(view.revision));
+            if old.is_some_and(|old| view.has_orders_since(&old)) {
+                self.fenced_in_memory.notify_waiters();
             }
             forgotten.send_replace(view.revision);
             _ = views.changed().await;
@@ -115,7 +120,7 @@ impl Shared {
             for other in &mut others {
                 _ = other.wait_for(|revision| *revision >= view.revision).await;
             }
-            self.lease.send_modify(|lease| lease.store_fences(view.revision));
+            self.leases.send_modify(|leases| leases.store.note_fences(view.revision));
             self.report_trouble(Work::Fences, None);
             // Operators wait for these changes alone, so others cost no message.
             if stored.is_none_or(|old| view.has_orders_since(&old)) {
@@ -142,7 +147,7 @@ impl Shared {
     pub async fn send_acknowledgements(&self) {
         loop {
             self.acknowledge_now.notified().await;
-            let fenced = self.lease.borrow().fenced();
+            let fenced = self.leases.borrow().store.fenced();
             let stored_view = self.outbox.lock().stored_view;
             let request = Acknowledge { start: self.start, fenced, stored_view };
             // If this is lost, the next renewal says the same.

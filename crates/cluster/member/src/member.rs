@@ -23,7 +23,7 @@ use crate::SteadyClock;
 use crate::boot::{BootTime, SkippedDates};
 use crate::confirm::Renewals;
 use crate::leader::LeaderFinder;
-use crate::lease::{self, Lease};
+use crate::lease::{self, Leases};
 use crate::memory::ViewKeeper;
 use crate::observing::Observer;
 use crate::renew::Outbox;
@@ -51,7 +51,7 @@ pub(crate) struct Shared {
     pub views: watch::Sender<Arc<ClusterView>>,
     /// The newest revision that is known to exist.
     pub wanted: watch::Sender<Revision>,
-    pub lease: watch::Sender<Lease>,
+    pub leases: watch::Sender<Leases>,
     pub renewals: watch::Sender<Renewals>,
     pub sealing_key: SetOnce<Arc<SealingKey>>,
     pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
@@ -65,6 +65,7 @@ pub(crate) struct Shared {
     pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
     pub acknowledge_now: Notify,
+    pub fenced_in_memory: Notify,
     pub load: Mutex<NodeLoad>,
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
     /// The time on which most storage nodes last agreed, and when that arrived.
@@ -98,7 +99,7 @@ impl Shared {
             view: ArcSwap::new(view.clone()),
             views: watch::Sender::new(view),
             wanted: watch::Sender::default(),
-            lease: watch::Sender::default(),
+            leases: watch::Sender::default(),
             renewals: watch::Sender::default(),
             sealing_key: SetOnce::new(),
             keepers: Mutex::default(),
@@ -111,6 +112,7 @@ impl Shared {
             attends_since: watch::Sender::default(),
             renew_now: Notify::new(),
             acknowledge_now: Notify::new(),
+            fenced_in_memory: Notify::new(),
             load: Mutex::default(),
             control_clock: Mutex::default(),
             common_time: Mutex::default(),
@@ -213,12 +215,18 @@ impl Member {
     }
 
     pub fn has_lease(&self) -> bool {
-        self.shared.lease.borrow().is_held(lease::now())
+        self.shared.leases.borrow().store.is_held(lease::now())
+    }
+
+    /// Whether the view has every withdrawal that an operator was told holds. It outlasts
+    /// [`Self::has_lease`] while the node's disk stands still, so it must guard nothing on that disk.
+    pub fn may_serve_clients(&self) -> bool {
+        self.shared.leases.borrow().may_serve_clients(lease::now())
     }
 
     /// The latest view whose fences every keeper has stored.
     pub fn fenced(&self) -> Revision {
-        self.shared.lease.borrow().fenced()
+        self.shared.leases.borrow().store.fenced()
     }
 
     /// Other nodes then refuse it nearly every call, so it must not take clients.
@@ -235,7 +243,11 @@ impl Member {
     }
 
     pub async fn wait_for_lease(&self) {
-        _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_held(lease::now())).await;
+        _ = self.shared.leases.subscribe().wait_for(|it| it.store.is_held(lease::now())).await;
+    }
+
+    pub async fn wait_to_serve_clients(&self) {
+        _ = self.shared.leases.subscribe().wait_for(|it| it.may_serve_clients(lease::now())).await;
     }
 
     /// Call this before [`Self::start_renewing`].
@@ -352,7 +364,7 @@ impl Member {
     /// Control's count of the time that it has run, which no jump of any wall clock moves.
     /// `None` without a lease.
     pub fn steady_clock(&self) -> Option<Timestamp> {
-        self.shared.steady_clock.lock().now().filter(|_| self.has_lease())
+        self.shared.steady_clock.lock().now().filter(|_| self.may_serve_clients())
     }
 
     /// The steady clock is surely this far behind the true time.
@@ -423,7 +435,7 @@ impl Member {
     /// Gives up the lease and ends the background tasks, as a crash would.
     pub fn halt(&self) {
         self.shared.stopped.cancel();
-        self.shared.lease.send_modify(Lease::give_up);
+        self.shared.leases.send_modify(Leases::give_up);
         // Keepers usually hold a `Member`.
         let keepers = std::mem::take(&mut *self.shared.keepers.lock());
         drop(keepers);

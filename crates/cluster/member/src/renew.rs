@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
@@ -10,10 +11,10 @@ use keyfall_proto::standing::Work;
 use keyfall_types::{
     DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp, until_bytes,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::boot::{BootTime, Clocks};
-use crate::lease;
+use crate::lease::{self, Leases};
 use crate::member::Shared;
 use crate::volumes::VolumeKind;
 
@@ -24,6 +25,7 @@ const MAX_REPORTS_PER_RENEWAL: usize = 1000;
 /// Each report lists its revoked versions, of which a tenant may have thousands.
 const REPORT_BYTES_PER_RENEWAL: usize = 64 << 10;
 const MAX_SWEEPS_PER_RENEWAL: usize = 64;
+const STALLED_DISK: &str = "a sync of its counter has outlasted its lease, so its disk may hang";
 
 /// What control has yet to commit.
 #[derive(Default)]
@@ -68,6 +70,7 @@ fn until_turn(now: Timestamp, period: Duration, me: NodeId, nodes: usize) -> Dur
 
 impl Shared {
     pub async fn keep_renewing(&self) {
+        let mut last_synced = None;
         while !self.superseded.is_cancelled() {
             let period = self.view.load().settings.lease / RENEWALS_PER_LEASE;
             let nodes =
@@ -75,7 +78,7 @@ impl Shared {
             let clock = *self.control_clock.lock();
             let now = clock.map(|(time, at)| time.plus(at.elapsed())).unwrap_or_default();
             let due = Instant::now() + until_turn(now, period, self.me, nodes);
-            match self.renew().await {
+            match self.renew(&mut last_synced, period).await {
                 Ok(()) => _ = timeout_at(due, self.renew_now.notified()).await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot renew the lease");
@@ -85,9 +88,10 @@ impl Shared {
         }
     }
 
-    async fn renew(&self) -> io::Result<()> {
-        self.renewals.send_modify(|it| it.begun += 1);
-        let fenced = self.lease.borrow().fenced();
+    /// `last_synced` is the renewal that has the disk's latest counter.
+    async fn renew(&self, last_synced: &mut Option<Renewal>, period: Duration) -> io::Result<()> {
+        let number = self.number_renewal();
+        let fenced = self.leases.borrow().store.fenced();
         let share = MAX_REPORTS_IN_FLIGHT.div_ceil(self.view.load().nodes.len());
         let limit = share.min(MAX_REPORTS_PER_RENEWAL);
         // Taken before the counter advances, so a disk with that counter is as they describe it.
@@ -97,28 +101,117 @@ impl Shared {
             (ready.cloned().collect(), outbox.keys.clone(), outbox.stored_view)
         };
         // A node misses writes once its lease has ended, so this standing must not arrive after that.
-        let left = self.lease.borrow().time_left(lease::now());
+        let left = self.leases.borrow().store.time_left(lease::now());
         let stale_at = left.map(|left| Instant::now() + left);
-        let standing = Some(self.standing());
-        let counter = self.advance_counter().await?;
-        if stale_at.is_some_and(|at| at <= Instant::now()) {
-            self.renew_now.notify_one();
-            return Ok(());
-        }
-        let least_time = self.boot_time.lock().and_then(BootTime::least_time);
-        let renewal = Renewal {
+        let mut standing = self.standing();
+        let mut advance = pin!(self.advance_counter());
+        let counter = match (timeout(period, &mut advance).await, &*last_synced) {
+            (Ok(counter), _) => counter?,
+            (Err(_), Some(last)) if self.is_gateway() => {
+                // Control will not see the store's lease lapse, and so could not discount this.
+                standing.groups_uncompared = standing.groups_uncompared.max(1);
+                tokio::select! {
+                    biased;
+                    counter = advance => counter?,
+                    never = self.keep_renewing_gateway(last, period) => never,
+                }
+            }
+            (Err(_), _) => advance.await?,
+        };
+        let renewal = last_synced.insert(Renewal {
             start: self.start,
             counter,
             clean,
             keys,
-            standing,
+            standing: Some(standing),
             fenced,
-            least_time,
+            least_time: self.least_time_by_boot(),
             stored_view,
+        });
+        if stale_at.is_some_and(|at| at <= Instant::now()) {
+            self.renew_now.notify_one();
+            return Ok(());
+        }
+        let length = self.view.load().settings.lease;
+        let ask = self.ask_for_lease(number, renewal.clone(), fenced);
+        let reply = timeout_at(stale_at.unwrap_or(Instant::now() + length), ask).await;
+        if reply.is_err() && stale_at.is_some() {
+            self.renew_now.notify_one();
+            return Ok(());
+        }
+        if let Some((revision, until)) = reply?? {
+            self.note_attendance();
+            self.leases.send_modify(|leases| leases.store.grant(revision, until, lease::now()));
+            self.note_attendance();
+            let mut outbox = self.outbox.lock();
+            outbox.forget(renewal);
+            if outbox.ready(fenced).next().is_some() {
+                self.renew_now.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    fn is_gateway(&self) -> bool {
+        self.is_storage(&self.view.load()) && !self.me.is_further_disk()
+    }
+
+    fn number_renewal(&self) -> u64 {
+        self.renewals.send_modify(|it| it.begun += 1);
+        self.renewals.borrow().begun
+    }
+
+    fn least_time_by_boot(&self) -> Option<Timestamp> {
+        self.boot_time.lock().and_then(BootTime::least_time)
+    }
+
+    /// For as long as the counter's sync takes. These renewals claim no more of the disk than
+    /// `last` did, and the store's lease lapses meanwhile.
+    async fn keep_renewing_gateway<Never>(&self, last: &Renewal, period: Duration) -> Never {
+        loop {
+            let has_new_fence = self.fenced_in_memory.notified();
+            let mut due = Instant::now() + period;
+            // A node that is shut out serves nobody, and its eviction may wait for it to be down.
+            let is_wanted =
+                !self.view.load().is_denied_keys(self.me) && !self.superseded.is_cancelled();
+            if is_wanted && let Err(error) = self.renew_gateway(last).await {
+                tracing::warn!(%error, "cannot renew the gateway's lease");
+                due = Instant::now() + period / 4;
+            }
+            _ = timeout_at(due, has_new_fence).await;
+        }
+    }
+
+    async fn renew_gateway(&self, last: &Renewal) -> io::Result<()> {
+        let number = self.number_renewal();
+        if !self.leases.borrow().store.is_held(lease::now()) {
+            self.report_trouble(Work::Lease, Some(STALLED_DISK.into()));
+        }
+        let mut standing = last.standing.clone().unwrap_or_default();
+        standing.troubles = self.standing().troubles;
+        standing.groups_uncompared = standing.groups_uncompared.max(1);
+        let renewal = Renewal {
+            clean: Vec::new(),
+            standing: Some(standing),
+            least_time: self.least_time_by_boot(),
+            ..last.clone()
         };
+        let in_force = self.leases.borrow().fences_in_force(lease::now());
+        let length = self.view.load().settings.lease;
+        timeout(length, self.ask_for_lease(number, renewal, in_force)).await?.map(drop)
+    }
+
+    /// Takes all that comes with a grant, and gives that to the gateway. Returns its revision and
+    /// its end, or `None` if this start is superseded.
+    async fn ask_for_lease(
+        &self,
+        number: u64,
+        renewal: Renewal,
+        fences_in_force: Revision,
+    ) -> io::Result<Option<(Revision, Instant)>> {
         let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
-        let request = Renew { renewal: renewal.clone(), fenced, load, reads };
-        let (asked, length) = (Instant::now(), self.view.load().settings.lease);
+        let request = Renew { renewal, fences_in_force, load, reads };
+        let (seen, length) = (self.view.load().revision, self.view.load().settings.lease);
         let until = lease::now() + length;
         let ask_leader = async {
             match &self.disks {
@@ -126,61 +219,47 @@ impl Shared {
                 None => self.finder().call(request.clone(), length / 2).await,
             }
         };
-        let call = async {
-            tokio::select! {
-                biased;
-                reply = ask_leader => reply,
-                grant = self.renew_through_others(&request, length) => Ok(grant),
-            }
+        let reply = tokio::select! {
+            biased;
+            reply = ask_leader => reply.map_err(io::Error::other)?,
+            grant = self.renew_through_others(&request, length) => grant,
         };
-        let reply = timeout_at(stale_at.unwrap_or(asked + length), call).await;
-        if reply.is_err() && stale_at.is_some() {
-            self.renew_now.notify_one();
-            return Ok(());
+        let Grant::Lease {
+            revision,
+            time,
+            steady,
+            common_time,
+            least_time,
+            sweep_bytes_per_s: _,
+            most_at_work,
+            needs_no_curbs,
+        } = reply
+        else {
+            self.leases.send_modify(Leases::give_up);
+            self.superseded.cancel();
+            return Ok(None);
+        };
+        *self.most_at_work.lock() = most_at_work;
+        *self.needs_no_curbs.lock() = needs_no_curbs;
+        self.check_clock(common_time);
+        if let Some(time) = common_time {
+            self.take_common_time(time);
         }
-        match reply?.map_err(io::Error::other)? {
-            Grant::Lease {
-                revision,
-                time,
-                steady,
-                common_time,
-                least_time,
-                sweep_bytes_per_s: _,
-                most_at_work,
-                needs_no_curbs,
-            } => {
-                *self.most_at_work.lock() = most_at_work;
-                *self.needs_no_curbs.lock() = needs_no_curbs;
-                self.check_clock(common_time);
-                if let Some(time) = common_time {
-                    self.take_common_time(time);
-                }
-                let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
-                let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
-                let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));
-                *self.known_downtime.lock() = downtime.unwrap_or_default();
-                let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
-                *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
-                self.want(revision);
-                self.renewals.send_modify(|it| (it.granted, it.revision) = (it.begun, revision));
-                self.finder().net().confirm_pins(time);
-                *self.control_clock.lock() = Some((time, Instant::now()));
-                self.look_at_wall_clocks();
-                self.note_attendance();
-                self.lease.send_modify(|lease| lease.grant(revision, until, lease::now()));
-                self.note_attendance();
-                let mut outbox = self.outbox.lock();
-                outbox.forget(&renewal);
-                if outbox.ready(fenced).next().is_some() {
-                    self.renew_now.notify_one();
-                }
-            }
-            Grant::Superseded => {
-                self.lease.send_modify(|lease| lease.give_up());
-                self.superseded.cancel();
-            }
+        let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
+        let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
+        let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));
+        *self.known_downtime.lock() = downtime.unwrap_or_default();
+        let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
+        *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
+        self.want(revision);
+        self.renewals.send_modify(|it| (it.granted, it.revision) = (number, revision));
+        self.finder().net().confirm_pins(time);
+        *self.control_clock.lock() = Some((time, Instant::now()));
+        self.look_at_wall_clocks();
+        if self.is_gateway() {
+            self.leases.send_modify(|it| it.grant_to_gateway(seen, revision, until, lease::now()));
         }
-        Ok(())
+        Ok(Some((revision, until)))
     }
 
     /// So that one broken link, to the leader, does not take this node out of service. A leader that

@@ -269,7 +269,7 @@ impl Shared {
     pub fn note_attendance(&self) {
         let misses_writes = |work: &Work| matches!(work, Work::Store | Work::Space | Work::Peers);
         let attends = !self.reports.lock().troubles.keys().any(misses_writes)
-            && self.lease.borrow().is_held(lease::now());
+            && self.leases.borrow().store.is_held(lease::now());
         self.attends_since.send_if_modified(|since| {
             let changes = since.is_some() != attends;
             if changes {
@@ -326,7 +326,8 @@ impl Shared {
     /// says nothing of this node.
     fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
-        let may_sweep = self.lease.borrow().is_held(lease::now()) && !view.is_denied_keys(self.me);
+        let may_sweep =
+            self.leases.borrow().store.is_held(lease::now()) && !view.is_denied_keys(self.me);
         let each = load.sweeps.chunks(1).filter(|one| !one[0].1.is_queued);
         let each = each.map(|one| (Some(one[0].0), one, STALL_BESIDE_OTHERS));
         let watched = each.chain([(None, &load.sweeps[..], Duration::ZERO)]).filter(|_| may_sweep);

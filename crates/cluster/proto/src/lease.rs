@@ -147,7 +147,8 @@ pub struct CleanReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     pub start: Start,
-    /// Synced after everything that the reports describe.
+    /// Synced after everything that the reports describe. A node whose disk stands still repeats
+    /// its last one, and uses the grant only for its gateway.
     pub counter: DiskCounter,
     pub clean: Vec<CleanReport>,
     pub keys: Option<KeyReport>,
@@ -167,8 +168,9 @@ pub struct Renewal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     pub renewal: Renewal,
-    /// As in [`Acknowledge`], for a leader that missed it.
-    pub fenced: Revision,
+    /// No lease of this start can be used without the fences of this revision. They need not be
+    /// stored: the store's lease may have lapsed, and the gateway has them in memory.
+    pub fences_in_force: Revision,
     pub load: NodeLoad,
     /// As in [`Register`], for a leader that missed it.
     pub reads: FormatVersion,

@@ -146,7 +146,7 @@ impl Service {
     }
 
     fn note_fences(&self, node: NodeId, start: Start, fenced: Revision) {
-        self.fences_stored.send_if_modified(|stored| {
+        self.fences_in_force.send_if_modified(|stored| {
             let known = stored.entry(node).or_default();
             let is_news = (start, fenced) > *known;
             *known = (start, fenced).max(*known);
@@ -161,7 +161,7 @@ impl Service {
             return Ok(Grant::Superseded);
         }
         self.note_stored_view(node, request.renewal.stored_view);
-        self.note_fences(node, request.renewal.start, request.fenced);
+        self.note_fences(node, request.renewal.start, request.fences_in_force);
         self.note_release(node, request.renewal.start, request.reads);
         self.pacing.lock().waits.note_stalls(node, &request.load.stalls);
         self.pacing.lock().note(node, &request.load);
@@ -281,9 +281,11 @@ impl Service {
         self.fence_up_to(self.replica.with(|state| state.fence_revision)).await;
     }
 
+    /// A node that is up may hold the store's lease, its gateway's, or both. Its last renewal bounds
+    /// both, and it names a revision only once each is fenced or has lapsed.
     pub async fn fence_up_to(&self, revision: Revision) {
         let (state, renewals) = self.replica.state_and_renewals();
-        let mut stored = self.fences_stored.subscribe();
+        let mut stored = self.fences_in_force.subscribe();
         let mut outwaited = Vec::new();
         // A new leader, or a repeated order, need not outwait the renewals since.
         let all_ended = renewals.last_without(revision) + state.longest_lease();

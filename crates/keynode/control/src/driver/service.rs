@@ -51,7 +51,7 @@ pub(super) struct Service {
 
     // What only the leader hears. A new leader learns it again within one renewal.
     pub renewals: mpsc::Sender<QueuedRenewal>,
-    pub fences_stored: watch::Sender<BTreeMap<NodeId, (Start, Revision)>>,
+    pub fences_in_force: watch::Sender<BTreeMap<NodeId, (Start, Revision)>>,
     /// The newest view that any storage node has stored.
     pub view_stored: watch::Sender<Revision>,
     /// The latest start of each node that was heard to read the newest format.
@@ -179,7 +179,7 @@ impl Service {
             Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())
                 .await?;
         let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);
-        let (fences_stored, upgraded, loads, placements, making_keys) = Default::default();
+        let (fences_in_force, upgraded, loads, placements, making_keys) = Default::default();
         let service = Arc::new(Self {
             net: net.clone(),
             host,
@@ -193,7 +193,7 @@ impl Service {
             founds_alone: Default::default(),
             overrides,
             renewals,
-            fences_stored,
+            fences_in_force,
             view_stored: Default::default(),
             upgraded,
             loads,

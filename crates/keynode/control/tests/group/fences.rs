@@ -5,12 +5,13 @@ use keyfall_member::Member;
 use keyfall_net::Role;
 use keyfall_proto::control::{ControlError, FindRanges};
 use keyfall_proto::operator::*;
+use keyfall_proto::standing::Work;
 use keyfall_types::{KeyVersion, NodeId};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, KEY_NODES, LEASE, eventually, order};
+use crate::cluster::{Cluster, KEY_NODES, LEASE, STORAGE, eventually, order};
 
-/// P3: whoever has a lease now has stored the fence.
+/// P3: a store that has a lease now has stored the fence, and a gateway that has one knows of it.
 async fn assert_fence_holds(cluster: &Cluster, version: KeyVersion) {
     for (id, node) in &cluster.nodes {
         let member = cluster.member(*id).await;
@@ -19,6 +20,7 @@ async fn assert_fence_holds(cluster: &Cluster, version: KeyVersion) {
         let stored = !node.fences.jammed.load(Ordering::Relaxed)
             && *node.fences.stored.lock() > Default::default();
         assert!(!member.has_lease() || (knows && stored), "node {id} may still use the key");
+        assert!(!member.may_serve_clients() || knows, "the gateway of {id} may still use the key");
     }
 }
 
@@ -77,6 +79,92 @@ async fn rule_1_a_node_that_cannot_store_the_fence_loses_its_lease_though_it_ren
     assert_eq!((status.phase, status.nodes_clean), (Phase::Sweeping, 2));
     cluster.nodes[&12].fences.jammed.store(false, Ordering::Relaxed);
     cluster.finish_job().await;
+}
+
+/// Returns once the store's lease has lapsed. The gateway has served throughout.
+async fn stall_disk(cluster: &Cluster, id: u32) -> Member {
+    let member = cluster.member(id).await;
+    cluster.disks[&id].hold_jobs();
+    for _ in 0..200 {
+        sleep(LEASE / 100).await;
+        assert!(member.may_serve_clients());
+    }
+    assert!(!member.has_lease());
+    member
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_gateway_outlasts_its_disk_and_a_fence_in_memory_is_not_the_stores() {
+    let cluster = Cluster::new().await;
+    let member = stall_disk(&cluster, 12).await;
+    let nodes = cluster.call(ListNodes).await.unwrap();
+    let node = nodes.iter().find(|node| node.id == NodeId(12)).unwrap();
+    assert!(node.up && !node.settled && node.troubles.contains_key(&Work::Lease), "{node:?}");
+
+    let (began, stored) = (Instant::now(), member.fenced());
+    cluster.reprotect().await.unwrap();
+    assert!(began.elapsed() < LEASE / 10, "{:?}", began.elapsed());
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+    sleep(LEASE * 2).await;
+    assert!(member.may_serve_clients() && !member.has_lease() && member.fenced() == stored);
+    let status = cluster.call(GetTenantStatus { tenant: "acme".into() }).await.unwrap();
+    assert_eq!((status.phase, status.nodes_clean), (Phase::Sweeping, 2));
+
+    cluster.disks[&12].release_jobs();
+    cluster.finish_job().await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_revocation_outwaits_the_stores_lease_though_the_gateway_has_the_fence() {
+    let cluster = Cluster::new().await;
+    let member = cluster.member(12).await;
+    cluster.disks[&12].hold_jobs();
+    cluster.reprotect().await.unwrap();
+    assert!(member.may_serve_clients() && !member.has_lease());
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_revocation_outwaits_the_gateways_lease_though_the_stores_has_lapsed() {
+    let cluster = Cluster::new().await;
+    let member = stall_disk(&cluster, 12).await;
+    cluster.network.isolate(NodeId(12));
+    let began = Instant::now();
+    cluster.reprotect().await.unwrap();
+    assert!(!member.may_serve_clients() && began.elapsed() < LEASE + Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_gateway_that_renews_but_hears_of_no_fence_loses_its_lease() {
+    let cluster = Cluster::new().await;
+    let member = stall_disk(&cluster, 12).await;
+    cluster.network.watch(|message| {
+        let is_news =
+            message.method == "control.watch" && [message.from, message.to].contains(&NodeId(12));
+        LEASE * 10 * u32::from(is_news)
+    });
+    // This ends the poll that was open.
+    cluster.call(CreateTenants { order: order(), names: vec!["other".into()] }).await.unwrap();
+    cluster.reprotect().await.unwrap();
+    sleep(LEASE / 2).await;
+    assert!(
+        !member.may_serve_clients() && !member.view().tenants.values().any(|it| it.job.is_some())
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_14_a_view_that_is_only_in_memory_does_not_count_as_stored() {
+    let cluster = Cluster::new().await;
+    for id in STORAGE {
+        stall_disk(&cluster, id).await;
+    }
+    let order = order();
+    let up_to = Some(order.id);
+    cluster.call(RevokeKeys { order, tenants: Tenants::All, versions: Vec::new() }).await.unwrap();
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+    assert!(cluster.call(FindUnstoredOrders { up_to }).await.unwrap().is_some());
+    cluster.disks[&11].release_jobs();
+    eventually(async || cluster.call(FindUnstoredOrders { up_to }).await.unwrap().is_none()).await;
 }
 
 #[tokio::test(start_paused = true)]

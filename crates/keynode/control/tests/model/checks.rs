@@ -81,10 +81,17 @@ impl World<'_> {
         if self.state.jobs.get(&T).is_some_and(|job| job.fenced_at.is_none()) {
             self.apply(Command::Fenced { tenants: vec![T], revision: self.state.view.revision });
         }
+        let holds_lease = |node: &Node| !node.grants.is_empty() || !node.gateway_grants.is_empty();
+        if self.nodes.iter().any(|(id, node)| holds_lease(node) && !self.state.is_up(*id)) {
+            self.fail("a node that is down holds a lease");
+        }
         for (version, at) in self.revoked_at.clone() {
             let is_fenced = |node: &Node| {
-                node.grants.iter().all(|(_, granted)| *granted >= at)
-                    || node.process.as_ref().is_some_and(|p| self.views[p.fenced].revision >= at)
+                let has = |view: fn(&Process) -> usize| {
+                    node.process.as_ref().is_some_and(|p| self.views[view(p)].revision >= at)
+                };
+                (node.grants.iter().all(|(_, granted)| *granted >= at) || has(|p| p.fenced))
+                    && (node.gateway_grants.iter().all(|granted| *granted >= at) || has(|p| p.view))
             };
             if !self.returned.contains(&version) && self.nodes.values().all(is_fenced) {
                 self.returned.insert(version);

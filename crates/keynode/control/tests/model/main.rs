@@ -91,6 +91,7 @@ struct Process {
     incarnation: Incarnation,
     view: usize,
     fenced: usize,
+    last_renewal: Option<Renewal>,
     unread: BTreeSet<usize>,
     clean: Option<CleanReport>,
     keys: KeyReport,
@@ -105,6 +106,8 @@ struct Node {
     image: Option<Disk>,
     process: Option<Process>,
     grants: Vec<(Start, Revision)>,
+    /// Of renewals that repeated a counter. The others serve the gateway too.
+    gateway_grants: Vec<Revision>,
     hides_loss: bool,
 }
 

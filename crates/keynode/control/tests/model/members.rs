@@ -20,12 +20,16 @@ impl World<'_> {
             }
             _ => None,
         };
+        let is_uncompared = |it: &Renewal| it.standing.iter().any(|it| it.groups_uncompared > 0);
+        let is_for_gateway = matches!(&command, Command::Renew(all) if is_uncompared(&all[0].1));
         let was = renewal.is_none().then(|| self.state.view.nodes.clone());
         let outcome = self.apply(command);
         if let (Some((id, start)), Some(Outcome::Renewed { revision, granted })) =
             (renewal, outcome)
         {
-            if granted[0] {
+            if granted[0] && is_for_gateway {
+                self.node(id).gateway_grants.push(revision);
+            } else if granted[0] {
                 self.node(id).grants.push((start, revision));
             } else if self.process(id).is_some_and(|p| p.start == start) && self.chance(0.5) {
                 self.node(id).process = None;
@@ -85,7 +89,18 @@ impl World<'_> {
         Some(())
     }
 
+    /// While the disk stands still, the node stays up and its store gets no lease.
+    fn renew_gateway(&mut self, id: NodeId) -> Option<()> {
+        let last = self.process(id)?.last_renewal.clone()?;
+        let standing = Some(Standing { groups_uncompared: 1, ..Standing::default() });
+        self.post(Command::Renew(vec![(id, Renewal { clean: Vec::new(), standing, ..last })]));
+        Some(())
+    }
+
     pub(super) fn renew(&mut self, id: NodeId) -> Option<()> {
+        if id.0 >= 10 && self.now.is_multiple_of(8) {
+            return self.renew_gateway(id);
+        }
         let Node { process: Some(process), disk, .. } = self.nodes.get_mut(&id)? else {
             return None;
         };
@@ -103,6 +118,7 @@ impl World<'_> {
             standing,
             ..Renewal::default()
         };
+        process.last_renewal = Some(renewal.clone());
         self.post(Command::Renew(vec![(id, renewal)]));
         Some(())
     }
@@ -124,7 +140,10 @@ impl World<'_> {
             let grants = &mut self.node(id).grants;
             grants.drain(..grants.len() - kept);
         }
-        if self.nodes[&id].grants.is_empty() && self.state.is_up(id) {
+        let node = self.node(id);
+        // The gateway's lease may be the later one to end.
+        let has_lapsed = node.grants.is_empty() && node.gateway_grants.drain(..).count() == 0;
+        if has_lapsed && self.state.is_up(id) {
             self.post(Command::Expire(vec![(id, self.state.nodes[&id].renewals)]));
         }
     }

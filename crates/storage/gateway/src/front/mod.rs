@@ -362,12 +362,12 @@ impl Front {
 }
 
 pub(crate) async fn await_lease(member: &Member, patience: Duration) -> S3Result {
-    if member.has_lease() {
+    if member.may_serve_clients() {
         return Ok(());
     }
     let cut_off =
         |_| s3_error!(ServiceUnavailable, "This node is cut off from its cluster. Use another.");
-    tokio::time::timeout(patience, member.wait_for_lease()).await.map_err(cut_off)
+    tokio::time::timeout(patience, member.wait_to_serve_clients()).await.map_err(cut_off)
 }
 
 /// Gives the answer its date, and its id, under which the log has it. The log names no bucket or object.

@@ -22,7 +22,7 @@ impl Clients {
         loop {
             sleep(random_ms(0..=150)).await;
             let nodes = self.cluster.gateways();
-            if let Some(node) = pick(nodes.iter().filter_map(|node| node.serving())) {
+            if let Some(node) = pick(nodes.iter().filter_map(|node| node.taking_clients())) {
                 if rand::random_bool(0.3) {
                     running.spawn(self.clone().read_a_live_chunk(node.clone()));
                 }

@@ -218,7 +218,20 @@ impl Node {
         })
     }
 
+    /// The same for either of its leases.
+    pub fn may_serve_clients(&self) -> bool {
+        self.started().is_some_and(|Started { process, node, .. }| {
+            process.state() == State::Running
+                && process.by_its_clock(|| node.member().may_serve_clients())
+        })
+    }
+
     /// Its parts, if it would take a client's request now.
+    pub fn taking_clients(&self) -> Option<Storage> {
+        self.storage().filter(|storage| self.may_serve_clients() && !storage.member.is_evicted())
+    }
+
+    /// The same, if its store serves too.
     pub fn serving(&self) -> Option<Storage> {
         self.storage().filter(|storage| self.has_lease() && !storage.member.is_evicted())
     }

@@ -89,6 +89,7 @@ pub fn heal(cluster: &Arc<Cluster>) {
         }
         delay_all_from(cluster, node.id, Duration::ZERO);
         set_slowest_job(&node, USUAL_JOB_MS, true);
+        *node.other_jobs_wait.lock() = Duration::ZERO;
         node.wall.set_ahead_ms(0);
         node.thaw();
         node.start(cluster);
@@ -208,7 +209,14 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         Defect => half_work(&cluster, &node).await,
         SlowDisk => slow_disk(&node).await,
         StalledDisk => {
-            *node.stalled_until.lock() = Instant::now() + LONGEST_STALL.mul_f64(rand::random())
+            let stall = LONGEST_STALL.mul_f64(rand::random());
+            *node.stalled_until.lock() = Instant::now() + stall;
+            // Its counter stalls too, and for longer, so that only its gateway keeps a lease.
+            if stall > LONGEST_STALL / 2 && !node.is_key_node() {
+                *node.other_jobs_wait.lock() = stall * 2;
+                sleep(stall).await;
+                *node.other_jobs_wait.lock() = Duration::ZERO;
+            }
         }
         FailedSync => any_part(&node).fail_syncs(rand::random_range(1..4)),
         StartWithFailedSyncs => any_part(&node).fail_syncs(rand::random_range(1..12)),

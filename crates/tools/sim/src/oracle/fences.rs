@@ -29,9 +29,9 @@ impl Fences {
 
     pub fn revocation_returned(&self, cluster: &Cluster, key: SegmentKey) {
         let mut leased = cluster.nodes();
-        leased.retain(|node| node.has_lease() && node.runs_steadily_since().is_some());
+        leased.retain(|node| node.may_serve_clients() && node.runs_steadily_since().is_some());
         let mut crashed = self.crashed.lock();
-        crashed.retain(Member::has_lease);
+        crashed.retain(Member::may_serve_clients);
         let running = leased.iter().filter_map(|node| Some(node.started()?.node.member().clone()));
         for member in running.chain(crashed.iter().cloned()) {
             assert!(
@@ -41,7 +41,7 @@ impl Fences {
                 member.me()
             );
         }
-        let leased = leased.iter().map(|node| node.id).collect();
+        let leased = leased.iter().filter(|node| node.has_lease()).map(|node| node.id).collect();
         self.revoked.lock().entry(key).or_insert((world::elapsed(), leased));
     }
 

@@ -1,7 +1,6 @@
 //! Nodes that are up, but cannot do their work.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_proto::control::ControlError;
@@ -9,6 +8,7 @@ use keyfall_proto::keys::Mint;
 use keyfall_proto::operator::{
     GetClusterStatus, GetTenantStatus, ListNodes, NodeChange, NodeInfo, Steer,
 };
+use keyfall_proto::standing::Work;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_sim::cluster::{CAPACITY_BYTES, Crash, Node, PLAIN_BUCKET};
@@ -98,25 +98,57 @@ fn a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_sett
         scene.put_off_evictions().await;
         listed(&scene, away, "settled", |info| info.settled).await;
         *away.other_jobs_wait.lock() = lease * 4;
-        listed(&scene, away, "down", |info| !info.up).await;
+        let has_lapsed = |info: &NodeInfo| info.troubles.contains_key(&Work::Lease);
+        listed(&scene, away, "without its store's lease", has_lapsed).await;
         *away.other_jobs_wait.lock() = Duration::ZERO;
         scene.nodes[..2].iter().for_each(|peer| cluster.network.cut(away.id, peer.id));
         let chunk = scene.put(&name(PLAIN_BUCKET, "missed")).await;
-        // The renewals after the first are late, so that they do not hide what that one says.
-        let (id, has_renewed) = (away.id, AtomicBool::new(false));
+        // Renewals are late, so that none hides what the one before it says.
+        let id = away.id;
         cluster.network.watch(move |message| {
-            let renews = message.from == id && message.method == "control.renew";
-            lease / 3 * u32::from(renews && has_renewed.swap(true, Ordering::Relaxed))
+            lease / 3 * u32::from(message.from == id && message.method == "control.renew")
         });
-        listed(&scene, away, "up again", |info| {
+        listed(&scene, away, "with that lease again", |info| {
             assert!(!info.settled, "it lacks a chunk");
-            info.up
+            !has_lapsed(info) && away.has_lease()
         })
         .await;
         assert!(!has(away, &chunk));
         cluster.network.heal();
         listed(&scene, away, "settled again", |info| info.settled).await;
         assert!(has(away, &chunk));
+    });
+}
+
+#[test]
+fn a_gateway_serves_through_a_revocation_while_its_disk_hangs() {
+    simulate(async {
+        let scene = Scene::of(5).await;
+        let (node, lease) = (&scene.nodes[0], scene.cluster.control.view().settings.lease);
+        scene.put_off_evictions().await;
+        let old = name(PLAIN_BUCKET, "old");
+        scene.put(&old).await;
+        *node.stalled_until.lock() = Instant::now() + lease * 4;
+        *node.other_jobs_wait.lock() = lease * 4;
+        let clients = async {
+            for key in 0..60 {
+                let (gateway, began) = (node.taking_clients().unwrap(), Instant::now());
+                let new = name(PLAIN_BUCKET, &key.to_string());
+                scene.clients.put(&gateway, &new, 1, false).await.unwrap();
+                assert!(scene.clients.get(&gateway, &new).await.unwrap());
+                assert!(scene.clients.get(&gateway, &old).await.unwrap());
+                assert!(began.elapsed() < Duration::from_secs(1), "{key}: {:?}", began.elapsed());
+                sleep(lease / 20).await;
+            }
+        };
+        let revocation = async {
+            sleep(lease * 3 / 2).await;
+            scene.reprotect().await;
+        };
+        tokio::join!(clients, revocation);
+        assert!(!node.has_lease() && !scene.is_destroyed());
+        *node.other_jobs_wait.lock() = Duration::ZERO;
+        eventually("the destruction", || scene.is_destroyed()).await;
     });
 }
 
