@@ -25,6 +25,7 @@ use crate::peers::{Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
 use crate::stages::Stages;
+use crate::stalls::{StallMeter, Stalls};
 use crate::{Lane, Peer, Request, Role, RpcError, tls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +52,7 @@ pub(crate) struct Host {
     pub asking: Asking,
     stages: Stages,
     pub shedder: Shedder,
+    stall_meter: Mutex<StallMeter>,
     started: Instant,
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
@@ -89,6 +91,7 @@ impl Host {
             asking: Asking::default(),
             stages: Stages::default(),
             shedder: Shedder::default(),
+            stall_meter: Mutex::default(),
             // A server compares the deadlines of all calls on a connection, so they need one clock.
             started: attachment.as_ref().map_or_else(Instant::now, |it| it.node.started),
             addresses: RwLock::default(),
@@ -121,6 +124,13 @@ impl Host {
     pub fn count_sent(&self, lane: Lane, frame: &Frame) {
         self.counts.bytes_sent[lane as usize].fetch_add(frame.len() as u64, Ordering::Relaxed);
         self.counts.traffic.fetch_add(frame.len() as u64 + MESSAGE_COST_BYTES, Ordering::Relaxed);
+    }
+
+    /// A call that was due at `due` has just been read.
+    pub fn note_arrival(&self, lane: Lane, bytes: usize, due: Instant) {
+        if StallMeter::counts(lane, bytes) {
+            self.stall_meter.lock().note_call(due - self.started, self.started.elapsed());
+        }
     }
 
     pub fn stop(&self) {
@@ -402,14 +412,14 @@ impl Net {
         score
     }
 
-    /// By score, then this node, then the calmest, then this node's zone.
+    /// By score, then this node, then this node's zone.
     pub fn rank(&self, node: NodeId) -> Rank {
         self.host.peers.rank(node, self.score(node), node.node() != self.me().node())
     }
 
-    /// Takes control's grade of how often `node` stalls. Zero is calm.
-    pub fn set_restlessness(&self, node: NodeId, grade: u8) {
-        self.host.peers.set_restlessness(node, grade);
+    /// What the calls to this node have waited. `None` if it gets too few to tell.
+    pub fn stalls(&self) -> Option<Stalls> {
+        self.host.stall_meter.lock().stalls(self.host.started.elapsed())
     }
 
     pub fn set_in_own_zone(&self, node: NodeId, is_in_own_zone: bool) {

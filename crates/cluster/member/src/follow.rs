@@ -22,14 +22,11 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const PIECE_TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
-fn best_score(condition: &Condition, is_this_node: bool) -> Score {
+fn best_score(condition: &Condition) -> Score {
     if condition.sick || condition.limp.is_some() {
         Score::Limping
     } else if condition.behind {
         Score::Avoided
-    } else if condition.restlessness > 1 && !is_this_node {
-        // Its cores are left to its own clients, for whom a local copy is the cheapest.
-        Score::Slow
     } else {
         Score::Good
     }
@@ -142,10 +139,7 @@ impl Shared {
             crate::take_pins(self.finder().net(), &view);
         }
         for (id, _) in changes(&old.conditions, &view.conditions) {
-            self.finder()
-                .net()
-                .mark(*id, best_score(view.condition(*id), id.node() == self.me.node()));
-            self.finder().net().set_restlessness(*id, view.condition(*id).restlessness);
+            self.finder().net().mark(*id, best_score(view.condition(*id)));
         }
         if view.condition(self.me).limp != old.condition(self.me).limp {
             self.log_limp(&view);

@@ -41,8 +41,8 @@ impl Observations {
 pub struct PeerWaits {
     /// In half of the last seconds, a probe waited this much longer than it must.
     pub wait_ms: u32,
-    /// The share of probes that met a stall, over about the last minute.
-    pub stalled_per_mille: u16,
+    /// Always zero. It keeps the layout of format 6.
+    pub unused: u16,
     /// How many separate times in the last seconds a probe took as long as a lost packet would make it.
     pub long_stalls: u8,
 }

@@ -26,7 +26,7 @@ use rand::{RngExt, SeedableRng};
 use crate::Scenario;
 use crate::disk::TimedDisk;
 use crate::load::{Object, first_cuts};
-use crate::machines::{Machines, is_restless, restlessness};
+use crate::machines::{Machines, is_restless};
 use crate::report::Observation;
 
 const CONTROL: NodeId = NodeId(100_000);
@@ -143,7 +143,6 @@ impl Cluster {
 async fn start_node(net: Net, view: &ClusterView, machines: Machines) -> StorageNode {
     // Probes are spaced by the number of peers that a node has dealt with.
     view.nodes.keys().for_each(|peer| _ = net.score(*peer));
-    view.conditions.iter().for_each(|(peer, it)| net.set_restlessness(*peer, it.restlessness));
     net.handle(|_, _: DropCopies| ready(Ok(())));
     let (member, views) = Member::fake_calling(net.clone(), CONTROL, view.clone());
     let disk = TimedDisk {
@@ -188,9 +187,6 @@ fn first_view(scenario: &Scenario) -> ClusterView {
         let (incarnation, start) = (Incarnation::FIRST, Start(1));
         let node = Node { name, kind, address, zone, incarnation, start, membership, up: true };
         view.nodes.insert(NodeId(id), node);
-        if scenario.graded {
-            view.conditions.entry(NodeId(id)).or_default().restlessness = restlessness(id as usize);
-        }
         let member =
             |step| GroupMember { node: NodeId((id + step) % scenario.nodes), filled: true };
         let group = Group::new([0, 1, 3].map(member));

@@ -56,7 +56,7 @@ pub fn exponential(random: &mut impl RngExt) -> f64 {
     -(1.0 - random.random::<f64>()).ln()
 }
 
-pub fn restlessness(node: usize) -> u8 {
+fn restlessness(node: usize) -> u8 {
     u8::from(is_restless(node)) + u8::from(node % WORST_ONE_IN == 2)
 }
 

@@ -63,9 +63,6 @@ pub struct Scenario {
     /// How often machines stall: 1 is as measured on 150 restless machines
     #[arg(long, default_value_t = 0.0, value_parser = between(0.0, 100.0))]
     pub stalls: f64,
-    /// Control has graded the restless machines, so calm ones take over their ranges
-    #[arg(long)]
-    pub graded: bool,
     /// The `delete_grace` in seconds, so that garbage is collected during the run
     #[arg(long)]
     pub grace: Option<u64>,

@@ -176,6 +176,7 @@ impl Connection {
                 }
             };
             let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
+            timing.inspect(|(due, _)| self.host.note_arrival(self.lane, payload.0.len(), *due));
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
             let (server, shown) = (host.clone(), self.shown);

@@ -77,14 +77,13 @@ async fn a_peer_is_slow_only_beside_quicker_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn peers_rank_by_score_then_this_node_then_calmness_then_zone() {
+async fn peers_rank_by_score_then_this_node_then_zone() {
     let net = Network::new(1).join(NodeId(1), keyfall_net::Role::Storage);
     [1, 3, 5, 6].iter().for_each(|id| net.set_in_own_zone(NodeId(*id), true));
-    [1, 5].iter().for_each(|id| net.set_restlessness(NodeId(*id), 1));
     net.mark(NodeId(6), Score::Limping);
-    let mut nodes = [6, 5, 2, 3, 1];
+    let mut nodes = [6, 2, 5, 3, 1];
     nodes.sort_by_key(|id| net.rank(NodeId(*id)));
-    assert_eq!(nodes, [1, 3, 2, 5, 6]);
+    assert_eq!(nodes, [1, 5, 3, 2, 6]);
 }
 
 #[tokio::test(start_paused = true)]

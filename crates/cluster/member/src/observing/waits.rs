@@ -10,12 +10,8 @@ pub const ROUNDS_PER_SECOND: usize = 5;
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A wait counts if half of these had it, so one stall of up to three seconds does not.
 const SECONDS_KEPT: usize = 8;
-/// A wait this long is more than a network's jitter.
-const SHORTEST_STALL: Duration = Duration::from_millis(5);
 /// On a quiet link, TCP sends a lost packet again after 200 ms, or once the next probe has arrived.
 const LONG_STALL: Duration = Duration::from_millis(100);
-/// A few probes in a hundred meet a stall, so it takes hundreds to tell two nodes apart.
-const ROUNDS_OF_STALLS: f32 = 300.0;
 
 /// One process of a node. What an earlier one did says nothing of it.
 pub type Watched = (NodeId, Start);
@@ -35,8 +31,6 @@ struct Record {
     quickest: Option<Duration>,
     /// The latest first.
     waits: VecDeque<Option<Duration>>,
-    /// It starts from zero, so a peer is calm until there is evidence.
-    stalled_share: f32,
 }
 
 impl Waits {
@@ -54,9 +48,6 @@ impl Waits {
         let own = round.values().map(|wait| wait.unwrap_or(PROBE_TIMEOUT)).min();
         for (record, wait) in self.peers.values_mut().zip(round.into_values()) {
             let wait = wait.zip(own).map(|(wait, own)| wait - own);
-            let has_stalled = wait.is_none_or(|wait| wait >= SHORTEST_STALL);
-            record.stalled_share +=
-                (f32::from(has_stalled) - record.stalled_share) / ROUNDS_OF_STALLS;
             record.waits.push_front(wait);
             record.waits.truncate(SECONDS_KEPT * ROUNDS_PER_SECOND);
         }
@@ -89,7 +80,7 @@ impl Record {
         let spells = waits.chunk_by(|a, b| is_long(a) == is_long(b));
         PeerWaits {
             wait_ms: seconds[SECONDS_KEPT / 2],
-            stalled_per_mille: (self.stalled_share * 1000.0).round() as u16,
+            unused: 0,
             long_stalls: spells.filter(|spell| is_long(&spell[0])).count() as u8,
         }
     }
@@ -139,17 +130,6 @@ mod tests {
         assert_eq!(waits_after(|n| [Some(1), Some(if n % 5 == 0 { 151 } else { 1 })]), [0, 150]);
         assert_eq!(waits_after(|n| [Some(1), (n % 5 > 0).then_some(1)]), [0, 1000]);
         assert_eq!(waits_after(|n| [Some(1), (n < 80).then_some(1)]), [0, PeerWaits::UNANSWERED]);
-    }
-
-    #[test]
-    fn rare_stalls_count_though_the_mean_is_low() {
-        let mut waits = Waits::default();
-        for round in 0..2000 {
-            let trips = [4, if round % 20 == 0 { 21 } else { 1 }].map(Duration::from_millis);
-            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips.map(Some)).collect());
-        }
-        let stalled = Vec::from_iter(waits.report().values().map(|peer| peer.stalled_per_mille));
-        assert!(matches!(stalled[..], [0, 47..=53]), "{stalled:?}");
     }
 
     #[test]

@@ -332,7 +332,7 @@ pub struct Condition {
     /// It works far worse than the others, so they take its leaderships, reads and new copies.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub limp: Option<crate::limping::Limp>,
-    /// 1 or 2 if it stalls more often than most nodes. It then leads fewer ranges, and is asked later.
+    /// A grade that only nodes of release 0.3.0 give or read.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub restlessness: u8,
     /// This disk is kept for the catalog, so it gets no groups and gives up those that it has.

@@ -251,7 +251,7 @@ pub enum Step {
     /// All the nodes that limp.
     #[serde(with = "keyfall_types::only_v5")]
     SetLimping(std::collections::BTreeMap<NodeId, keyfall_proto::limping::Limp>),
-    /// All the nodes that stall more often than most, each with its grade.
+    /// Only a leader of release 0.3.0 takes this step. Its log must still replay to the same state.
     #[serde(with = "keyfall_types::only_v5")]
     SetRestless(std::collections::BTreeMap<NodeId, u8>),
     #[serde(with = "keyfall_types::only_v5")]

@@ -194,25 +194,6 @@ fn broken_links_count_against_the_one_node_that_they_share() {
 }
 
 #[test]
-fn a_grade_follows_a_nodes_stalls_but_not_their_noise_or_one_watcher() {
-    let mut watch = Watch::in_zones(3);
-    let mut grade_after = |stalled_per_mille| {
-        watch.after(10, |watcher| {
-            let mut report = probing(|_, _| 1)(watcher);
-            for (id, waits) in &mut report.peers {
-                let seen = if id.0 == BAD { stalled_per_mille } else { 20 };
-                waits.stalled_per_mille = if watcher == 19 { 900 } else { seen };
-            }
-            report
-        });
-        let view = &watch.world.state.view;
-        assert!(view.conditions.keys().all(|id| id.0 == BAD));
-        view.condition(NodeId(BAD)).restlessness
-    };
-    assert_eq!([30, 36, 26, 70, 52, 40, 22].map(&mut grade_after), [0, 1, 1, 2, 2, 1, 0]);
-}
-
-#[test]
 fn nodes_that_answer_nobody_limp_however_many_they_are_and_most_are_not_avoided() {
     for count in [5, 7, 12, 15] {
         let (mut watch, deaf) = (Watch::in_zones(3), 11..11 + count);
@@ -244,19 +225,6 @@ fn status_names_a_single_cut_link() {
     let problems = reporter.cluster_status().problems;
     let cut = problems.iter().find(|it| it.kind == "link-cut").unwrap();
     assert!(cut.node.as_deref() == Some("node-11") && cut.advice.contains("node-12"), "{cut:?}");
-}
-
-#[test]
-fn where_stalls_are_rare_a_few_more_give_no_grade() {
-    let mut watch = Watch::in_zones(3);
-    watch.after(10, |watcher| {
-        let mut report = probing(|_, _| 1)(watcher);
-        for (id, waits) in &mut report.peers {
-            waits.stalled_per_mille = if id.0 == BAD { 17 } else { 10 };
-        }
-        report
-    });
-    assert_eq!(watch.world.state.view.condition(NodeId(BAD)).restlessness, 0);
 }
 
 #[test]

@@ -1,7 +1,5 @@
-//! Spreads leaders. A node compares what it leads with what its ranges' other voters lead, and hands
-//! over one range at a time: busy ones to even out requests, the others to even out their number.
-//! A restless node's load counts several times, so calm voters lead most ranges but never all of
-//! them. A node that limps, is sick or has no lease hands over all.
+//! Asks the other voters of this node's ranges how they fare, and makes the handovers that
+//! `succession` decides. A node that limps, is sick or has no lease hands over all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,11 +9,14 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keyfall_member::Member;
 use keyfall_net::Score;
+use keyfall_proto::control::PlaceRange;
+use keyfall_proto::view::Membership;
 use keyfall_raft::RaftError;
 use keyfall_types::NodeId;
-use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::succession::{self, HARMLESS_WAIT, Handover, Led, Reason};
 use super::voters::is_sound;
 use crate::jittered;
 use crate::server::{Hosted, Server, can_take_entries};
@@ -25,23 +26,24 @@ const BUSY_REQUESTS_PER_S: u64 = LeaderLoad::BUSY_REQUESTS_PER_S;
 const RANGES_PER_ROUND: usize = 16;
 /// Each takes a few round trips, which are slow at a node that limps.
 const HANDOVERS_AT_ONCE: usize = 64;
-/// Each grade of restlessness multiplies the weight of a node's load by this.
-const WEIGHT_PER_GRADE: u64 = 4;
 const ASK_TIMEOUT: Duration = Duration::from_millis(200);
 /// A leader that most needs a split has the longest queue for its answers to wait in.
 const ASK_TIMEOUT_FOR_SPLIT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_secs(1);
 /// While nothing changes here, each round doubles the wait for the next, up to this.
 const MOST_TICKS: u32 = 16;
+/// A node moves at most one voter in this time, and only if it has stalled badly throughout.
+const TICKS_BEFORE_A_MOVE: u32 = 30;
+const OUTSIDERS_ASKED: usize = 4;
+const PLACE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn leader_load(server: &Server) -> LeaderLoad {
-    let mut load = LeaderLoad::default();
-    server.led().iter().for_each(|hosted| load.add(hosted.meter.requests_per_s()));
+    let (mut load, hosted) = (LeaderLoad::default(), server.all_hosted());
+    let led = hosted.iter().filter(|hosted| hosted.group.is_leader());
+    led.for_each(|hosted| load.add(hosted.meter.requests_per_s()));
+    load.replicas = hosted.len() as u32;
+    load.stalls = server.net.stalls().map(|it| server.leaders.damping.lock().applied_to(it));
     load
-}
-
-fn weight(server: &Server, node: NodeId) -> u64 {
-    WEIGHT_PER_GRADE.pow(server.member.view().condition(node).restlessness.into())
 }
 
 fn is_avoided(server: &Server, node: NodeId) -> bool {
@@ -118,118 +120,105 @@ pub async fn outweighs_peers(server: &Server, hosted: &Hosted) -> bool {
     idle.count() * 2 >= peers.len().max(1)
 }
 
-pub async fn keep_leaders_even(server: &Server) {
+pub async fn keep_leaders_placed(server: &Server) {
     let (mut ticks, mut ticks_to_wait, mut before) = (0, 1, LeaderLoad::default());
+    let mut wait_at_last_round = Duration::ZERO;
     loop {
-        let had_lease = server.member.has_lease();
+        let (had_lease, began) = (server.member.has_lease(), Instant::now());
         sleep(jittered(TICK)).await;
+        server.leaders.damping.lock().advance(began.elapsed());
         // A lease that is only being renewed late is not worth a change of leaders.
         if limps(server, server.net.me()) || !(had_lease || server.member.has_lease()) {
             hand_over_all(server).await;
         }
         let mine = leader_load(server);
-        server.leaders.metrics.observe(server.all_hosted().len(), mine);
+        server.leaders.metrics.observe(mine);
         let before = std::mem::replace(&mut before, mine);
         let has_grown = before.requests_per_s * 2 + BUSY_REQUESTS_PER_S < mine.requests_per_s;
-        if before.ranges != mine.ranges || before.uncertain || has_grown {
+        let wait = mine.stalls.unwrap_or_default().at_least;
+        let stalls_more = wait > HARMLESS_WAIT.max(wait_at_last_round * 5 / 4);
+        if before.ranges != mine.ranges || before.uncertain || has_grown || stalls_more {
             ticks_to_wait = 1;
         }
         ticks += 1;
-        let me = server.net.me();
-        let sheds = mine.busy_ranges > 0 && is_avoided(server, me) || weight(server, me) > 1;
-        if ticks >= ticks_to_wait && (mine.ranges > 1 || sheds) {
+        let sheds = mine.busy_ranges > 0 && is_avoided(server, server.net.me());
+        if ticks >= ticks_to_wait && (mine.ranges > 1 || sheds || wait > HARMLESS_WAIT) {
             (ticks, ticks_to_wait) = (0, (ticks_to_wait * 2).min(MOST_TICKS));
-            while hand_over_one(server).await {}
+            wait_at_last_round = wait;
+            while hand_over_some(server).await {}
         }
     }
 }
 
-/// True if it is worth trying again at once.
-async fn hand_over_one(server: &Server) -> bool {
+/// Some of the ranges that this node leads and is not reshaping, the busy ones first.
+fn some_ranges(server: &Server) -> Vec<Arc<Hosted>> {
     let mut ranges = server.led();
     ranges.retain(|hosted| !server.leaders.reshaping.lock().contains(&hosted.replica.id()));
     ranges.shuffle(&mut rand::rng());
     ranges.sort_by_cached_key(|hosted| hosted.meter.requests_per_s() < Some(BUSY_REQUESTS_PER_S));
     ranges.truncate(RANGES_PER_ROUND);
+    ranges
+}
+
+/// True if it is worth trying again at once.
+async fn hand_over_some(server: &Server) -> bool {
+    let ranges = some_ranges(server);
     let peers = ranges.iter().flat_map(|hosted| successors(server, hosted)).collect();
-    let (loads, mine) = (loads_of(server, peers, ASK_TIMEOUT).await, leader_load(server));
-    for hosted in ranges {
-        let Some(load) = hosted.meter.requests_per_s() else { continue };
-        let others =
-            successors(server, &hosted).into_iter().filter(|node| !is_avoided(server, *node));
-        let others =
-            others.filter_map(|node| Some((node, *loads.get(&node)?, weight(server, node))));
-        let me = server.net.me();
-        if let Some(node) =
-            better_leader(mine, weight(server, me), is_avoided(server, me), load, others)
-        {
-            let moved = hosted.group.transfer_leadership(node).await.is_ok();
-            return moved && leader_load(server).ranges < mine.ranges;
-        }
-    }
-    false
-}
-
-/// `others` come with their weights. The margins keep a range from being handed back.
-fn better_leader(
-    mine: LeaderLoad,
-    my_weight: u64,
-    is_avoided: bool,
-    load: u64,
-    others: impl Iterator<Item = (NodeId, LeaderLoad, u64)>,
-) -> Option<NodeId> {
-    let burden_if_better = |(node, other, weight): (NodeId, LeaderLoad, u64)| {
-        if load < BUSY_REQUESTS_PER_S {
-            let after = u64::from(other.ranges + 1) * weight;
-            return (after < u64::from(mine.ranges) * my_weight).then_some((after, node));
-        }
-        let (now, after) =
-            (mine.requests_per_s * my_weight, (other.requests_per_s + load) * weight);
-        let evens_out = after * 5 / 4 + BUSY_REQUESTS_PER_S < now;
-        (!other.uncertain && (evens_out || is_avoided && after < now * 2)).then_some((after, node))
+    let (mut loads, mine) = (loads_of(server, peers, ASK_TIMEOUT).await, leader_load(server));
+    loads.retain(|node, _| !is_avoided(server, *node));
+    let describe = |hosted: Arc<Hosted>| {
+        let requests_per_s = hosted.meter.requests_per_s()?;
+        Some((Led { requests_per_s, successors: successors(server, &hosted) }, hosted))
     };
-    others.filter_map(burden_if_better).min_by_key(|(after, _)| *after).map(|(_, node)| node)
+    let (led, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().filter_map(describe).unzip();
+    let carry_out = async |Handover { range, to, reason }| {
+        if let (Reason::Stalls, Some(stalls)) = (reason, mine.stalls) {
+            server.leaders.damping.lock().note_handover(stalls);
+            server.leaders.metrics.handovers_for_stalls.inc();
+        }
+        ranges[range].group.transfer_leadership(to).await.is_ok()
+    };
+    let handovers = succession::plan(mine, is_avoided(server, server.net.me()), &led, loads);
+    let moved = join_all(handovers.into_iter().map(carry_out)).await;
+    moved.contains(&true) && leader_load(server).ranges < mine.ranges
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn hands_over(mine: &[u64], is_avoided: bool, other: &[u64]) -> bool {
-        hands_over_at([1, 1], mine, is_avoided, other)
-    }
-
-    fn hands_over_at(weights: [u64; 2], mine: &[u64], is_avoided: bool, other: &[u64]) -> bool {
-        let of = |loads: &[u64]| {
-            let mut sum = LeaderLoad::default();
-            loads.iter().for_each(|load| sum.add(Some(*load)));
-            sum
-        };
-        let others = [(NodeId(2), of(other), weights[1])].into_iter();
-        better_leader(of(mine), weights[0], is_avoided, mine[0], others).is_some()
-    }
-
-    #[test]
-    fn a_calm_voter_takes_a_restless_ones_range_and_keeps_it_unless_it_is_far_busier() {
-        for load in [0, 250] {
-            assert!(hands_over_at([WEIGHT_PER_GRADE, 1], &[load], false, &[load]));
-            assert!(!hands_over_at([1, WEIGHT_PER_GRADE], &[load; 2], false, &[]));
-            assert!(!hands_over_at([WEIGHT_PER_GRADE, 1], &[load], false, &[load; 4]));
+/// A range that stays on a stalling node may have no calm voter to go to. It is then given one.
+pub async fn keep_a_calm_voter(server: &Server) {
+    loop {
+        let mut bad_ticks = 0;
+        while bad_ticks < TICKS_BEFORE_A_MOVE {
+            sleep(TICK).await;
+            let stalls_badly = server.net.stalls().is_some_and(succession::is_worth_a_move);
+            bad_ticks = if stalls_badly { bad_ticks + 1 } else { 0 };
+        }
+        for hosted in some_ranges(server) {
+            if swap_a_voter(server, &hosted).await.is_some() {
+                break;
+            }
         }
     }
+}
 
-    #[test]
-    fn a_range_is_handed_over_only_if_that_evens_things_out() {
-        assert!(hands_over(&[0, 0, 0], false, &[0]));
-        assert!(!hands_over(&[0, 0], false, &[0]));
-        assert!(hands_over(&[900, 1000], false, &[0, 0, 0]));
-        assert!(!hands_over(&[8000, 0, 0], false, &[]));
-        assert!(!hands_over(&[900, 1000], false, &[950]));
-    }
-
-    #[test]
-    fn an_avoided_node_gives_up_its_only_busy_range_to_a_peer_that_is_less_busy() {
-        assert!(hands_over(&[200], true, &[100]));
-        assert!(!hands_over(&[200], true, &[200]));
-    }
+/// Control must agree, since it keeps the zones apart. The range's `Placer` then makes the move.
+async fn swap_a_voter(server: &Server, hosted: &Hosted) -> Option<()> {
+    let (view, mut range) = (server.member.view(), super::shaping::describe(hosted)?);
+    let voters =
+        loads_of(server, successors(server, hosted).into_iter().collect(), ASK_TIMEOUT).await;
+    let members = view.gateways().filter(|(_, node)| node.membership == Membership::Member);
+    let outsiders = members.map(|(id, _)| *id).filter(|id| {
+        !range.voters.contains(id) && view.is_fit(*id) && can_take_entries(server, *id)
+    });
+    let outsiders = outsiders.sample(&mut rand::rng(), OUTSIDERS_ASKED).into_iter().collect();
+    let outsiders = loads_of(server, outsiders, ASK_TIMEOUT).await;
+    let (from, to) = succession::voter_to_swap(leader_load(server), &voters, &outsiders)?;
+    // A range with a voter that does not answer has a greater need than calm.
+    (voters.len() + 1 == range.voters.len() && !is_avoided(server, to)).then_some(())?;
+    *range.voters.iter_mut().find(|voter| **voter == from)? = to;
+    let wanted = range.voters.clone();
+    let placed = timeout(PLACE_TIMEOUT, server.member.call_control(PlaceRange { range })).await;
+    let placed =
+        placed.ok()?.ok().filter(|placed| placed.contains(&to) && placed.len() == wanted.len())?;
+    tracing::info!(range = %hosted.replica.id(), %from, %to, "no voter is calm, so one moves");
+    hosted.pin.set(&placed).then_some(())
 }

@@ -1,4 +1,4 @@
-//! Keeps two ranges on the same voters while they merge, though control would place them apart.
+//! Keeps a range on voters that its leader has chosen: a neighbour's while they merge, or a calm one.
 
 use std::time::Duration;
 

@@ -273,21 +273,57 @@ fn a_move_waits_for_no_limping_member_that_has_nothing_to_add() {
     });
 }
 
+/// The gaps are random, with that mean.
+fn keep_stalling(node: &Arc<Node>, stall_ms: u64, gap_ms: u64) -> AbortOnDropHandle<Infallible> {
+    let node = node.clone();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            sleep(Duration::from_millis(rand::random_range(0..2 * gap_ms))).await;
+            node.freeze(keyfall_sim::world::State::Frozen);
+            sleep(Duration::from_millis(stall_ms)).await;
+            node.thaw();
+        }
+    }))
+}
+
+#[test]
+fn a_leader_that_stalls_a_tenth_of_the_time_is_relieved_in_ten_seconds() {
+    simulate(async {
+        let scene = nine_in_zones().await;
+        sleep(TEN_SECONDS * 3).await;
+        let bad = busiest_leader(&scene);
+        let _stalls = keep_stalling(&bad, 60, 600);
+        sleep(TEN_SECONDS).await;
+        assert_eq!(ranges_led(&bad), 0);
+    });
+}
+
+#[test]
+fn a_range_whose_voters_all_stall_gets_a_calm_one_which_leads_it() {
+    simulate(async {
+        let scene = nine_in_zones().await;
+        sleep(TEN_SECONDS * 3).await;
+        let hosted =
+            busiest_leader(&scene).started().unwrap().node.storage().unwrap().ranges.hosted();
+        let voters = &hosted[0].0.voters;
+        let bad = Vec::from_iter(scene.nodes.iter().filter(|node| voters.contains(&node.id)));
+        let _stalls = Vec::from_iter(bad.iter().map(|node| keep_stalling(node, 40, 200)));
+        let led_by_bad = || bad.iter().map(|node| ranges_led(node)).sum::<usize>();
+        sleep(TEN_SECONDS * 12).await;
+        for _ in 0..60 {
+            assert_eq!((led_by_bad(), ranges_led(&busiest_leader(&scene))), (0, 1));
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
 #[test]
 fn a_node_with_many_short_stalls_gives_its_ranges_to_calm_ones_which_keep_them() {
     simulate(async {
         let scene = nine_in_zones().await;
         let restless = busiest_leader(&scene);
         let stall = |node: &Arc<Node>| {
-            let (node, gap_ms) = (node.clone(), if node.id == restless.id { 100 } else { 800 });
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                loop {
-                    sleep(Duration::from_millis(rand::random_range(0..2 * gap_ms))).await;
-                    node.freeze(keyfall_sim::world::State::Frozen);
-                    sleep(Duration::from_millis(16)).await;
-                    node.thaw();
-                }
-            }))
+            keep_stalling(node, 16, if node.id == restless.id { 100 } else { 800 })
         };
         let _stalls = Vec::from_iter(scene.nodes.iter().map(stall));
         sleep(LONG * 2).await;

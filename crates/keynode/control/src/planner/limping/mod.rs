@@ -3,7 +3,6 @@
 //! Avoiding a sound node costs little, so that mark comes within seconds. Sickness ends in an
 //! eviction, so it needs a grave symptom that lasts, and that nothing else explains.
 
-mod calmness;
 mod symptoms;
 
 use std::collections::BTreeMap;
@@ -23,8 +22,6 @@ const SICK_AFTER: Duration = Duration::from_secs(30);
 const PATIENCE_WHILE_BUSY: u32 = 60;
 /// Both marks outlast their cause by this, so that a fault which comes and goes keeps them.
 const RECOVERY: Duration = Duration::from_secs(10);
-/// Grades change together and seldom, since each change goes to every node and moves leaders.
-const GRADE_EVERY: Duration = Duration::from_secs(10);
 
 /// What control's leader remembers between looks. A new leader starts from the marks in the view.
 #[derive(Default)]
@@ -32,7 +29,6 @@ pub struct LimpJudge {
     /// The time on each node's last report, and for how long that has been its last.
     heard: BTreeMap<NodeId, (Timestamp, Duration)>,
     cases: BTreeMap<NodeId, Case>,
-    since_grading: Duration,
 }
 
 struct Case {
@@ -76,24 +72,7 @@ impl LimpJudge {
     /// Takes a look, `elapsed` after the last. Returns the steps that would change a mark.
     pub fn steps(&mut self, view: &ClusterView, loads: &Loads, elapsed: Duration) -> Vec<Step> {
         let reports = self.fresh_reports(view, loads, elapsed);
-        let limps = self.change_of_limps(view, &reports, elapsed);
-        limps.into_iter().chain(self.change_of_grades(view, &reports, elapsed)).collect()
-    }
-
-    fn change_of_grades(
-        &mut self,
-        view: &ClusterView,
-        reports: &Reports,
-        elapsed: Duration,
-    ) -> Option<Step> {
-        self.since_grading += elapsed;
-        if self.since_grading < GRADE_EVERY {
-            return None;
-        }
-        self.since_grading = Duration::ZERO;
-        let grades = calmness::grades(view, reports);
-        let held = view.conditions.iter().map(|(id, it)| (id, &it.restlessness));
-        held.filter(|(_, grade)| **grade > 0).ne(&grades).then_some(Step::SetRestless(grades))
+        self.change_of_limps(view, &reports, elapsed).into_iter().collect()
     }
 
     fn change_of_limps(

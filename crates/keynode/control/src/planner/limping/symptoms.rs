@@ -70,7 +70,7 @@ impl Scale {
 }
 
 /// More than half of the values are at least this.
-pub fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
+fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
     let mut values: Vec<_> = values.collect();
     let Some(last) = values.len().checked_sub(1) else { return 0 };
     *values.select_nth_unstable(last / 2).1
