@@ -296,6 +296,7 @@ impl Shared {
             Err(error) => {
                 tracing::error!(file = segment.name.file_name(), %error, "cannot store records");
                 self.health.note_failed_append(&segment.name.file_name(), &error);
+                self.space.end_credit();
                 // Nothing says what the file's tail holds now, so later records get a new file.
                 self.seal(open);
                 return Err(error);

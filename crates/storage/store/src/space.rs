@@ -20,6 +20,9 @@ const HEADROOM_SEGMENTS: u64 = 4;
 const SEGMENTS_LEFT_BY_SLOW_REWRITES: u64 = 8;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
 pub const MAX_SEGMENT_COPIES: usize = 8192;
+/// With so much to spare, new records are admitted on credit.
+const AMPLE_BYTES: u64 = 1 << 30;
+const AMPLE_INODES: u64 = 4096;
 
 pub struct SpaceKeeper {
     disk: Arc<dyn Disk>,
@@ -32,6 +35,10 @@ pub struct SpaceKeeper {
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
     /// Above the headroom.
     kept_from_moves: AtomicU64,
+    /// What new records may take before the volume is measured again, which costs six system calls.
+    /// It is one segment at most, and each tending sets it anew. So that is all that the headroom can
+    /// lose to another program which fills the volume meanwhile.
+    credit_bytes: AtomicU64,
 }
 
 /// How much of the headroom a record may take.
@@ -119,6 +126,7 @@ impl SpaceKeeper {
             earmark: disk.ledger().earmark(),
             headroom_turn: Arc::default(),
             kept_from_moves: 0.into(),
+            credit_bytes: 0.into(),
             disk,
         })
     }
@@ -143,13 +151,45 @@ impl SpaceKeeper {
         match need {
             Need::MovedCopy => {
                 let kept_bytes = self.kept_from_moves.load(Ordering::Relaxed);
-                self.check_space_for_records(Need::NewData, kept_bytes + bytes)
+                self.admit_data(kept_bytes + bytes)
             }
-            Need::NewData if self.disk.lacks_inodes()? => Err(io::ErrorKind::StorageFull.into()),
-            Need::NewData => self.disk.admit(Class::Data, bytes),
+            Need::NewData if self.spend_credit(bytes)? => Ok(()),
+            Need::NewData => self.admit_data(bytes),
             Need::MissingCopy => self.disk.admit(Class::Repair, bytes),
             Need::Replacement => self.disk.admit(Class::Recovery, bytes),
         }
+    }
+
+    fn admit_data(&self, bytes: u64) -> io::Result<()> {
+        if self.disk.lacks_inodes()? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.disk.admit(Class::Data, bytes)
+    }
+
+    /// False if the volume must be measured for these bytes.
+    fn spend_credit(&self, bytes: u64) -> io::Result<bool> {
+        let spend = |left: u64| left.checked_sub(bytes).filter(|left| *left > 0);
+        match self.credit_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend) {
+            Ok(_) => Ok(true),
+            Err(0) => Ok(false),
+            Err(_) => {
+                self.end_credit();
+                self.renew_credit(self.disk.balance()?).map(|()| false)
+            }
+        }
+    }
+
+    fn renew_credit(&self, balance: Balance) -> io::Result<()> {
+        let is_ample = balance.allows(Class::Data, AMPLE_BYTES)
+            && self.disk.free_inodes()?.is_none_or(|free| free >= AMPLE_INODES);
+        self.credit_bytes.store(self.segment_bytes() * u64::from(is_ample), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The next record has the volume measured.
+    pub fn end_credit(&self) {
+        self.credit_bytes.store(0, Ordering::Relaxed);
     }
 
     fn part_bytes(&self, balance: Balance) -> u64 {
@@ -177,10 +217,13 @@ impl SpaceKeeper {
 
     /// Earmarks one rewrite of what is stored, and tends the ballast. Returns the bytes free for records.
     pub fn tend(&self, stored_bytes: u64) -> io::Result<u64> {
+        self.end_credit();
         let space = self.disk.space()?;
         self.segment_bytes.fetch_max(segment_bytes_for(space), Ordering::Relaxed);
         let quarter = self.segment_bytes() / 4;
         self.earmark.set(quarter + stored_bytes.min(5 * quarter));
-        Ok(self.ballast.tend()?.bytes_for(Class::Data))
+        let balance = self.ballast.tend()?;
+        self.renew_credit(balance)?;
+        Ok(balance.bytes_for(Class::Data))
     }
 }
