@@ -372,7 +372,8 @@ impl Shared {
         let mut rest = &mut buffer[..span.len()];
         parts.iter().for_each(|part| rest.put_slice(part));
         rest.fill(0);
-        let file = self.disk.open(&name.file_name(), Access::Direct)?;
+        let open = || self.disk.open(&name.file_name(), Access::Direct);
+        let file = self.direct_files.get_or_insert_with(&name.id, open)?;
         file.write_at(&buffer[..span.len()], span.start as u64)?;
         let mut appenders = self.appenders.lock();
         appenders.idle_buffers.push(buffer);
@@ -382,6 +383,8 @@ impl Shared {
 
     fn seal(&self, open: &mut Option<OpenSegment>) {
         if let Some(mut segment) = open.take() {
+            // A descriptor would keep the bytes on the disk after an unlink.
+            self.direct_files.remove(&segment.name.id);
             self.add_footer(&mut segment);
             self.inventory.lock().release(segment.name.id, Phase::Sealed);
         }

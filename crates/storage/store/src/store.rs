@@ -33,6 +33,7 @@ use crate::space::SpaceKeeper;
 
 /// Half of what Linux lets any process have.
 const MAX_OPEN_FILES: usize = 2048;
+const DIRECT_FILES_KEPT: usize = 16;
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
 /// Under a low limit, S3 connections get another quarter, and the catalog and peers the rest.
@@ -52,6 +53,8 @@ pub(crate) struct Shared {
     pub inventory: Mutex<Inventory>,
     pub appenders: Mutex<Appenders>,
     pub files: Cache<SegmentId, Arc<dyn File>>,
+    /// Of open segments. Each tending closes them, so an append soon notices a file that has gone.
+    pub direct_files: Cache<SegmentId, Arc<dyn File>>,
     pub space: SpaceKeeper,
     pub scheduler: Scheduler,
     pub health: Health,
@@ -127,6 +130,7 @@ impl Store {
             inventory: Mutex::new(inventory),
             appenders: Mutex::default(),
             files: Cache::new(files_to_keep_open(member.disks_on_node())),
+            direct_files: Cache::new(DIRECT_FILES_KEPT),
             space,
             scheduler: member.scheduler().clone(),
             health: Health::default(),
@@ -236,6 +240,7 @@ impl Shared {
             shared.report_health(spare_bytes);
             let is_nearly_full = shared.space.keep_from_moves(stored_bytes, spare_bytes);
             shared.member.report_nearly_full(is_nearly_full);
+            shared.direct_files.clear();
             // Freed here, once the lock is released.
             let _unused_buffers = shared.appenders.lock().shrink();
             free_bytes
