@@ -48,8 +48,9 @@ const TLS_RECORD_BYTES: u64 = 16 << 10;
 const TLS_12_RECORDS: u64 = 1 << 20;
 /// As good as for ever. hyper adds it to the time unchecked.
 const LONGEST_IDLE: Duration = Duration::from_hours(10 * 365 * 24);
-/// Past this hyper refuses a request by itself, and its answer has no XML.
-const PARSED_HEADERS: usize = 10 * MAX_HEADERS;
+/// Past this hyper refuses a request by itself, and its answer has no XML. Each request pays for two
+/// tables of this many entries, which the allocator wipes.
+const PARSED_HEADERS: usize = MAX_HEADERS + MAX_HEADERS / 4;
 
 struct Server {
     front: Arc<Front>,
