@@ -6,10 +6,10 @@ use base64::prelude::BASE64_STANDARD;
 use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
 use keyfall_objects::{Algorithm, Checksum, ChecksumKind, Part};
-use md5::{Digest, Md5};
 use s3s::{S3Result, s3_error};
 
 use crate::error::lacking;
+use crate::md5::Md5;
 
 /// What S3 computes when the client asks for nothing.
 pub(crate) const DEFAULT: Algorithm = Algorithm::Crc64Nvme;
@@ -154,7 +154,7 @@ impl Digests {
 
     pub fn finish(self) -> ([u8; 16], Checksum) {
         let kind = ChecksumKind { algorithm: self.algorithm, composite: false };
-        (self.md5.finalize().into(), Checksum { kind, value: self.hasher.finish() })
+        (self.md5.finish(), Checksum { kind, value: self.hasher.finish() })
     }
 }
 
@@ -194,7 +194,7 @@ impl Claims {
     /// For a request that carries none of the object's bytes, so that no sum of them is checked.
     pub fn refuse_in(request: &str, headers: &HeaderMap) -> S3Result {
         let Self { md5, checksum } = Self::from_headers(headers)?;
-        if checksum.is_some() || md5.is_some_and(|md5| md5 != <[u8; 16]>::from(Md5::digest(b""))) {
+        if checksum.is_some() || md5.is_some_and(|md5| md5 != Md5::digest(b"")) {
             return Err(lacking(format_args!("a checksum's value or Content-MD5 in {request}")));
         }
         Ok(())

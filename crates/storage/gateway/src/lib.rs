@@ -16,6 +16,7 @@ mod data;
 mod dates;
 mod error;
 mod front;
+mod md5;
 mod panics;
 mod rates;
 

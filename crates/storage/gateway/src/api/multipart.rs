@@ -7,7 +7,6 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_types::{Timestamp, UploadId};
-use md5::{Digest, Md5};
 use s3s::dto::{
     self, AbortMultipartUploadInput, AbortMultipartUploadOutput, CompleteMultipartUploadInput,
     CompleteMultipartUploadOutput, CompletedPart, CreateMultipartUploadInput,
@@ -21,6 +20,7 @@ use crate::checksum::{self, Claims};
 use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
 use crate::data::{Failure, RACE_RETRIES};
 use crate::error::{raced, refused};
+use crate::md5::Md5;
 
 /// What the answer to a completion says.
 struct Completed {
@@ -237,7 +237,7 @@ fn md5_of(listed: &CompletedPart) -> Option<[u8; 16]> {
 }
 
 fn etag_of_parts(md5s: Vec<[u8; 16]>) -> Etag {
-    Etag { md5: Md5::digest(md5s.as_flattened()).into(), parts: md5s.len() as u16 }
+    Etag { md5: Md5::digest(md5s.as_flattened()), parts: md5s.len() as u16 }
 }
 
 /// The uploaded parts that the client lists.
