@@ -137,6 +137,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     get:
       summary: List the tenant's key versions
+      parameters: [{ name: bytes, in: query, description: Also ask the disks what is under each version, schema: { type: boolean } }]
       responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/dry-run:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
@@ -376,6 +377,26 @@ paths:
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
                 every_s: { type: [integer, "null"], description: Null ends the schedule }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/rekey:
+    post:
+      summary: Begin a routine job, which lists no exposure and yields to others. A tenant with an open job is left as it is
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/schedule-rekey:
+    post:
+      summary: Have routine jobs keep every version younger than an age
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, older_than_s]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                older_than_s: { type: [integer, "null"], description: Null ends the standing order }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/revoke:
     post:
@@ -773,6 +794,11 @@ components:
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000 } }
     IdempotencyKey: { name: Idempotency-Key, in: header, description: Any text that is new for each order, schema: { type: string } }
 
+  requestBodies:
+    Tenants:
+      required: true
+      content: { application/json: { schema: { type: object, required: [tenants], properties: { tenants: { $ref: "#/components/schemas/Tenants" } } } } }
+
   responses:
     Settings: { description: The settings, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
     Done: { description: Done, content: { application/json: { schema: { type: object } } } }
@@ -966,6 +992,8 @@ components:
         destroy_at: { $ref: "#/components/schemas/TimeOrNull", description: From this time on it is destroyed on proof }
         destroyed_at: { $ref: "#/components/schemas/TimeOrNull" }
         revoked_by: { type: [string, "null"] }
+        bytes: { type: [integer, "null"], description: "If it was asked for: the files of all copies, with deleted data that awaits collection" }
+        disks_unknown: { type: integer, description: The disks that `bytes` lacks }
     KeyChange:
       type: object
       properties:
@@ -978,6 +1006,7 @@ components:
         job: { type: [integer, "null"] }
         attached: { type: boolean, description: The order made no new version }
         tenant_id: { type: [integer, "null"], description: "The tenant also answers to `NAME (deleted ID)`, which no later tenant takes over" }
+        routine: { type: boolean, description: The open job answers no leak }
         needs_backup: { type: boolean, description: The sweep rewrites nothing until a backup by hand has the new key }
     TenantSummary:
       type: object
@@ -1026,6 +1055,8 @@ components:
         key_calls: { type: integer }
         bytes_per_s: { type: integer, description: Of all nodes together }
         seconds_left: { type: [integer, "null"], description: Until the last node has swept its copies or handed them over. The proof follows }
+        routine: { type: boolean, description: The open job answers no leak }
+        rekey_after_s: { type: [integer, "null"] }
         urgent: { type: boolean, description: The open job has a deadline of its own }
         deadline_at_risk: { type: boolean }
         latency: { $ref: "#/components/schemas/JobLatency" }
@@ -1140,6 +1171,7 @@ components:
         rewritten: { type: object, properties: { bytes: { type: integer }, copies: { type: integer }, key_calls: { type: integer } } }
         verified: { $ref: "#/components/schemas/Counts" }
         exposure_list: { type: array, x-absent-if-unset: true, items: { $ref: "#/components/schemas/ListPart" } }
+        routine: { type: boolean, x-absent-if-unset: true, description: No leak of these versions was reported }
         ranges_scanned: { type: integer }
         nodes:
           type: array

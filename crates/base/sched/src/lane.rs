@@ -19,11 +19,14 @@ pub struct Rank {
     pub deadline: Option<Timestamp>,
     /// It stands for the order that began the job.
     pub order: u64,
+    /// A routine job yields to every other.
+    pub is_routine: bool,
 }
 
 impl Rank {
     fn goes_before(self, other: Self) -> bool {
         self.deadline.is_some() && (other.deadline.is_none() || self < other)
+            || other.is_routine && !self.is_routine
     }
 }
 
@@ -40,7 +43,7 @@ pub enum Way {
 }
 
 /// A number of places. Urgent jobs get them first, the earliest deadline first. Other orders take
-/// equal turns. Clones share everything.
+/// equal turns, and routine jobs come last. Clones share everything.
 #[derive(Clone)]
 pub struct Lane(Arc<Mutex<Queue>>);
 
@@ -71,18 +74,19 @@ impl Queue {
     }
 
     fn next_rank(&self) -> Option<Rank> {
-        let earliest = Rank { deadline: Some(Timestamp(0)), order: 0 };
+        let earliest = Rank { deadline: Some(Timestamp(0)), ..Rank::default() };
         let waiting = self.waiting.range((earliest, 0)..).next().map(|((rank, _), _)| *rank);
+        let plain = self.round.iter().copied().find(|rank| !rank.is_routine);
         if self.served.len() >= self.places {
-            return waiting.filter(|rank| self.may_overtake(*rank));
+            return waiting.or(plain).filter(|rank| self.may_overtake(*rank));
         }
         let working = self.served.values().copied().filter(|_| self.way == Way::HoldsOthersBack);
-        let urgent = working.filter(|rank| rank.deadline.is_some()).chain(waiting).min();
+        let urgent = working.clone().filter(|rank| rank.deadline.is_some()).chain(waiting).min();
         let other = self.round.iter().copied().find(|rank| Some(*rank) != urgent);
         if self.turns % TURNS_PER_CYCLE == TURNS_PER_CYCLE - 1 {
             other.or(urgent)
         } else {
-            urgent.or(other)
+            urgent.or(plain).or(working.clone().find(|rank| !rank.is_routine)).or(other)
         }
     }
 
@@ -166,11 +170,11 @@ mod tests {
     use super::*;
 
     fn plain(order: u64) -> Rank {
-        Rank { deadline: None, order }
+        Rank { order, ..Rank::default() }
     }
 
     fn urgent(deadline: u64) -> Rank {
-        Rank { deadline: Some(Timestamp(deadline)), order: 0 }
+        Rank { deadline: Some(Timestamp(deadline)), ..Rank::default() }
     }
 
     /// Each job has so many pieces of a second. Returns the second at which each ends in one place.
@@ -204,6 +208,16 @@ mod tests {
     async fn an_urgent_job_starves_no_other() {
         let ends = ends(&[(urgent(5), 1000), (urgent(9), 3), (plain(1), 3)]).await;
         assert_eq!(ends, [1006, 40, 48]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn routine_jobs_yield_to_any_other_and_do_not_starve() {
+        let routine = |order| Rank { is_routine: true, ..plain(order) };
+        let ends = ends(&[(routine(1), 70), (routine(2), 3), (plain(3), 70)]).await;
+        assert!(ends[2] <= 82 && ends[1] < ends[2] && ends[0] == 143, "{ends:?}");
+        let lane = Lane::with_way(1, Way::Overtakes);
+        let places = [routine(1), routine(2), plain(3), plain(4)].map(|rank| lane.join(rank));
+        assert_eq!(places.each_ref().map(is_served), [true, false, true, false]);
     }
 
     fn is_served(place: &Place) -> bool {

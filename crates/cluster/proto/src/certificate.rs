@@ -53,6 +53,10 @@ pub struct Certificate {
     #[serde(default, with = "keyfall_types::since_v5")]
     #[serde(skip_serializing_if = "keyfall_types::is_default_before_v5")]
     pub exposure_list: Option<Vec<crate::exposure::ListPart>>,
+    /// The versions were replaced by routine, and nobody reported a leak of them.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub routine: bool,
 }
 
 const CLONED_KEY_VOLUME: &str = "A key node's volume whose place an exact copy has taken";

@@ -78,6 +78,7 @@ fn timeline(c: &Certificate) -> Section {
     };
     let mut steps = Vec::from_iter(c.reason.clone().map(|reason| ("Reason given", reason)));
     steps.extend(c.leaked_at.map(|time| ("Leak, as reported", time.to_string())));
+    steps.extend(c.routine.then(|| ("Routine", "No leak of these versions was reported".into())));
     for v in &c.versions {
         steps.push((
             "Revoked",

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
+use keyfall_proto::operator::GetBytesByVersion;
 use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError, VersionsInUse};
 use keyfall_proto::write_off::SearchForCopies;
 use keyfall_types::NodeId;
@@ -24,6 +25,15 @@ impl Store {
         net.handle(move |peer, call: PutCopy| {
             observe_write(peer.node, &call.record.header);
             store.clone().put(call)
+        });
+        let store = self.clone();
+        net.handle(move |_, GetBytesByVersion(tenant)| {
+            let mut bytes = std::collections::BTreeMap::<_, u64>::new();
+            for info in store.segment_infos().iter().filter(|it| it.name.key.tenant == tenant) {
+                *bytes.entry(info.name.key.version).or_default() +=
+                    info.file_bytes.saturating_sub(info.hole_bytes);
+            }
+            std::future::ready(bytes.into_iter().collect())
         });
         let store = self.clone();
         net.handle(move |_, VersionsInUse| {

@@ -120,7 +120,7 @@ pub async fn change_keys(
         }
         KeyOrder::Revoke(versions) => ask(cluster, RevokeKeys { order, tenants, versions }).await?,
         KeyOrder::Reprotect { again } => ask(cluster, Reprotect { order, tenants, again }).await?,
-        KeyOrder::Prune(_) => unreachable!("the simulation orders no prune"),
+        KeyOrder::Prune(_) | KeyOrder::Rekey(()) => unreachable!("the simulation orders neither"),
     };
     let revoked = &changes[0].revoked_versions;
     cluster.trace.note(event, (tenant, revoked));

@@ -17,7 +17,7 @@ use crate::output::{self, Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List a tenant's key versions and their states
+    /// List a tenant's key versions, their states and the bytes under each
     List {
         #[arg(value_parser = tenant_name())]
         tenant: String,
@@ -35,6 +35,8 @@ pub enum Command {
         #[arg(long, conflicts_with = "every")]
         unschedule: bool,
     },
+    /// Rewrite the data under a new key and destroy the old ones, by routine. It is no answer to a leak
+    Rekey(super::rekey::Args),
     /// Stop all use of versions, and start the sweep. Returns once the fence holds
     Revoke {
         #[command(flatten)]
@@ -92,7 +94,16 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
     match command {
         Command::WriteOff(args) => super::write_off::run(&api, args, session).await,
-        Command::List { tenant } => report_keys(&keys(&api, &tenant).await?, out),
+        Command::List { tenant } => {
+            let keys: Vec<KeyInfo> = api.get(&tenant_path(&tenant, "/keys?bytes=true")).await?;
+            if let Some(unknown @ 1..) = keys.first().map(|key| key.disks_unknown)
+                && !out.json
+            {
+                eprintln!("The bytes leave out {unknown} disk(s) that did not answer.");
+            }
+            report_keys(&keys, out)
+        }
+        Command::Rekey(args) => super::rekey::run(&api, args, out).await,
         Command::Rotate { tenants, every: None, unschedule: false } => {
             let changes: Vec<_> = api.post("/rotate", &Rotate { tenants: tenants.which() }).await?;
             report_changes(&tenants, &changes, out, |change| match &change.revoked_versions[..] {
@@ -246,11 +257,12 @@ fn report_keys(keys: &[KeyInfo], out: Output) -> Result<()> {
             output::word(&key.state),
             key.created_at.to_string(),
             key.fingerprint.clone(),
+            key.bytes.map(output::bytes).unwrap_or_default(),
             note,
         ]
     };
     out.report(&keys, || {
-        output::table(["VERSION", "STATE", "CREATED", "FINGERPRINT", "NOTE"], keys.iter().map(row))
+        output::table(["VERSION", "STATE", "CREATED", "FINGERPRINT", "BYTES", "NOTE"], keys.iter().map(row))
     })
 }
 

@@ -122,6 +122,7 @@ async fn follow(
     let (changes, tenants) = (ordered?, &args.tenants);
     announce(&changes);
     changes.iter().for_each(warn_of_kept_versions);
+    warn_of_routine_jobs(&changes);
     if tenants.all && !args.no_wait && !args.attach {
         eprintln!("Access keys still work. Meanwhile, see `keyfall access-key at-risk`.");
     }
@@ -219,6 +220,16 @@ fn announce(changes: &[KeyChange]) {
     }
 }
 
+fn warn_of_routine_jobs(changes: &[KeyChange]) {
+    let routine = changes.iter().filter(|change| change.routine);
+    let names = output::list(routine.map(|change| quoted(&change.tenant)));
+    if !names.is_empty() {
+        eprintln!(
+            "The job of {names} is a ROUTINE one, which lists no exposure. After a leak, give --again."
+        );
+    }
+}
+
 fn warn_of_kept_versions(KeyChange { tenant, kept_versions, .. }: &KeyChange) {
     if !kept_versions.is_empty() {
         eprintln!(
@@ -267,7 +278,7 @@ fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
     )))
 }
 
-async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
+pub(super) async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
     let ours = BTreeMap::from_iter(changes.iter().map(|change| (&change.tenant, change)));
     let (mut progress, mut last_to_end) = (ProgressDisplay::new(), None);
     let finished = loop {

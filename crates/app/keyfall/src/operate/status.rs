@@ -216,6 +216,12 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
         s.rotate_every_s
             .map(|age| format!("The key rotates every {}", duration(Duration::from_secs(age)))),
     );
+    lines.extend(s.rekey_after_s.map(|age| {
+        format!("Routine jobs replace each key before it is {} old", duration(Duration::from_secs(age)))
+    }));
+    lines.extend(s.routine.then(|| {
+        format!("This is a routine job. After a leak: keyfall reprotect {tenant} --again")
+    }));
     let blocked = describe(obstacles(s));
     lines.extend(blocked.iter().take(BLOCKERS_SHOWN).map(|line| format!("Blocked: {line}")));
     if let more @ 1.. = blocked.len().saturating_sub(BLOCKERS_SHOWN) {

@@ -168,6 +168,8 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("GET", "/v1/access-keys/at-risk", Value::Null, 200);
     check("POST", "/v1/access-keys/waive", json!({ "tenants": "all", "reason": "A drill" }), 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check("POST", "/v1/rekey", json!({ "tenants": ["other"] }), 200);
+    check("POST", "/v1/schedule-rekey", json!({ "tenants": "all", "older_than_s": null }), 200);
     check("POST", "/v1/webhook/test", Value::Null, 400);
     let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", receiver.local_addr().unwrap());

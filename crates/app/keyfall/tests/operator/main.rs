@@ -4,6 +4,7 @@
 mod common;
 
 mod access_log;
+mod routine;
 mod addenda;
 mod api;
 mod commands;

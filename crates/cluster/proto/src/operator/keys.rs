@@ -25,6 +25,12 @@ pub struct KeyInfo {
     pub destroyed_at: Option<Timestamp>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub revoked_by: Option<String>,
+    /// All copies together, on the disks that answered. `None` unless it was asked for.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub bytes: Option<u64>,
+    /// The member disks that did not answer, and which `bytes` therefore lacks.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub disks_unknown: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +74,17 @@ pub struct PruneKeys {
     pub versions: Vec<KeyVersion>,
 }
 
+/// As [`Reprotect`] without `again`, but for a job that answers no leak.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rekey {
+    pub order: Order,
+    pub tenants: Tenants,
+}
+
+/// Asks a disk for the size of its files under each of the tenant's versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBytesByVersion(pub TenantId);
+
 /// What a rotation or a revocation did for one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyChange {
@@ -86,6 +103,9 @@ pub struct KeyChange {
     /// The sweep rewrites nothing until the operator brings the new key into a backup.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub needs_backup: bool,
+    /// The open job answers no leak.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub routine: bool,
 }
 
 impl KeyChange {
@@ -152,4 +172,6 @@ requests! {
     PruneKeys => ControlResult<Vec<KeyChange>>, "operator.prune", Background, [Key];
     DestroyKeys => ControlResult<Vec<KeyInfo>>, "operator.destroy", Background, [Key];
     SteerSweep => ControlResult<()>, "operator.steer", Background, [Key];
+    Rekey => ControlResult<Vec<KeyChange>>, "operator.rekey", Background, [Key];
+    GetBytesByVersion => Vec<(KeyVersion, u64)>, "store.bytes-by-version", Background, [Key];
 }

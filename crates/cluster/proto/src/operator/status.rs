@@ -74,6 +74,12 @@ pub struct TenantStatus {
     /// The open job has a deadline of its own, and goes before others.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub urgent: bool,
+    /// The open job answers no leak, and yields to others.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub routine: bool,
+    /// A standing order keeps every version younger than this.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub rekey_after_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

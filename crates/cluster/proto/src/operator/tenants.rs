@@ -1,10 +1,12 @@
 //! Tenants and their access keys.
 
+use std::time::Duration;
+
 use keyfall_net::requests;
 use keyfall_types::{Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Order;
+use super::{Order, Tenants};
 use crate::control::ControlResult;
 use crate::view::Rights;
 
@@ -49,7 +51,7 @@ pub struct AccessKeyInfo {
 }
 
 /// Each note of a key's use takes a commit, so they are rare.
-pub const NOTE_KEY_USE_EVERY: std::time::Duration = std::time::Duration::from_mins(30);
+pub const NOTE_KEY_USE_EVERY: Duration = Duration::from_mins(30);
 
 /// A gateway has accepted signatures of these access keys just now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +81,20 @@ pub struct RevokeAccessKey {
     pub order: Order,
     pub tenant: String,
     pub access_key: String,
+}
+
+/// Returns once every node has the change, or has lost its lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeTenants {
+    pub order: Order,
+    pub tenants: Tenants,
+    pub change: TenantChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenantChange {
+    /// `None` ends the standing order.
+    RekeyAfter(Option<Duration>),
 }
 
 /// Begins to delete the tenant, or is `Blocked` while a version is held.
@@ -123,4 +139,5 @@ requests! {
     AddAccessKey => ControlResult<AccessKeyInfo>, "operator.add-access-key", Background, [Key];
     ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];
     RevokeAccessKey => ControlResult<()>, "operator.revoke-access-key", Background, [Key];
+    ChangeTenants => ControlResult<()>, "operator.change-tenants", Background, [Key];
 }

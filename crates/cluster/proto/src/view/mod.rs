@@ -482,6 +482,9 @@ pub struct Tenant {
     /// The leaked version when an admin last accepted the risk to its access keys. A later leak ends that.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub waived_credential_version: Option<KeyVersion>,
+    /// A standing order: routine jobs keep every version younger than this.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub rekey_after: Option<std::time::Duration>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.
@@ -542,6 +545,10 @@ impl Tenant {
     pub fn revoked_versions(&self) -> impl Iterator<Item = KeyVersion> + '_ {
         self.live_keys.iter().filter(|(_, key)| key.revoked).map(|(version, _)| *version)
     }
+
+    pub fn has_routine_job(&self) -> bool {
+        self.job.is_some_and(|job| job.is_routine)
+    }
 }
 
 /// The sweep of a tenant's revoked versions. A further revocation joins the open job.
@@ -555,11 +562,14 @@ pub struct Job {
     /// The time that its order gave it, which makes it urgent.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub time_allowed: Option<std::time::Duration>,
+    /// No version that it covers has leaked, so it lists no exposure and yields to other jobs.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub is_routine: bool,
 }
 
 impl Job {
     pub fn new(id: JobId, deadline: Timestamp) -> Self {
-        Self { id, deadline, order: None, time_allowed: None }
+        Self { id, deadline, order: None, time_allowed: None, is_routine: false }
     }
 
     /// Only an urgent job has one.

@@ -17,6 +17,9 @@ pub struct Act {
     pub time: Timestamp,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub incident: Option<std::sync::Arc<crate::operator::Incident>>,
+    /// Of a revocation: it answers no leak, and none has been reported since.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub is_routine: bool,
 }
 
 /// What a certificate says of a key version's past. A field is `None` if a restore has lost it.

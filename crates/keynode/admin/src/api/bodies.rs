@@ -105,6 +105,15 @@ pub struct Schedule {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct ScheduleRekey {
+    pub tenants: Which,
+    /// `null` ends the standing order. It may not be left out.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub older_than_s: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Revoke {
     pub tenants: Which,
     #[serde(default)]

@@ -1,11 +1,13 @@
 //! The life of a tenant's key.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, header};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::{KeyState, Tenant};
@@ -16,9 +18,53 @@ use super::caller::Caller;
 use super::error::Answer;
 
 const TENANTS_AT_ONCE: usize = 32;
+const SIZES_WAIT: Duration = Duration::from_secs(1);
 
-pub async fn list(caller: Caller, Path(tenant): Path<String>) -> Answer<Vec<KeyInfo>> {
-    caller.control(ListKeys { tenant }).await
+#[derive(serde::Deserialize)]
+pub struct Sizes {
+    #[serde(default)]
+    bytes: bool,
+}
+
+pub async fn list(
+    caller: Caller,
+    Path(tenant): Path<String>,
+    Query(Sizes { bytes }): Query<Sizes>,
+) -> Answer<Vec<KeyInfo>> {
+    let Json(mut keys) = caller.control(ListKeys { tenant: tenant.clone() }).await?;
+    if bytes {
+        add_bytes(&caller, tenant, &mut keys).await?;
+    }
+    Ok(Json(keys))
+}
+
+async fn add_bytes(caller: &Caller, tenant: String, keys: &mut [KeyInfo]) -> Result<(), ApiError> {
+    let (id, view) = (super::evidence::tenant_id(caller, tenant).await?, caller.member()?.view());
+    let ask = async |disk| {
+        let call = view.is_up(disk).then(|| caller.node.net.call(disk, GetBytesByVersion(id), SIZES_WAIT));
+        call?.await.ok()
+    };
+    let disks = view.nodes.keys().copied().filter(|it| view.is_storage(*it) && !view.is_evicted(*it));
+    let answers = join_all(Vec::from_iter(disks.map(ask))).await;
+    let mut sums = BTreeMap::<_, u64>::new();
+    for (version, bytes) in answers.iter().flatten().flatten() {
+        *sums.entry(*version).or_default() += bytes;
+    }
+    for key in keys {
+        key.bytes = Some(sums.get(&key.version).copied().unwrap_or(0));
+        key.disks_unknown = answers.iter().filter(|it| it.is_none()).count() as u32;
+    }
+    Ok(())
+}
+
+pub async fn rekey(caller: Caller, Json(body): Json<bodies::Rotate>) -> Answer<Vec<KeyChange>> {
+    caller.refuse_during_upgrade()?;
+    caller.control(Rekey { order: caller.order(), tenants: body.tenants.into() }).await
+}
+
+pub async fn schedule_rekey(caller: Caller, Json(body): Json<bodies::ScheduleRekey>) -> Answer<Done> {
+    let change = TenantChange::RekeyAfter(body.older_than_s.map(Duration::from_secs));
+    caller.change_tenants(body.tenants, change).await
 }
 
 pub async fn dry_run(caller: Caller, Path(tenant): Path<String>) -> Answer<DryRunReport> {
@@ -141,6 +187,7 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
         kept_versions: kept.map(|key| key.version).collect(),
         job: status.job,
         attached: true,
+        routine: status.routine,
     })
 }
 

@@ -57,6 +57,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/destroyed-disks", post(addenda::destroyed_disk))
         .route("/rotate", post(keys::rotate))
         .route("/schedule-rotation", post(keys::schedule_rotation))
+        .route("/rekey", post(keys::rekey))
+        .route("/schedule-rekey", post(keys::schedule_rekey))
         .route("/revoke", post(keys::revoke))
         .route("/reprotect", post(keys::reprotect))
         .route("/sweep", post(keys::steer))

@@ -9,7 +9,7 @@ use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
     AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
     GetMeantStatus, GetTenantStatus, GetTimeline, Incident, JobTimeline, ListAccessKeys,
-    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
+    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary, ChangeTenants, TenantChange,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::{AccessKey, Credential, Rights};
@@ -17,7 +17,7 @@ use keyfall_types::Timestamp;
 
 use super::bodies::{
     AccessKeyAtRisk, ApiError, Done, ErrorCode, NewAccessKey, NewTenants, TenantCredentials,
-    WaiveAccessKeys,
+    WaiveAccessKeys, Which,
 };
 use super::caller::Caller;
 use super::error::Answer;
@@ -36,6 +36,13 @@ pub async fn status(caller: Caller, Path(tenant): Path<String>) -> Answer<Tenant
 }
 
 impl Caller {
+    pub(super) async fn change_tenants(&self, which: Which, change: TenantChange) -> Answer<Done> {
+        self.check_tenants(&which)?;
+        self.refuse_during_upgrade()?;
+        let order = ChangeTenants { order: self.order(), tenants: which.into(), change };
+        self.control(order).await.map(|_| Json(Done {}))
+    }
+
     pub(super) async fn tenant_status(&self, tenant: String) -> Answer<TenantStatus> {
         match self.grant.tenant {
             Some(_) => self.control(GetMeantStatus { order: self.order(), tenant }).await,

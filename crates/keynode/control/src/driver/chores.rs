@@ -206,6 +206,8 @@ impl Service {
         if self.voters_use_their_reserve() {
             return Ok(());
         }
+        let (order, rekey) = (Order::by(CLUSTER_ACTOR), KeyOrder::Rekey(()));
+        self.commit_key_change(&order, &state.tenants_to_rekey(now), &rekey).await?;
         let to_rotate = state.tenants.iter().filter(|(_, record)| {
             // A version that was made under a clock that was ahead would otherwise stay as long.
             let age_s = now.0.abs_diff(record.active().created_at.0) / 1000;

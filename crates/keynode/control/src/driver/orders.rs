@@ -119,6 +119,15 @@ impl Service {
         self.handle_order(|service, _, PruneKeys { order, tenant, versions }| async move {
             service.change_keys(order, &Tenants::one(tenant), KeyOrder::Prune(versions)).await
         });
+        self.handle_order(|service, _, Rekey { order, tenants }| async move {
+            service.change_keys(order, &tenants, KeyOrder::Rekey(())).await
+        });
+        self.handle_order(|service, _, ChangeTenants { order, tenants, change }| async move {
+            let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
+            service.commit(Command::ChangeTenants((order, tenants, change))).await?;
+            tokio::join!(service.fence(), service.await_audit());
+            Ok(())
+        });
         self.handle_order(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
             let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::ScheduleRotation { order, tenants, every_s }).await?;
@@ -398,7 +407,7 @@ impl Service {
         tenants: &Tenants,
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
-        let is_incident = *tenants == Tenants::All && change != KeyOrder::Rotate;
+        let is_incident = *tenants == Tenants::All && !matches!(change, KeyOrder::Rotate | KeyOrder::Rekey(()));
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
         let order = if is_incident { state.suspecting_key_node(order) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;

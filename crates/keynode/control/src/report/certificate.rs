@@ -83,6 +83,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     Some(Certificate {
         reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
         leaked_at: incidents.filter_map(|it| it.leaked_at).min(),
+        routine: facts.versions.iter().all(|it| state.was_revoked_by_routine(facts.tenant, *it)),
         format: FORMAT,
         serial,
         cluster: format!("{:016x}", state.cluster?.0),

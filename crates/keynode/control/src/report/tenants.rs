@@ -30,6 +30,8 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
         destroy_at: record.destroy.as_ref().map(|order| state.earliest_destruction(order)),
         destroyed_at: record.destroyed_at,
         revoked_by: record.revoked.as_ref().map(|act| act.actor.clone()),
+        bytes: None,
+        disks_unknown: 0,
     });
     infos.collect()
 }
@@ -66,6 +68,7 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
         job: latest_job(state, id).map(|(job, _)| job),
         attached: !state.tenants[&id].has_version_from(order),
         tenant_id: state.lasting_name(id).map(|_| id),
+        routine: tenant.has_routine_job(),
         needs_backup: tenant.is_held_for_backup()
             && state.backup_maker() == Some(BackupMaker::Operator),
     }
@@ -188,6 +191,8 @@ impl Reporter {
             rotate_every_s: state.tenants[&id].rotate_every_s,
             started_at,
             deadline: tenant.job.map(|job| job.deadline),
+            routine: tenant.has_routine_job(),
+            rekey_after_s: tenant.rekey_after.map(|age| age.as_secs()),
             urgent: tenant.job.is_some_and(|job| job.time_allowed.is_some()),
             destroy_at: revoked.filter_map(|key| key.destroy_at).min(),
             bytes_left: sum(|progress| progress.bytes_left),

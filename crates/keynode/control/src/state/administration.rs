@@ -117,6 +117,7 @@ impl State {
             let deadline = self.job_timed_from(*tenant).plus(settings.job_deadline);
             if let Some(open) = &mut self.tenant_mut(*tenant).job
                 && open.time_allowed.is_none()
+                && !open.is_routine
             {
                 open.deadline = deadline;
             }

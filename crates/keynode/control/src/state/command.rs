@@ -4,7 +4,7 @@ use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{GroupFilled, SurveyFinding};
 use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly, TokenUse};
-use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer};
+use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer, TenantChange};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{Code, Move, Rights};
 use keyfall_types::{
@@ -147,6 +147,8 @@ pub enum Command {
     /// How far the least time is ahead of the wall clocks of most of all storage nodes.
     #[serde(with = "keyfall_types::only_v6")]
     LeadOfRules(std::time::Duration),
+    #[serde(with = "keyfall_types::only_v7")]
+    ChangeTenants((Order, Vec<TenantId>, TenantChange)),
 }
 
 /// For a shared or a mutable reference alike.
@@ -161,6 +163,7 @@ macro_rules! order_of {
             | Command::Steer { order, .. }
             | Command::Destroy { order, .. }
             | Command::ChangeNode { order, .. }
+            | Command::ChangeTenants((order, ..))
             | Command::DeleteTenant(super::DeletionStep::Begin(order, _))
             | Command::Administer(Administer { order, .. }) => Some(order),
             _ => None,
@@ -194,6 +197,7 @@ impl Command {
             | Self::DeleteTenant(super::DeletionStep::Begin(_, tenant)) => vec![*tenant],
             Self::ChangeKeys { tenants, .. } => tenants.iter().map(|(id, _)| *id).collect(),
             Self::ScheduleRotation { tenants, .. } | Self::Steer { tenants, .. } => tenants.clone(),
+            Self::ChangeTenants((_, tenants, _)) => tenants.clone(),
             _ => Vec::new(),
         }
     }
@@ -228,6 +232,10 @@ pub enum KeyOrder {
     /// tenant with an open job as it is.
     #[serde(with = "keyfall_types::only_v4")]
     Prune(Vec<KeyVersion>),
+    /// Revokes every version by routine, and has them destroyed on proof. Leaves a tenant with an
+    /// open job as it is.
+    #[serde(with = "keyfall_types::only_v7")]
+    Rekey(()),
 }
 
 /// What the planner proposes. A step that no longer fits the state is skipped.

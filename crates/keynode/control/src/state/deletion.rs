@@ -96,6 +96,7 @@ impl State {
         self.record_mut(id).rotate_every_s = None;
         let tenant = self.tenant_mut(id);
         tenant.live_keys.values_mut().for_each(|key| key.revoked = true);
+        tenant.rekey_after = None;
         // A fence covers only versions below the active one.
         tenant.active = tenant.active.next();
         (tenant.deletion, tenant.steering) = (Some(Deletion::Emptied), Steering::default());

@@ -74,7 +74,7 @@ impl State {
     /// That of a certificate, or else the newest job's.
     pub fn exposure_list(&self, id: TenantId, serial: Option<u64>) -> ControlResult<ExposureList> {
         let Some(serial) = serial else {
-            let why = "no key of this tenant has been revoked, or its job kept no list";
+            let why = "no key of this tenant has been revoked for a leak, or its job kept no list";
             let newest = self.newest_list(id, None).ok_or(ControlError::NotFound(why.into()))?;
             let certified = self.certified_lists(id).filter(|it| it.exposure == newest.exposure);
             return Ok(certified.last().unwrap_or(&newest).clone());
@@ -83,8 +83,8 @@ impl State {
         let why = match facts.map(|facts| facts.list.as_deref()) {
             Some(Some(list)) => return Ok(list.clone()),
             Some(None) => format!(
-                "certificate {serial} has no list: it is of a prune, or of a job from before an \
-                 upgrade or a restore"
+                "certificate {serial} has no list: it is of a prune, of a routine job, or of a job \
+                 from before an upgrade or a restore"
             ),
             None => {
                 format!("the tenant has no certificate {serial}; see `keyfall certificate list`")

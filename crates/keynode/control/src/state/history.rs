@@ -83,7 +83,7 @@ impl State {
             });
             for (version, history, end) in Vec::from_iter(ended) {
                 let first = self.tenants[&id].first();
-                let unknown = Act { actor: UNKNOWN_ACTOR.into(), time: end.time, incident: None };
+                let unknown = Act { actor: UNKNOWN_ACTOR.into(), time: end.time, ..Act::default() };
                 let record = VersionRecord {
                     fingerprint: end.fingerprint,
                     created_at: history.created_at.unwrap_or(end.time),

@@ -23,12 +23,16 @@ impl State {
             KeyOrder::Rotate | KeyOrder::Reprotect { again: true } => true,
             KeyOrder::Revoke(versions) => {
                 self.check_versions(id, versions)?;
-                versions.is_empty() || versions.iter().any(|version| !tenant.is_fenced(*version))
+                let is_news = |version: &KeyVersion| {
+                    !tenant.is_fenced(*version) || self.is_revoked_by_routine(id, *version)
+                };
+                versions.is_empty() || versions.iter().any(is_news)
             }
             KeyOrder::Reprotect { again: false } => {
                 record.clean_start != Some(tenant.active)
                     || !(record.reprotected || tenant.job.is_some())
             }
+            KeyOrder::Rekey(()) => tenant.job.is_none(),
             KeyOrder::Prune(versions) => {
                 self.check_versions(id, versions)?;
                 tenant.job.is_none() && !self.retired_among(id, versions).is_empty()
@@ -87,6 +91,7 @@ impl State {
                 (KeyOrder::Prune(versions), Some(fresh)) => {
                     self.prune(order, *id, self.retired_among(*id, versions), fresh)
                 }
+                (KeyOrder::Rekey(()), Some(fresh)) => self.rekey(order, *id, fresh),
                 (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
                 // A late copy must not order the destruction of what was revoked since.
                 (_, None) if self.format() >= FormatVersion::V2 => continue,
@@ -158,7 +163,8 @@ impl State {
         unrevoked.map(|(version, _)| *version).filter(|it| self.has_lost_key(id, *it)).collect()
     }
 
-    fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+    pub(super) fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+        self.end_routine(&order.actor, id);
         let live = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
         let (revoked, kept): (Vec<_>, Vec<_>) = live
             .map(|(version, _)| *version)

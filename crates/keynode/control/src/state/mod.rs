@@ -4,6 +4,8 @@
 //! and says when a schedule is due, but never makes anything safe.
 
 mod abandonment;
+mod tenant_changes;
+mod routine_jobs;
 mod addenda;
 mod administration;
 mod backups;
@@ -298,6 +300,9 @@ impl State {
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::LeadOfRules(lead) => self.raise_lead_of_rules(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
+            Command::ChangeTenants((order, tenants, change)) => {
+                self.change_tenants(&order, &tenants, change)?;
+            }
         }
         Ok(Outcome::Done)
     }

@@ -325,6 +325,7 @@ impl State {
         }
         self.recall_traces(traces, &source);
         self.recall_history(&before, view.as_ref());
+        view.iter().for_each(|view| self.recall_routine_jobs(view));
         view.iter().for_each(|view| self.recall_destroyed_versions(&before, view));
     }
 

@@ -55,7 +55,7 @@ pub struct VersionRecord {
     /// A responder revoked it, and no admin has set or cancelled its destruction.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub is_left_to_responders: bool,
-    /// A prune revoked it, which answers no leak.
+    /// A prune or a routine job revoked it, which answers no leak.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub is_pruned: bool,
     /// When it was revoked by the gateways' clocks, if the leader's was ahead of those.
@@ -160,7 +160,7 @@ impl State {
     }
 
     pub(super) fn act(&self, order: &Order) -> Act {
-        Act { actor: order.actor.clone(), time: self.now, incident: None }
+        Act { actor: order.actor.clone(), time: self.now, ..Act::default() }
     }
 
     pub fn newest_key_revision(&self) -> Revision {

@@ -105,7 +105,7 @@ impl State {
             self.void_catalog_proof(tenant);
             self.advance_jobs([tenant]);
         }
-        let ordered = Act { actor: actor.into(), time: self.now, incident: None };
+        let ordered = Act { actor: actor.into(), time: self.now, ..Act::default() };
         self.tenant_mut(tenant).written_off.push(WrittenOff { chunks, ordered, unsearched });
         Ok(())
     }

@@ -1,0 +1,98 @@
+//! A routine job lists no exposure, until a leak joins it.
+
+use std::time::Duration;
+
+use keyfall_control::report;
+use keyfall_control::state::{Command, KeyOrder};
+use keyfall_member::Memory;
+use keyfall_proto::certificate::Certificate;
+use keyfall_proto::operator::{Destruction, TenantChange};
+use keyfall_types::{KeyVersion, Timestamp};
+
+use crate::world::{TENANT, World, order};
+
+fn rekey(world: &mut World) {
+    world.change_keys(order(), KeyOrder::Rekey(())).unwrap();
+}
+
+fn is_routine(world: &World) -> bool {
+    world.state.view.tenants[&TENANT].has_routine_job()
+}
+
+fn finish(world: &mut World) -> Certificate {
+    world.destroy(Destruction::At(Timestamp(0))).unwrap();
+    let revision = world.state.view.revision;
+    world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
+    world.prove();
+    let serials = Vec::from_iter(world.state.uncertified.iter().copied());
+    world.apply(Command::Certify { serials: serials.clone(), heads: Vec::new() }).unwrap();
+    report::certificate(&world.state, *serials.last().unwrap()).unwrap()
+}
+
+#[test]
+fn a_routine_job_keeps_the_last_leaks_list_and_the_next_leak_covers_what_it_rewrote() {
+    let mut world = World::new(3);
+    let exposure = |world: &World| world.state.view.exposure_to_note(TENANT).cloned();
+    for _ in 0..2 {
+        let before = exposure(&world);
+        rekey(&mut world);
+        let certificate = finish(&mut world);
+        assert!(certificate.routine && certificate.verified.exposed_versions.is_none());
+        assert_eq!(exposure(&world), before);
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        assert!(exposure(&world).unwrap().surely_includes(certificate.versions[0].version));
+        assert!(!finish(&mut world).routine);
+    }
+}
+
+#[test]
+fn a_leak_of_any_version_makes_a_routine_job_a_real_one() {
+    let [old, new] = [1, 2].map(|it| KeyOrder::Revoke(vec![KeyVersion(it)]));
+    for leak in [old, new, KeyOrder::Reprotect { again: true }] {
+        let mut world = World::new(3);
+        rekey(&mut world);
+        world.change_keys(order(), leak).unwrap();
+        let tenant = &world.state.view.tenants[&TENANT];
+        assert!(tenant.exposure.as_ref().unwrap().includes(KeyVersion::FIRST));
+        assert_eq!(tenant.job.unwrap().deadline, world.now.plus(world.state.view.settings.job_deadline));
+        rekey(&mut world);
+        assert!(!is_routine(&world) && !finish(&mut world).routine);
+    }
+}
+
+#[test]
+fn a_restore_from_any_backup_knows_whether_the_job_is_routine() {
+    for (has_leaked, backup) in [(false, 0), (false, 1), (true, 0), (true, 1), (true, 2)] {
+        let mut world = World::new(3);
+        let mut states = vec![world.state.clone()];
+        rekey(&mut world);
+        states.push(world.state.clone());
+        if has_leaked {
+            world.change_keys(order(), KeyOrder::Revoke(vec![KeyVersion::FIRST])).unwrap();
+            states.push(world.state.clone());
+        }
+        let (last, nodes) = (world.state.view.clone(), world.live_storage());
+        world.lose_control(&states[backup]);
+        nodes.into_iter().for_each(|node| world.answer(node, Memory::of(last.clone())));
+        assert_eq!(is_routine(&world), !has_leaked, "from backup {backup}");
+        assert_eq!(world.state.was_revoked_by_routine(TENANT, KeyVersion::FIRST), !has_leaked);
+    }
+}
+
+#[test]
+fn a_standing_order_goes_by_the_oldest_version_and_waits_for_an_open_job() {
+    const DAY: Duration = Duration::from_hours(24);
+    let mut world = World::new(3);
+    let change = TenantChange::RekeyAfter(Some(DAY * 100));
+    world.apply(Command::ChangeTenants((order(), vec![TENANT], change))).unwrap();
+    let is_due = |world: &World| world.state.tenants_to_rekey(world.now) == [TENANT];
+    world.now = world.now.plus(DAY * 89);
+    assert!(!is_due(&world));
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    world.now = world.now.plus(DAY * 11);
+    assert!(is_due(&world));
+    rekey(&mut world);
+    assert!(!is_due(&world));
+    finish(&mut world);
+    assert!(!is_due(&world));
+}
