@@ -133,6 +133,26 @@ paths:
     post:
       summary: Accept the access keys of a restored backup that no disk could bring up to date
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/suspend:
+    post:
+      summary: Refuse every S3 request of these tenants, and pause their lifecycle rules. Returns once no node serves them
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/resume:
+    post:
+      summary: End a suspension
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/tenants/{tenant}/max-retention:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    post:
+      summary: Refuse new retentions that are longer. A cap of over a year is rounded up to whole days
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [max_retention_s], properties: { max_retention_s: { type: [integer, "null"] } } } } }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/keys:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     get:
@@ -1011,6 +1031,7 @@ components:
     TenantSummary:
       type: object
       properties:
+        suspended: { type: boolean }
         tenant: { type: string }
         tenant_id: { type: [integer, "null"] }
         phase: { $ref: "#/components/schemas/Phase" }
@@ -1057,6 +1078,8 @@ components:
         seconds_left: { type: [integer, "null"], description: Until the last node has swept its copies or handed them over. The proof follows }
         routine: { type: boolean, description: The open job answers no leak }
         rekey_after_s: { type: [integer, "null"] }
+        suspended: { type: boolean }
+        max_retention_s: { type: [integer, "null"] }
         urgent: { type: boolean, description: The open job has a deadline of its own }
         deadline_at_risk: { type: boolean }
         latency: { $ref: "#/components/schemas/JobLatency" }

@@ -61,7 +61,7 @@ enum Command {
         #[arg(value_parser = operate::tenant_name())]
         tenant: Option<String>,
     },
-    /// Create, list and delete tenants
+    /// Create, list, limit, suspend and delete tenants
     #[command(subcommand)]
     Tenant(operate::tenant::Command),
     /// Copy buckets from another S3 store, with their versions, dates and locks

@@ -105,6 +105,7 @@ impl<'a> Writer<'a> {
         self.check_lockable(attributes.lock)?;
         let current = self.current_for_write(commit)?;
         self.check_not_deleted_early(commit, attributes.lock)?;
+        self.check_default_retention(commit, attributes.lock)?;
         extents::adopt(self.rows, &self.at, &body.written);
         let object = Object {
             size: body.written.size(),
@@ -123,6 +124,7 @@ impl<'a> Writer<'a> {
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly)?;
         let current = self.current_for_write(commit)?;
         self.check_not_deleted_early(commit, upload.attributes.lock)?;
+        self.check_default_retention(commit, upload.attributes.lock)?;
         self.close(id, &upload, &parts);
         let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
         let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
@@ -304,6 +306,15 @@ impl<'a> Writer<'a> {
     fn check_lockable(&self, lock: Lock) -> Result<(), Refusal> {
         let allowed = self.bucket.object_lock || lock == Lock::default();
         allowed.then_some(()).ok_or(Refusal::LockNotEnabled)
+    }
+
+    /// The default may be from before the cap.
+    fn check_default_retention(&self, commit: &Commit, own: Lock) -> Result<(), Refusal> {
+        let applies = own.retention.is_none() && commit.origin.is_none();
+        match self.bucket.default_retention.zip(commit.max_retention) {
+            Some((default, most)) if applies && default.length() > most => Err(Refusal::DefaultRetentionTooLong),
+            _ => Ok(()),
+        }
     }
 
     fn check_chosen_id(&self, commit: &Commit) -> Result<(), Refusal> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use keyfall_admin::bodies::{Done, Rotate, ScheduleRekey};
+use keyfall_admin::bodies::{Done, SomeTenants, ScheduleRekey};
 use keyfall_proto::operator::{KeyChange, quoted};
 
 use super::{TenantsArg, key, reprotect};
@@ -40,7 +40,7 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
     if unschedule || older_than.is_some() {
         return schedule(api, &tenants, older_than, out).await;
     }
-    let changes: Vec<KeyChange> = api.post("/rekey", &Rotate { tenants: tenants.which() }).await?;
+    let changes: Vec<KeyChange> = api.post("/rekey", &SomeTenants { tenants: tenants.which() }).await?;
     // A repeat of the command follows the routine job that it began.
     let (busy, ours): (Vec<_>, Vec<_>) =
         changes.into_iter().partition(|change| change.attached && !change.routine);

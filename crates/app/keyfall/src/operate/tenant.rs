@@ -3,14 +3,14 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Result, ensure};
-use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
+use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials, SomeTenants, MaxRetention};
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
 use keyfall_proto::quota::{Quota, TenantUsage};
 use keyfall_proto::view::Deletion;
 use keyfall_proto::view::{Action, KeyTerms, Resource};
 
 use super::progress::{self, ProgressDisplay};
-use super::{Session, keys_at_risk, reprotect, status, tenant_name};
+use super::{Session, TenantsArg, keys_at_risk, reprotect, status, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
 
@@ -47,6 +47,24 @@ pub enum Command {
         /// Lift the quota
         #[arg(long, group = "limit", conflicts_with_all = ["bytes", "objects", "requests_per_s", "bytes_per_s"])]
         none: bool,
+    },
+    /// Refuse every S3 request of tenants, and pause their lifecycle rules. Jobs go on
+    Suspend {
+        #[command(flatten)]
+        tenants: TenantsArg,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// End a suspension
+    Resume(TenantsArg),
+    /// Refuse new retentions that are longer than this. Those that are set stay
+    MaxRetention {
+        #[arg(value_parser = tenant_name())]
+        tenant: String,
+        /// Such as 10y, or `none`
+        #[arg(value_name = "TIME", value_parser = parse_cap)]
+        most: Cap,
     },
     /// List the tenants
     List,
@@ -170,12 +188,43 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 format!("The quota of {} is now: {}", quoted(&tenant), describe(quota))
             })
         }
+        Command::Suspend { tenants, yes } => suspend(&api, &tenants, yes, out).await,
+        Command::Resume(tenants) => {
+            let done: Done = api.post("/resume", &SomeTenants { tenants: tenants.which() }).await?;
+            out.report(&done, || format!("Clients of {} are served.", tenants.describe()))
+        }
+        Command::MaxRetention { tenant, most: Cap(most) } => {
+            let cap = MaxRetention { max_retention_s: most.map(|it| it.as_secs()) };
+            let _: Done = api.post(&tenant_path(&tenant, "/max-retention"), &cap).await?;
+            let most = most.map_or("any time".into(), output::duration);
+            out.report(&cap, || format!("A new retention of {} may last {most}.", quoted(&tenant)))
+        }
         Command::List => {
             let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
             out.report(&tenants, || table(&tenants))
         }
         Command::Delete { tenant, yes } => delete(&api, &tenant, yes, session).await,
     }
+}
+
+async fn suspend(api: &Api, tenants: &TenantsArg, yes: bool, out: output::Output) -> Result<()> {
+    let whose = tenants.describe();
+    let effect = format!("Every S3 request of {whose} is refused, until an admin runs `keyfall tenant resume`.");
+    if !yes {
+        tenants.summaries(api).await?;
+        let answer = output::ask(&format!("{effect}\nType yes to go on"), "--yes")?;
+        ensure!(matches!(&*answer, "yes" | "y"), "not confirmed, so nothing was changed");
+    }
+    let done: Done = api.post("/suspend", &SomeTenants { tenants: tenants.which() }).await?;
+    out.report(&done, || effect)?;
+    api.check_lasting()
+}
+
+#[derive(Clone)]
+pub struct Cap(Option<std::time::Duration>);
+
+fn parse_cap(text: &str) -> Result<Cap> {
+    Ok(Cap((text != "none").then(|| keyfall_types::duration::parse(text)).transpose()?))
 }
 
 async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result<()> {
@@ -227,7 +276,7 @@ fn describe(quota: Quota) -> String {
 
 pub fn table(tenants: &[TenantSummary]) -> String {
     let row = |t: &TenantSummary| {
-        let notes = [(t.paused, " (paused)"), (t.deletion.is_some(), " (being deleted)")];
+        let notes = [(t.paused, " (paused)"), (t.suspended, " (suspended)"), (t.deletion.is_some(), " (being deleted)")];
         let phase = notes
             .iter()
             .filter(|note| note.0)

@@ -168,6 +168,9 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("GET", "/v1/access-keys/at-risk", Value::Null, 200);
     check("POST", "/v1/access-keys/waive", json!({ "tenants": "all", "reason": "A drill" }), 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check("POST", "/v1/suspend", json!({ "tenants": ["other"] }), 200);
+    check("POST", "/v1/resume", json!({ "tenants": "all" }), 200);
+    check("POST", "/v1/tenants/{tenant}/max-retention", json!({ "max_retention_s": 0 }), 400);
     check("POST", "/v1/rekey", json!({ "tenants": ["other"] }), 200);
     check("POST", "/v1/schedule-rekey", json!({ "tenants": "all", "older_than_s": null }), 200);
     check("POST", "/v1/webhook/test", Value::Null, 400);

@@ -43,7 +43,7 @@ const FOR_VIEWERS_OF_THE_CLUSTER: &[&str] = &[
     "POST /audit/verify",
 ];
 const FOR_RESPONDERS: &[&str] =
-    &["POST /revoke", "DELETE /tenants/{tenant}/access-keys/{access_key}"];
+    &["POST /revoke", "POST /suspend", "DELETE /tenants/{tenant}/access-keys/{access_key}"];
 
 fn add_token(cluster: &Cluster, name: &str, options: &str) -> Http {
     cluster.run(&format!("admin-token add {name} --dir . {options}"));

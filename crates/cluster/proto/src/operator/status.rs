@@ -80,6 +80,12 @@ pub struct TenantStatus {
     /// A standing order keeps every version younger than this.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub rekey_after_s: Option<u64>,
+    /// Every S3 request of the tenant is refused.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub suspended: bool,
+    /// No new retention may be longer.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub max_retention_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +121,9 @@ pub struct TenantSummary {
     pub deletion: Option<Deletion>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub tenant_id: Option<TenantId>,
+    /// Every S3 request of the tenant is refused.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -95,6 +95,10 @@ pub struct ChangeTenants {
 pub enum TenantChange {
     /// `None` ends the standing order.
     RekeyAfter(Option<Duration>),
+    Suspend,
+    Resume,
+    /// `None` lifts the cap.
+    MaxRetention(Option<Duration>),
 }
 
 /// Begins to delete the tenant, or is `Blocked` while a version is held.

@@ -158,8 +158,17 @@ impl ClusterView {
                 && !self.former_key_nodes().eq(old.former_key_nodes())
     }
 
-    /// `None` if it is unknown or revoked, or its tenant is being deleted.
+    pub fn is_suspended(&self, tenant: TenantId) -> bool {
+        self.tenants.get(&tenant).is_some_and(|it| it.is_suspended)
+    }
+
+    /// As [`Self::known_access_key`], but also `None` while its tenant is suspended.
     pub fn usable_access_key(&self, id: &str) -> Option<&AccessKey> {
+        self.known_access_key(id).filter(|key| !self.is_suspended(key.tenant))
+    }
+
+    /// `None` if it is unknown or revoked, or its tenant is being deleted.
+    pub fn known_access_key(&self, id: &str) -> Option<&AccessKey> {
         let is_shut_out = |key: &&AccessKey| {
             self.tenants.get(&key.tenant).is_some_and(|it| it.deletion.is_some())
         };
@@ -485,6 +494,12 @@ pub struct Tenant {
     /// A standing order: routine jobs keep every version younger than this.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub rekey_after: Option<std::time::Duration>,
+    /// Its clients are refused, and its lifecycle rules rest. Jobs go on.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub is_suspended: bool,
+    /// No new retention may be longer.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub max_retention: Option<std::time::Duration>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

@@ -92,7 +92,7 @@ pub struct TenantCredentials {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Rotate {
+pub struct SomeTenants {
     pub tenants: Which,
 }
 
@@ -110,6 +110,14 @@ pub struct ScheduleRekey {
     /// `null` ends the standing order. It may not be left out.
     #[serde(deserialize_with = "Option::deserialize")]
     pub older_than_s: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MaxRetention {
+    /// `null` lifts the cap. It may not be left out.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub max_retention_s: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

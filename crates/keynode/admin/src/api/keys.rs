@@ -57,7 +57,7 @@ async fn add_bytes(caller: &Caller, tenant: String, keys: &mut [KeyInfo]) -> Res
     Ok(())
 }
 
-pub async fn rekey(caller: Caller, Json(body): Json<bodies::Rotate>) -> Answer<Vec<KeyChange>> {
+pub async fn rekey(caller: Caller, Json(body): Json<bodies::SomeTenants>) -> Answer<Vec<KeyChange>> {
     caller.refuse_during_upgrade()?;
     caller.control(Rekey { order: caller.order(), tenants: body.tenants.into() }).await
 }
@@ -71,7 +71,7 @@ pub async fn dry_run(caller: Caller, Path(tenant): Path<String>) -> Answer<DryRu
     caller.control(DryRun { tenant, reader: caller.grant.tenant }).await
 }
 
-pub async fn rotate(caller: Caller, Json(body): Json<bodies::Rotate>) -> Answer<Vec<KeyChange>> {
+pub async fn rotate(caller: Caller, Json(body): Json<bodies::SomeTenants>) -> Answer<Vec<KeyChange>> {
     caller.control(RotateKeys { order: caller.order(), tenants: body.tenants.into() }).await
 }
 

@@ -38,7 +38,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)
         }
-        ("POST", ["revoke"]) => (Responder, ChosenTenants),
+        ("POST", ["revoke" | "suspend"]) => (Responder, ChosenTenants),
         ("DELETE", ["tenants", _, "access-keys", _]) => (Responder, TenantInPath),
         _ => (Admin, Cluster),
     }

@@ -17,7 +17,7 @@ use keyfall_types::Timestamp;
 
 use super::bodies::{
     AccessKeyAtRisk, ApiError, Done, ErrorCode, NewAccessKey, NewTenants, TenantCredentials,
-    WaiveAccessKeys, Which,
+    WaiveAccessKeys, Which, SomeTenants, MaxRetention,
 };
 use super::caller::Caller;
 use super::error::Answer;
@@ -152,6 +152,23 @@ pub async fn set_quota(
     Json(quota): Json<Quota>,
 ) -> Answer<Done> {
     caller.administer(Administration::SetQuota { tenant, quota }).await
+}
+
+pub async fn suspend(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Done> {
+    caller.change_tenants(body.tenants, TenantChange::Suspend).await
+}
+
+pub async fn resume(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Done> {
+    caller.change_tenants(body.tenants, TenantChange::Resume).await
+}
+
+pub async fn set_max_retention(
+    caller: Caller,
+    Path(tenant): Path<String>,
+    Json(MaxRetention { max_retention_s }): Json<MaxRetention>,
+) -> Answer<Done> {
+    let change = TenantChange::MaxRetention(max_retention_s.map(Duration::from_secs));
+    caller.change_tenants(Which::Named(vec![tenant]), change).await
 }
 
 pub async fn timeline(caller: Caller, Path(tenant): Path<String>) -> Answer<JobTimeline> {

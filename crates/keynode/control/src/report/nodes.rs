@@ -151,6 +151,7 @@ impl Reporter {
                 .chain(self.small_zones())
                 .chain(self.too_small_for_code())
                 .chain(self.unfinished_ca_replacement())
+                .chain(self.suspended_tenants())
                 .chain(self.certificates_at_limit())
                 .collect(),
         }

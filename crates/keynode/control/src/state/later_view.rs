@@ -60,6 +60,8 @@ impl State {
             self.view.ca_bundle.clone_from(ca_bundle);
             tenants.iter().for_each(|(id, theirs)| self.take_tenant(*id, theirs));
             self.take_nodes_and_groups(later);
+        } else {
+            self.take_late_suspensions(later, source);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::grant::{Role, check_token_change};
-use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_proto::operator::{Administer, Administration, Order, TenantChange};
 use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
 use super::{Command, KeyOrder, State};
@@ -17,6 +17,7 @@ fn least_role(command: &Command) -> Role {
         Command::ChangeKeys {
             change: KeyOrder::Revoke(_) | KeyOrder::Reprotect { .. }, ..
         }
+        | Command::ChangeTenants((_, _, TenantChange::Suspend))
         | Command::RevokeAccessKey { .. } => Role::Responder,
         _ => Role::Admin,
     }

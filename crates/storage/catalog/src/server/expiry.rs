@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::logging::LogEntry;
 use super::{Ranges, Server};
-use crate::{Catalog, CatalogError};
+use crate::{Catalog, CatalogError, Warrant};
 
 /// How often the ranges are searched for buckets with rules.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -158,6 +158,9 @@ impl Expirer {
     /// Returns how long to rest.
     async fn take_page(&self, pass: &mut Pass) -> Result<Duration, Failure> {
         let Scope { bucket, span, epoch, .. } = &pass.scope;
+        if self.server.member.view().is_suspended(bucket.tenant) {
+            return Ok(PERIOD);
+        }
         let (rules, memory) = match pass.rules.take() {
             Some((rules, memory)) => (rules, Some(memory)),
             None => {
@@ -224,18 +227,20 @@ impl Expirer {
     ) -> Result<bool, Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
+        let has_format_7 = member.view().format >= FormatVersion::V7;
         let commit = Commit {
             author: Author::Rule,
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
             keeps_traces: true,
-            knows_reimports: member.view().format >= FormatVersion::V7,
+            knows_reimports: has_format_7,
             ..Commit::default()
         };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));
-        let reply = match self.catalog.write(Command::Object(name, change)).await {
+        let warrant = has_format_7.then_some(Warrant::Rules(tenant));
+        let reply = match self.catalog.write_under(warrant, Command::Object(name, change)).await {
             Err(CatalogError::Full) => {
                 entry.end_for_lack_of_space();
                 return Ok(true);

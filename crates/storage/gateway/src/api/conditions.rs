@@ -25,6 +25,7 @@ impl Caller {
             author: self.author(),
             keeps_steady_time: true,
             keeps_traces: true,
+            max_retention: self.max_retention(),
             is_at_quota: self.backend.is_at_quota(self.tenant),
             knows_reimports: self.knows_reimports(),
             ..Commit::default()

@@ -1,6 +1,7 @@
 //! Object Lock: bucket defaults, retention and legal holds.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use http::{HeaderMap, StatusCode};
 use keyfall_objects::{
@@ -10,7 +11,7 @@ use keyfall_objects::{
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockChange;
 use keyfall_proto::view::{Action, Resource};
-use keyfall_types::Timestamp;
+use keyfall_types::{Timestamp, duration};
 use s3s::dto::{
     self, GetObjectLegalHoldInput, GetObjectLegalHoldOutput, GetObjectLockConfigurationInput,
     GetObjectLockConfigurationOutput, GetObjectRetentionInput, GetObjectRetentionOutput,
@@ -30,6 +31,17 @@ pub(super) const UNTIL: &str = "x-amz-object-lock-retain-until-date";
 const LEGAL_HOLD: &str = "x-amz-object-lock-legal-hold";
 
 impl Caller {
+    pub(super) fn max_retention(&self) -> Option<Duration> {
+        self.backend.member.view().tenants.get(&self.tenant)?.max_retention
+    }
+
+    fn check_retention(&self, length: Duration) -> S3Result {
+        match self.max_retention().filter(|most| length > *most).map(duration::format) {
+            Some(most) => Err(s3_error!(AccessDenied, "The operator allows no retention longer than {most}.")),
+            None => Ok(()),
+        }
+    }
+
     pub(super) async fn get_object_lock_configuration(
         self,
         request: S3Request<GetObjectLockConfigurationInput>,
@@ -69,6 +81,7 @@ impl Caller {
         let default =
             config.rule.map(|rule| parse_default(rule.default_retention.unwrap_or_default()));
         let (default, bucket) = (default.transpose()?, self.bucket(&request.input.bucket));
+        self.check_retention(default.map(DefaultRetention::length).unwrap_or_default())?;
         self.record_lock_change(self.backend.home(&bucket).await?.created, default).await?;
         let change = HomeChange::SetObjectLock(default);
         self.configure(&bucket, change).await?;
@@ -236,6 +249,7 @@ pub(super) fn add_headers(headers: &mut HeaderMap, lock: Lock) {
 fn retention_until(mode: RetentionMode, until: Timestamp, caller: &Caller) -> S3Result<Retention> {
     let past = || s3_error!(InvalidArgument, "The date to retain until must be in the future.");
     let (own, steady) = (Timestamp::now(), caller.backend.member.steady_clock());
+    caller.check_retention(until.since(own))?;
     let now = own.min(caller.signed_at.max(steady.unwrap_or_default()));
     let clock = Clock { now, retention_now: now, steady };
     let mut retention = Retention::new(mode, until, clock);

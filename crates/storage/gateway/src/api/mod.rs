@@ -112,11 +112,18 @@ impl Caller {
         self.check_key()
     }
 
-    /// Fails once this node knows that the access key has expired or was revoked.
+    /// Fails once this node knows that the access key has expired or was revoked, or its tenant is suspended.
     pub fn check_key(&self) -> S3Result {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
         self.check_expiry()?;
-        if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
+        let view = member.view();
+        if view.known_access_key(id) != Some(key) {
+            Err(unknown_key())
+        } else if view.is_suspended(self.tenant) {
+            Err(s3s::s3_error!(AccessDenied, "The operator has suspended this tenant."))
+        } else {
+            Ok(())
+        }
     }
 
     fn warrant(&self) -> Warrant {

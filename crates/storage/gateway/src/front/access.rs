@@ -52,7 +52,7 @@ pub(super) async fn authenticate(
         return Err(s3_error!(RequestTimeTooSkewed, "The cluster's clocks say {now}."));
     }
     let key =
-        view_for_key(member, id).await?.usable_access_key(id).cloned().ok_or_else(unknown_key)?;
+        view_for_key(member, id).await?.known_access_key(id).cloned().ok_or_else(unknown_key)?;
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;

@@ -233,6 +233,9 @@ pub struct Commit {
     /// dates an imported null version after the one before it.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub knows_reimports: bool,
+    /// The tenant's cap, which the bucket's default retention may be above.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub max_retention: Option<std::time::Duration>,
 }
 
 /// Who makes a change, which matters to later imports.

@@ -66,13 +66,17 @@ pub struct Lock {
 }
 
 impl DefaultRetention {
-    pub(crate) fn starting(self, clock: Clock) -> Retention {
+    pub fn length(self) -> Duration {
         let days = match self.period {
             Period::Days(days) => u64::from(days),
             // Never fewer days than those years have.
             Period::Years(years) => u64::from(years) * 365 + u64::from(years.div_ceil(4)),
         };
-        Retention::new(self.mode, clock.now.plus(Duration::from_hours(days * 24)), clock)
+        Duration::from_hours(days * 24)
+    }
+
+    pub(crate) fn starting(self, clock: Clock) -> Retention {
+        Retention::new(self.mode, clock.now.plus(self.length()), clock)
     }
 }
 

@@ -53,6 +53,8 @@ pub enum Refusal {
     ChangedByClient,
     #[error("The bucket is being imported.")]
     Importing,
+    #[error("The bucket's default retention is longer than the operator allows. Shorten it, or give the object its own.")]
+    DefaultRetentionTooLong,
 }
 
 macro_rules! answers {
