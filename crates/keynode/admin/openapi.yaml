@@ -115,6 +115,31 @@ paths:
                   type: object
                   properties: { tenant: { type: string }, access_key: { type: string }, label: { type: [string, "null"] } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/access-keys/rotate:
+    post:
+      summary: Give a successor with the same rights to each access key that has none. No overlap is ever lengthened
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, overlap_s]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                overlap_s: { type: integer, description: The old keys end after this }
+                tenant_fetches: { type: boolean, description: A responder's token for the tenant may fetch the successors }
+      responses: { "200": { $ref: "#/components/responses/Successors" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/access-keys/successors:
+    post:
+      summary: Show the successors of the last rotation that this token may have, with their secrets. The audit records that
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/Successors" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/access-keys/overlaps:
+    get:
+      summary: The replaced access keys that still work, and whether clients use them. It has no secrets
+      responses: { "200": { $ref: "#/components/responses/Successors" }, default: { $ref: "#/components/responses/Error" } }
   /v1/access-keys/waive:
     post:
       summary: Keep these tenants' access keys that are at risk. The audit names them, with the reason
@@ -824,6 +849,24 @@ components:
     Done: { description: Done, content: { application/json: { schema: { type: object } } } }
     Error: { description: "400 invalid, 401 unauthorized, 403 forbidden, 404 not-found, 409 not-safe-yet, 503 unavailable", content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
     Keys: { description: All of the tenant's versions, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Key" } } } } }
+    Successors:
+      description: One for each key that is replaced
+      content:
+        application/json:
+          schema:
+            type: array
+            items:
+              type: object
+              properties:
+                tenant: { type: string }
+                replaces: { type: string }
+                access_key: { type: string }
+                secret_key: { type: string, x-absent-if-unset: true }
+                label: { type: [string, "null"] }
+                ends_at: { $ref: "#/components/schemas/Time", description: The end of the overlap }
+                in_use: { type: boolean, description: A client has used the old key since the rotation }
+                last_used_at: { $ref: "#/components/schemas/TimeOrNull", description: "Of the old key, up to two minutes early" }
+                revision: { type: integer }
     KeyChanges: { description: One for each tenant, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/KeyChange" } } } } }
     AuditEntries:
       description: Entries
@@ -998,6 +1041,8 @@ components:
         access_key: { type: string }
         rights: { $ref: "#/components/schemas/Rights" }
         last_used_at: { type: [string, "null"], format: date-time, description: Up to an hour early }
+        successor: { type: [string, "null"] }
+        ends_at: { $ref: "#/components/schemas/TimeOrNull", description: The end of the overlap with its successor }
         uses_unknown_until: { type: [string, "null"], format: date-time, description: "Control was restored then, or a storage node failed, so a later use than `last_used_at` may be lost" }
         created_at: { $ref: "#/components/schemas/Time" }
         revision: { type: integer }

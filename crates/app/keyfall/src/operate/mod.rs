@@ -1,6 +1,7 @@
 //! Commands that go through the admin API.
 
 mod abandon;
+mod successors;
 mod rekey;
 pub mod access_log;
 pub mod audit;

@@ -10,7 +10,7 @@ use keyfall_proto::view::Deletion;
 use keyfall_proto::view::{Action, KeyTerms, Resource};
 
 use super::progress::{self, ProgressDisplay};
-use super::{Session, TenantsArg, keys_at_risk, reprotect, status, tenant_name};
+use super::{Session, TenantsArg, keys_at_risk, reprotect, status, successors, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
 
@@ -108,6 +108,12 @@ pub enum AccessCommand {
         #[arg(value_parser = tenant_name())]
         tenant: String,
     },
+    /// Give each access key a successor with the same rights. The old ones end after an overlap
+    Rotate(successors::RotateArgs),
+    /// Show the successors of the last rotation again, with their secrets
+    Successors(TenantsArg),
+    /// List the replaced access keys that still work, and whether clients use them
+    Overlaps,
     /// Withdraw an access key. Returns once no node accepts it
     Revoke {
         #[arg(value_parser = tenant_name())]
@@ -329,6 +335,9 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
                 ["ACCESS KEY", "RIGHTS", "CREATED", "LAST USED", "EXPIRES", "SCOPE", "LABEL"];
             out.report(&keys, || output::table(titles, keys.iter().map(access_key_row)))
         }
+        AccessCommand::Rotate(args) => successors::rotate(&api, args, session).await,
+        AccessCommand::Successors(tenants) => successors::show(&api, &tenants, out).await,
+        AccessCommand::Overlaps => successors::overlaps(&api, out).await,
         AccessCommand::AtRisk => keys_at_risk::list(&api, out).await,
         AccessCommand::Waive(args) => keys_at_risk::waive(&api, args, out).await,
         AccessCommand::Confirm { yes } => {
@@ -360,7 +369,7 @@ fn access_key_row(key: &AccessKeyInfo) -> [String; 7] {
             (Some(known), Some(_)) => format!("{known} or later"),
             (None, Some(_)) => "unknown".into(),
         },
-        output::list(terms.expires_at),
+        output::list(terms.expires_at.into_iter().chain(key.ends_at).min()),
         output::plain(&output::list(terms.scopes.iter().flatten())),
         output::plain(&output::list(&terms.label)),
     ]

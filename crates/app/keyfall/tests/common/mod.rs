@@ -174,7 +174,11 @@ impl Cluster {
 
     /// Creates the tenant, and returns a client for each storage node.
     pub fn tenant(&self, name: &str) -> Vec<Client> {
-        let keys = self.json(&format!("tenant create {name}"));
+        self.clients(&self.json(&format!("tenant create {name}")))
+    }
+
+    /// A client for each storage node, with the `access_key` and `secret_key` in `keys`.
+    pub fn clients(&self, keys: &Value) -> Vec<Client> {
         let [access, secret] =
             ["access_key", "secret_key"].map(|field| keys[field].as_str().unwrap());
         let client = |node: Node| {

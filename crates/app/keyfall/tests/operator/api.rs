@@ -168,6 +168,8 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("GET", "/v1/access-keys/at-risk", Value::Null, 200);
     check("POST", "/v1/access-keys/waive", json!({ "tenants": "all", "reason": "A drill" }), 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
+    check("POST", "/v1/access-keys/rotate", json!({ "tenants": "all", "overlap_s": 3600 }), 200);
+    check("POST", "/v1/access-keys/successors", json!({ "tenants": "all" }), 200);
     check("POST", "/v1/suspend", json!({ "tenants": ["other"] }), 200);
     check("POST", "/v1/resume", json!({ "tenants": "all" }), 200);
     check("POST", "/v1/tenants/{tenant}/max-retention", json!({ "max_retention_s": 0 }), 400);

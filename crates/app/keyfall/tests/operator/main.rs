@@ -4,6 +4,7 @@
 mod common;
 
 mod access_log;
+mod successors;
 mod suspensions;
 mod routine;
 mod addenda;

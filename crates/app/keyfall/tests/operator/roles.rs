@@ -24,6 +24,7 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}/reads/logged",
     "GET /tenants/{tenant}/reads/audited",
     "GET /access-keys/at-risk",
+    "GET /access-keys/overlaps",
     "GET /certificates",
     "GET /keys/{fingerprint}",
     "GET /audit",
@@ -43,7 +44,7 @@ const FOR_VIEWERS_OF_THE_CLUSTER: &[&str] = &[
     "POST /audit/verify",
 ];
 const FOR_RESPONDERS: &[&str] =
-    &["POST /revoke", "POST /suspend", "DELETE /tenants/{tenant}/access-keys/{access_key}"];
+    &["POST /revoke", "POST /suspend", "POST /access-keys/successors", "DELETE /tenants/{tenant}/access-keys/{access_key}"];
 
 fn add_token(cluster: &Cluster, name: &str, options: &str) -> Http {
     cluster.run(&format!("admin-token add {name} --dir . {options}"));

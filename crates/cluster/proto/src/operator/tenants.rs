@@ -48,10 +48,61 @@ pub struct AccessKeyInfo {
     /// Control was restored then, or a gateway failed, so a use after `last_used_at` may be lost.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub uses_unknown_until: Option<Timestamp>,
+    /// The key that replaces it.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub successor: Option<String>,
+    /// The end of the overlap with that key.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub ends_at: Option<Timestamp>,
 }
+
+/// Gives a successor to each access key that has none. It never lengthens an overlap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotateAccessKeys {
+    pub order: Order,
+    pub tenants: Tenants,
+    pub overlap: Duration,
+    pub is_for_tenant: bool,
+}
+
+/// Replies with the successors whose secrets the order's token may see, and audits that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowSuccessors {
+    pub order: Order,
+    pub tenants: Tenants,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub tenant: String,
+    pub replaces: String,
+    pub access_key: String,
+    pub label: Option<String>,
+    /// The end of the overlap.
+    pub ends_at: Timestamp,
+    /// Whether the key that it replaces still works, and a client has used that since the rotation.
+    pub in_use: bool,
+    /// The latest known use of that key.
+    pub last_used_at: Option<Timestamp>,
+    /// As in [`CreatedTenant`].
+    pub revision: Revision,
+}
+
+/// Replies with the successors of the access keys that still work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOverlaps(pub Tenants);
 
 /// Each note of a key's use takes a commit, so they are rare.
 pub const NOTE_KEY_USE_EVERY: Duration = Duration::from_mins(30);
+/// The operator watches the keys that are being replaced, to see whose clients have yet to change.
+const NOTE_USE_IN_OVERLAP_EVERY: Duration = Duration::from_mins(1);
+
+impl crate::view::ClusterView {
+    /// How long a note of this key's use stands for later ones.
+    pub fn note_use_every(&self, access_key: &str) -> Duration {
+        self.succession_of(access_key).map_or(NOTE_KEY_USE_EVERY, |_| NOTE_USE_IN_OVERLAP_EVERY)
+    }
+}
 
 /// A gateway has accepted signatures of these access keys just now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,4 +195,7 @@ requests! {
     ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];
     RevokeAccessKey => ControlResult<()>, "operator.revoke-access-key", Background, [Key];
     ChangeTenants => ControlResult<()>, "operator.change-tenants", Background, [Key];
+    RotateAccessKeys => ControlResult<Vec<Successor>>, "operator.rotate-access-keys", Background, [Key];
+    ShowSuccessors => ControlResult<Vec<Successor>>, "operator.show-successors", Background, [Key];
+    ListOverlaps => ControlResult<Vec<Successor>>, "operator.overlaps", Background, [Key];
 }

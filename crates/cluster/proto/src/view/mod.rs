@@ -1,6 +1,7 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
 mod clocks;
+mod successors;
 mod code;
 mod delta;
 mod disks;
@@ -27,6 +28,7 @@ pub use pairing::Pairing;
 pub use registry::{Act, KeyEnd, KeyHistory, Resumption};
 pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
+pub use successors::Succession;
 
 use crate::catalog::{RangeDescriptor, Span};
 use crate::settings::Settings;
@@ -500,6 +502,9 @@ pub struct Tenant {
     /// No new retention may be longer.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub max_retention: Option<std::time::Duration>,
+    /// By the id of the access key that is replaced. It outlasts that key until the next rotation.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub successions: BTreeMap<String, Succession>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

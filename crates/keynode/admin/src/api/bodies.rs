@@ -444,3 +444,19 @@ pub struct DestroyedDisk {
     #[serde(default)]
     pub dry_run: bool,
 }
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RotateAccessKeys {
+    pub tenants: Which,
+    pub overlap_s: u64,
+    #[serde(default)]
+    pub tenant_fetches: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SuccessorCredentials {
+    #[serde(flatten)]
+    pub successor: keyfall_proto::operator::Successor,
+    pub secret_key: String,
+}

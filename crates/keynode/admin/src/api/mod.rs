@@ -1,6 +1,7 @@
 //! The routes under `/v1`, and the token check in front of them.
 
 mod access_log;
+mod successors;
 mod addenda;
 mod administration;
 pub mod bodies;
@@ -41,6 +42,9 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         )
         .route("/tenants/{tenant}/access-keys/{access_key}", delete(tenants::revoke_access_key))
         .route("/access-keys/at-risk", get(tenants::access_keys_at_risk))
+        .route("/access-keys/rotate", post(successors::rotate))
+        .route("/access-keys/successors", post(successors::show))
+        .route("/access-keys/overlaps", get(successors::overlaps))
         .route("/access-keys/waive", post(tenants::waive_access_keys))
         .route("/access-keys/confirm", post(tenants::confirm_access_keys))
         .route("/tenants/{tenant}/timeline", get(tenants::timeline))

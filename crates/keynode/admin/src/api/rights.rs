@@ -30,7 +30,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         ("GET", ["audit", "archived"]) => (Viewer, NoTenant),
         // Only `attach` is for viewers.
         ("GET", ["tenants" | "certificates" | "audit"] | ["audit", "newest"] | ["keys", _])
-        | ("GET", ["access-keys", "at-risk"])
+        | ("GET", ["access-keys", "at-risk" | "overlaps"])
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
         ("GET", ["tenants", _] | ["tenants", _, "timeline"])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])
@@ -38,7 +38,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)
         }
-        ("POST", ["revoke" | "suspend"]) => (Responder, ChosenTenants),
+        ("POST", ["revoke" | "suspend"] | ["access-keys", "successors"]) => (Responder, ChosenTenants),
         ("DELETE", ["tenants", _, "access-keys", _]) => (Responder, TenantInPath),
         _ => (Admin, Cluster),
     }

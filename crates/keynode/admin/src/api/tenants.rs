@@ -22,8 +22,8 @@ use super::bodies::{
 use super::caller::Caller;
 use super::error::Answer;
 
-const SECRET_TIMEOUT: Duration = Duration::from_secs(15);
-const SECRETS_AT_ONCE: usize = 64;
+pub(super) const SECRET_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const SECRETS_AT_ONCE: usize = 64;
 
 pub async fn list(caller: Caller) -> Answer<Vec<TenantSummary>> {
     let (Json(mut tenants), own) = (caller.control(ListTenants).await?, caller.own_tenant()?);
@@ -107,7 +107,7 @@ pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>>
     let is_listed = |(id, key): &(&String, &AccessKey)| {
         let has_come = |end| end <= member.expiry_clock(&Credential::access_key(id));
         caller.grant.tenant.is_none_or(|own| own == key.tenant)
-            && !key.rights.expires_at().is_some_and(has_come)
+            && !view.end_of_access_key(id).is_some_and(has_come)
     };
     let describe = |(id, key): (&String, &AccessKey)| AccessKeyAtRisk {
         tenant: view.tenants[&key.tenant].name.clone(),

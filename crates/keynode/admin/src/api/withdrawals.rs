@@ -18,6 +18,7 @@ fn may_withdraw(request: &Request) -> bool {
         route[..],
         ["revoke" | "reprotect" | "rekey" | "suspend" | "admin-tokens"]
             | ["tenants", _, "prune"]
+            | ["access-keys", "rotate"]
             | ["nodes", _, "change"]
     );
     request.method() == Method::DELETE || request.method() == Method::POST && is_listed

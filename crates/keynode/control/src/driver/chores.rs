@@ -118,6 +118,7 @@ impl Service {
             repeat("cluster keys", || self.once_current(self.make_cluster_keys())),
             repeat("deletions", || self.once_current(self.empty_tenants())),
             repeat("schedules", || self.once_current(self.keep_schedules())),
+            repeat("overlaps", || self.once_current(self.end_overlaps())),
             repeat("placement", || self.once_current(self.plan(&planning))),
             repeat("forgotten groups", || self.once_current(self.remake_groups())),
             repeat("limping nodes", || self.mark_limping(&judge)),

@@ -5,6 +5,7 @@
 //! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
 
 mod abandon;
+mod successors;
 mod audit_room;
 mod chores;
 mod clocks;

@@ -69,7 +69,7 @@ fn check_count(names: &[String]) -> ControlResult<()> {
 }
 
 /// The same for a retried order. An access key's id is no secret.
-fn access_key_id(tenant: TenantId, order: u64) -> String {
+pub(super) fn access_key_id(tenant: TenantId, order: u64) -> String {
     format!("{}{:016X}", access_key_prefix(tenant), order ^ tenant.0)
 }
 
@@ -228,9 +228,7 @@ impl Service {
         NoteKeyUses(mut ids): NoteKeyUses,
     ) -> ControlResult<()> {
         let (state, now) = (self.read().await?, keyfall_types::Timestamp::now());
-        let is_fresh =
-            |at: &keyfall_types::Timestamp| now.since(*at).max(at.since(now)) < NOTE_KEY_USE_EVERY;
-        ids.retain(|id| !state.key_uses.get(id).is_some_and(is_fresh));
+        ids.retain(|id| state.is_use_news(id, now));
         if ids.is_empty() { Ok(()) } else { self.commit(Command::KeysUsed(ids)).await }
     }
 
@@ -238,7 +236,7 @@ impl Service {
         _ = timeout(AUDIT_WAIT, self.audit_caught_up()).await;
     }
 
-    async fn commit_all(&self, commands: Vec<Command>) -> ControlResult<()> {
+    pub(super) async fn commit_all(&self, commands: Vec<Command>) -> ControlResult<()> {
         let commits = stream::iter(commands).map(|command| self.commit(command));
         commits.buffer_unordered(COMMITS_AT_ONCE).try_collect().await
     }
@@ -292,8 +290,9 @@ impl Service {
             let keys = keys.filter(|(id, rights)| {
                 !rights.imports() && !state.has_access_key_expired(id, Timestamp::now())
             });
-            let access_key =
-                keys.min_by_key(|(_, rights)| rights.is_limited()).map(|(id, _)| id.clone());
+            let is_ending = |id: &str| state.view.succession_of(id).is_some();
+            let best = keys.min_by_key(|(id, rights)| (rights.is_limited(), is_ending(id)));
+            let access_key = best.map(|(id, _)| id.clone());
             let (created, revision) = (record.has_version_from(&order), state.view.revision);
             // A repeat of the order that made the tenant shows a secret again, and maybe a later one.
             if let Some(key) = access_key.clone().filter(|_| !made.contains(&id)) {

@@ -32,7 +32,7 @@ impl Reporter {
         let advice = format!(
             "Every tenant's key was revoked, so a key node may have been read. Its files yield the \
              secrets of {} access key(s) that still work, of {}. `keyfall access-key at-risk` lists \
-             them. Replace each with `keyfall access-key add` and `keyfall access-key revoke`. If no \
+             them. Replace them with `keyfall access-key rotate --all --overlap 72h`. If no \
              key node or backup was read, run `keyfall access-key waive --all --reason TEXT`.",
             at_risk.values().map(Vec::len).sum::<usize>(),
             first_few(at_risk.keys().map(|id| &*self.state.view.tenants[id].name).collect()),

@@ -9,6 +9,7 @@ use keyfall_proto::operator::{
     AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
     TenantSummary,
 };
+use keyfall_proto::operator::Successor;
 use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
@@ -51,10 +52,31 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
         rights: state.view.access_keys[access_key].rights.clone(),
         last_used_at: state.key_uses.get(access_key).copied(),
         uses_unknown_until: unknown_until(access_key, *created_at),
+        successor: state.view.succession_of(access_key).map(|it| it.successor.clone()),
+        ends_at: state.view.succession_of(access_key).map(|it| it.ends_at),
         created_at: *created_at,
         revision: state.view.revision,
     };
     state.tenants[&id].access_keys.iter().map(info).collect()
+}
+
+/// Those that have not been revoked.
+pub fn successors(state: &State, id: TenantId) -> impl Iterator<Item = Successor> {
+    let tenant = &state.view.tenants[&id];
+    tenant.successions.iter().filter_map(|(old, it)| {
+        let terms = state.view.access_keys.get(&it.successor)?.rights.terms.as_ref();
+        let last_used_at = state.key_uses.get(old).copied();
+        Some(Successor {
+            tenant: tenant.name.clone(),
+            replaces: old.clone(),
+            access_key: it.successor.clone(),
+            label: terms.and_then(|terms| terms.label.clone()),
+            ends_at: it.ends_at,
+            in_use: last_used_at > Some(it.began_at),
+            last_used_at,
+            revision: state.view.revision,
+        })
+    })
 }
 
 pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {

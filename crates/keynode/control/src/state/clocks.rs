@@ -53,7 +53,7 @@ impl State {
     pub fn has_access_key_expired(&self, id: &str, now: Timestamp) -> bool {
         let lead = self.view.credential_leads.get(&Credential::access_key(id)).copied();
         let least_time = self.least_time().unwrap_or_default().minus(lead.unwrap_or_default());
-        let end = self.view.access_keys.get(id).and_then(|key| key.rights.expires_at());
+        let end = self.view.end_of_access_key(id);
         end.is_some_and(|end| end <= now.max(least_time))
     }
 

@@ -149,6 +149,11 @@ pub enum Command {
     LeadOfRules(std::time::Duration),
     #[serde(with = "keyfall_types::only_v7")]
     ChangeTenants((Order, Vec<TenantId>, TenantChange)),
+    #[serde(with = "keyfall_types::only_v7")]
+    RotateAccessKeys(super::Rotation),
+    /// Revokes those of these access keys whose overlap has ended.
+    #[serde(with = "keyfall_types::only_v7")]
+    EndOverlaps(Vec<String>),
 }
 
 /// For a shared or a mutable reference alike.
@@ -164,6 +169,7 @@ macro_rules! order_of {
             | Command::Destroy { order, .. }
             | Command::ChangeNode { order, .. }
             | Command::ChangeTenants((order, ..))
+            | Command::RotateAccessKeys(super::Rotation { order, .. })
             | Command::DeleteTenant(super::DeletionStep::Begin(order, _))
             | Command::Administer(Administer { order, .. }) => Some(order),
             _ => None,
@@ -198,6 +204,7 @@ impl Command {
             Self::ChangeKeys { tenants, .. } => tenants.iter().map(|(id, _)| *id).collect(),
             Self::ScheduleRotation { tenants, .. } | Self::Steer { tenants, .. } => tenants.clone(),
             Self::ChangeTenants((_, tenants, _)) => tenants.clone(),
+            Self::RotateAccessKeys(rotation) => rotation.tenants.clone(),
             _ => Vec::new(),
         }
     }

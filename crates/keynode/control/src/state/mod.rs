@@ -4,6 +4,7 @@
 //! and says when a schedule is due, but never makes anything safe.
 
 mod abandonment;
+mod successors;
 mod tenant_changes;
 mod routine_jobs;
 mod addenda;
@@ -86,6 +87,7 @@ pub use places::Misplaced;
 pub use recall::{Era, MemoryPiece};
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
+pub use successors::{NewSuccessor, Rotation};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{DestroyOrder, TenantRecord, VersionRecord};
 pub use timelines::{JobSample, SAMPLES_PER_JOB, SAMPLES_SHARED, Timeline};
@@ -300,6 +302,8 @@ impl State {
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::LeadOfRules(lead) => self.raise_lead_of_rules(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
+            Command::RotateAccessKeys(rotation) => self.rotate_access_keys(&rotation)?,
+            Command::EndOverlaps(ids) => self.end_overlaps(&ids),
             Command::ChangeTenants((order, tenants, change)) => {
                 self.change_tenants(&order, &tenants, change)?;
             }

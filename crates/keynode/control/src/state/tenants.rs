@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{About, FreshKey, NewTenant, State, check_name, invalid};
 
-const MAX_ACCESS_KEYS: usize = 100;
+pub(super) const MAX_ACCESS_KEYS: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DestroyOrder {
@@ -246,6 +246,18 @@ impl State {
             }
             None => {}
         }
+        self.insert_access_key(order, tenant, access_key, rights, salt);
+        Ok(())
+    }
+
+    pub(super) fn insert_access_key(
+        &mut self,
+        order: &Order,
+        tenant: TenantId,
+        access_key: String,
+        rights: Rights,
+        salt: [u8; 16],
+    ) {
         let now = self.now;
         let terms = rights.terms.as_ref().map(ToString::to_string).unwrap_or_default();
         self.audit(
@@ -260,7 +272,6 @@ impl State {
         self.view
             .access_keys
             .insert(access_key, AccessKey { tenant, rights, salt, credential_version });
-        Ok(())
     }
 
     pub(super) fn note_key_uses(&mut self, mut ids: Vec<String>) {

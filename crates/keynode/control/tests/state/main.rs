@@ -1,6 +1,7 @@
 //! The state machine and the planner, with no network and no clock.
 
 mod advice;
+mod successors;
 mod suspensions;
 mod routine_jobs;
 mod backup_waits;

@@ -77,7 +77,7 @@ impl Caller {
     pub(super) fn check_expiry(&self) -> S3Result {
         let now = || self.backend.member.expiry_clock(&Credential::access_key(&self.access_key.0));
         let has_come = |end: &Timestamp| *end <= now();
-        match self.rights.expires_at().filter(has_come) {
+        match self.backend.member.view().end_of_access_key(&self.access_key.0).filter(has_come) {
             Some(end) => Err(s3_error!(AccessDenied, "This access key expired at {end}.")),
             None => Ok(()),
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use keyfall_member::Member;
-use keyfall_proto::operator::{NOTE_KEY_USE_EVERY, NoteKeyUses};
+use keyfall_proto::operator::NoteKeyUses;
 use parking_lot::RwLock;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -16,19 +16,21 @@ pub(crate) struct KeyUses(Arc<RwLock<Uses>>);
 
 #[derive(Default)]
 struct Uses {
-    /// When each key's use was last taken for news.
-    noted: BTreeMap<String, Instant>,
+    /// When each key's use was last taken for news, and for how long that stands.
+    noted: BTreeMap<String, (Instant, Duration)>,
     unreported: BTreeSet<String>,
     is_reporting: bool,
 }
 
 impl KeyUses {
     pub fn note(&self, member: &Member, id: &str) {
-        if self.0.read().noted.get(id).is_some_and(is_fresh) {
+        // The first use after a rotation is news, since the interval has changed.
+        let every = member.view().note_use_every(id);
+        if self.0.read().noted.get(id).is_some_and(|note| note.1 == every && is_fresh(note)) {
             return;
         }
         let mut uses = self.0.write();
-        uses.noted.insert(id.into(), Instant::now());
+        uses.noted.insert(id.into(), (Instant::now(), every));
         uses.unreported.insert(id.into());
         if !std::mem::replace(&mut uses.is_reporting, true) {
             tokio::spawn(keep_reporting(Arc::downgrade(&self.0), member.clone()));
@@ -61,6 +63,6 @@ async fn keep_reporting(uses: Weak<RwLock<Uses>>, member: Member) {
     }
 }
 
-fn is_fresh(noted: &Instant) -> bool {
-    noted.elapsed() < NOTE_KEY_USE_EVERY
+fn is_fresh((noted, every): &(Instant, Duration)) -> bool {
+    noted.elapsed() < *every
 }

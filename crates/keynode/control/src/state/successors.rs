@@ -1,0 +1,140 @@
+//! Replacing access keys. Gateways refuse an old key once its overlap ends, and control then revokes it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Blocker, Order};
+use keyfall_proto::view::Succession;
+use keyfall_types::{TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::tenants::MAX_ACCESS_KEYS;
+use super::{About, CLUSTER_ACTOR, State, invalid};
+
+const LONGEST_OVERLAP: Duration = Duration::from_hours(366 * 24);
+/// A tenant that has all the keys that it may must still be able to replace them.
+const MAX_KEYS_IN_OVERLAP: usize = MAX_ACCESS_KEYS * 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rotation {
+    pub order: Order,
+    pub tenants: Vec<TenantId>,
+    pub overlap: Duration,
+    pub is_for_tenant: bool,
+    /// By the id of the key that each replaces.
+    pub successors: BTreeMap<String, NewSuccessor>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewSuccessor {
+    pub access_key: String,
+    pub salt: [u8; 16],
+}
+
+impl State {
+    /// Those that work and have no successor. One may have been revoked, or lost in a restore.
+    pub fn access_keys_to_replace(&self, tenant: TenantId) -> impl Iterator<Item = &String> {
+        let has_successor = |id: &str| {
+            self.view.succession_of(id).is_some_and(|it| self.view.access_keys.contains_key(&it.successor))
+        };
+        let ids = self.tenants[&tenant].access_keys.iter().map(|(id, _)| id);
+        ids.filter(move |id| {
+            self.view.known_access_key(id).is_some()
+                && !has_successor(id)
+                && !self.has_access_key_expired(id, self.now)
+        })
+    }
+
+    /// Refuses while a thief could work out the secret of a new access key.
+    fn check_secrets_are_safe(&self) -> ControlResult<()> {
+        if self.is_credential_key_leaked() {
+            let advice = "The key from which secrets derive has leaked, and the cluster is replacing \
+                          it. Try again, or see `keyfall status`.";
+            return Err(ControlError::Blocked(vec![Blocker::new("credential-key-leaked", advice)]));
+        }
+        Ok(())
+    }
+
+    pub(super) fn rotate_access_keys(&mut self, rotation: &Rotation) -> ControlResult<()> {
+        if rotation.overlap > LONGEST_OVERLAP {
+            return invalid("an overlap lasts a year at most");
+        }
+        self.check_secrets_are_safe()?;
+        for &tenant in &rotation.tenants {
+            let name = &self.check_tenant(tenant)?.name;
+            let old = Vec::from_iter(self.access_keys_to_replace(tenant));
+            let is_free = |new: &NewSuccessor| !self.view.access_keys.contains_key(&new.access_key);
+            if !old.iter().all(|id| rotation.successors.get(*id).is_some_and(is_free)) {
+                // Another order came between the leader's look and this. The caller starts again.
+                return Err(ControlError::NotLeader(None));
+            }
+            let count = self.tenants[&tenant].access_keys.len() + old.len();
+            if count > MAX_KEYS_IN_OVERLAP && !rotation.overlap.is_zero() {
+                return invalid(format!(
+                    "tenant {name:?} would have {count} access keys; revoke some, or give no overlap"
+                ));
+            }
+        }
+        rotation.tenants.iter().for_each(|tenant| self.rotate_keys_of(*tenant, rotation));
+        Ok(())
+    }
+
+    fn rotate_keys_of(&mut self, tenant: TenantId, rotation: &Rotation) {
+        let Rotation { order, overlap, is_for_tenant, successors, .. } = rotation;
+        // The gateways judge the end, and the leader's clock may be wrong.
+        let ends_at = self.gateways_time().unwrap_or(self.now).plus(*overlap);
+        let mut successions = self.view.tenants[&tenant].successions.clone();
+        successions.retain(|old, _| self.view.access_keys.contains_key(old));
+        for old in Vec::from_iter(self.access_keys_to_replace(tenant).cloned()) {
+            let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
+            let rights = self.view.access_keys[&old].rights.clone();
+            self.insert_access_key(order, tenant, successor.clone(), rights, salt);
+            // A client that still has an older key goes straight to the newest.
+            for earlier in successions.values_mut().filter(|it| it.successor == old) {
+                earlier.successor.clone_from(&successor);
+            }
+            let ends_at = successions.get(&old).map_or(ends_at, |it| it.ends_at);
+            successions.insert(old, Succession { successor, began_at: self.now, ends_at, is_for_tenant: false });
+        }
+        for (old, it) in &mut successions {
+            (it.ends_at, it.is_for_tenant) = (it.ends_at.min(ends_at), *is_for_tenant);
+            let whose = if *is_for_tenant { "; the tenant may fetch it" } else { "" };
+            let detail = format!("{old} ends at {}, for {}{whose}", it.ends_at, it.successor);
+            self.audit(&order.actor, "rotate-access-key", About::Tenant(tenant), detail);
+            if overlap.is_zero() {
+                _ = self.revoke_access_key(order, tenant, old);
+            }
+        }
+        self.tenant_mut(tenant).successions = successions;
+    }
+
+    pub fn ended_overlaps(&self, now: Timestamp) -> Vec<String> {
+        // The gateways' time is that of the last command, which may be a moment ago.
+        let now = self.time_for_overlaps(now);
+        let replaced = self.view.tenants.values().flat_map(|tenant| tenant.successions.keys());
+        replaced.filter(|id| self.has_access_key_expired(id, now)).cloned().collect()
+    }
+
+    /// The leader's clock alone must not end an overlap, since nothing brings a revoked key back.
+    fn time_for_overlaps(&self, now: Timestamp) -> Timestamp {
+        self.gateways_time().map_or(now, |time| time.min(now))
+    }
+
+    pub(super) fn end_overlaps(&mut self, ids: &[String]) {
+        let (order, now) = (Order { actor: CLUSTER_ACTOR.into(), ..Order::default() }, self.time_for_overlaps(self.now));
+        for id in ids {
+            if self.view.succession_of(id).is_some() && self.has_access_key_expired(id, now) {
+                _ = self.revoke_access_key(&order, self.view.access_keys[id].tenant, id);
+            }
+        }
+    }
+
+    /// Whether a gateway's word that it has accepted this key adds to what control knows.
+    pub fn is_use_news(&self, id: &str, now: Timestamp) -> bool {
+        self.key_uses.get(id).is_none_or(|at| {
+            now.since(*at).max(at.since(now)) >= self.view.note_use_every(id)
+                || self.view.succession_of(id).is_some_and(|it| *at <= it.began_at)
+        })
+    }
+}

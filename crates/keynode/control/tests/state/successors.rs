@@ -1,0 +1,58 @@
+//! An overlap ends on time, whatever is rotated again or restored meanwhile.
+
+use std::time::Duration;
+
+use keyfall_control::state::{Command, KeyOrder, NewSuccessor, Outcome, Rotation};
+use keyfall_member::Memory;
+use keyfall_proto::control::{ControlError, ControlResult};
+
+use crate::world::{TENANT, World, order};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+/// Each successor's id is that of the key before it, and a plus.
+pub fn rotate(world: &mut World, overlap: Duration) -> ControlResult<Outcome> {
+    let next = |old: &String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
+    let successors = world.state.access_keys_to_replace(TENANT).map(next).collect();
+    let rotation = Rotation { order: order(), tenants: vec![TENANT], overlap, is_for_tenant: false, successors };
+    world.apply(Command::RotateAccessKeys(rotation))
+}
+
+fn keys_after(world: &mut World, time: Duration) -> Vec<String> {
+    world.now = world.now.plus(time);
+    let all = |world: &World| Vec::from_iter(world.state.view.access_keys.keys().cloned());
+    world.apply(Command::EndOverlaps(all(world))).unwrap();
+    all(world)
+}
+
+#[test]
+fn a_second_rotation_lengthens_no_overlap_and_leads_the_oldest_key_to_the_newest() {
+    let mut world = World::new(3);
+    rotate(&mut world, HOUR * 2).unwrap();
+    rotate(&mut world, HOUR * 9).unwrap();
+    assert_eq!(world.state.view.succession_of("KEY").unwrap().successor, "KEY++");
+    assert_eq!(keys_after(&mut world, HOUR), ["KEY", "KEY+", "KEY++"]);
+    assert_eq!(keys_after(&mut world, HOUR), ["KEY+", "KEY++"]);
+    rotate(&mut world, Duration::ZERO).unwrap();
+    assert!(world.state.view.access_keys.keys().eq(["KEY+++"]));
+}
+
+#[test]
+fn a_restore_that_loses_the_successor_keeps_the_old_key_and_its_end() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    rotate(&mut world, HOUR).unwrap();
+    let last = world.state.view.clone();
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    assert_eq!(world.state.view.end_of_access_key("KEY"), last.end_of_access_key("KEY"));
+    assert!(world.state.access_keys_to_replace(TENANT).eq(["KEY"]));
+}
+
+#[test]
+fn no_successor_derives_from_a_leaked_key() {
+    let mut world = World::new(3);
+    let order = world.state.suspecting_key_node(order());
+    world.change_keys(order, KeyOrder::Reprotect { again: true }).unwrap();
+    assert!(matches!(rotate(&mut world, HOUR), Err(ControlError::Blocked(_))));
+}
