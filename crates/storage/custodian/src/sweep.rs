@@ -61,7 +61,11 @@ pub struct Orders {
 
 impl Orders {
     fn rank(&self) -> Rank {
-        Rank { deadline: self.job.own_deadline(), order: self.job.order_number(), is_routine: self.job.is_routine }
+        Rank {
+            deadline: self.job.own_deadline(),
+            order: self.job.order_number(),
+            is_routine: self.job.is_routine,
+        }
     }
 }
 

@@ -312,7 +312,9 @@ impl<'a> Writer<'a> {
     fn check_default_retention(&self, commit: &Commit, own: Lock) -> Result<(), Refusal> {
         let applies = own.retention.is_none() && commit.origin.is_none();
         match self.bucket.default_retention.zip(commit.max_retention) {
-            Some((default, most)) if applies && default.length() > most => Err(Refusal::DefaultRetentionTooLong),
+            Some((default, most)) if applies && default.length() > most => {
+                Err(Refusal::DefaultRetentionTooLong)
+            }
             _ => Ok(()),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use keyfall_admin::bodies::{Destroy, Done, Revoke, SomeTenants, Schedule, When};
+use keyfall_admin::bodies::{Destroy, Done, Revoke, Schedule, SomeTenants, When};
 use keyfall_proto::operator::{Blocker, KeyChange, KeyInfo, Phase, quoted};
 use keyfall_proto::view::KeyState;
 use keyfall_types::{KeyVersion, Timestamp};
@@ -105,7 +105,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Rekey(args) => super::rekey::run(&api, args, out).await,
         Command::Rotate { tenants, every: None, unschedule: false } => {
-            let changes: Vec<_> = api.post("/rotate", &SomeTenants { tenants: tenants.which() }).await?;
+            let changes: Vec<_> =
+                api.post("/rotate", &SomeTenants { tenants: tenants.which() }).await?;
             report_changes(&tenants, &changes, out, |change| match &change.revoked_versions[..] {
                 [] => "Older versions still open their data.".into(),
                 revoked => format!("The open job covers the revoked {}.", versions(revoked)),
@@ -262,7 +263,10 @@ fn report_keys(keys: &[KeyInfo], out: Output) -> Result<()> {
         ]
     };
     out.report(&keys, || {
-        output::table(["VERSION", "STATE", "CREATED", "FINGERPRINT", "BYTES", "NOTE"], keys.iter().map(row))
+        output::table(
+            ["VERSION", "STATE", "CREATED", "FINGERPRINT", "BYTES", "NOTE"],
+            keys.iter().map(row),
+        )
     })
 }
 

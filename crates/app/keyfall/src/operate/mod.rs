@@ -1,8 +1,6 @@
 //! Commands that go through the admin API.
 
 mod abandon;
-mod successors;
-mod rekey;
 pub mod access_log;
 pub mod audit;
 mod audit_archive;
@@ -21,10 +19,12 @@ mod latency;
 pub mod node;
 mod progress;
 mod prune;
+mod rekey;
 pub mod reprotect;
 pub mod root_key;
 pub mod settings;
 pub mod status;
+mod successors;
 pub mod sweep;
 pub mod tenant;
 mod tenants_arg;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use keyfall_admin::bodies::{Done, SomeTenants, ScheduleRekey};
+use keyfall_admin::bodies::{Done, ScheduleRekey, SomeTenants};
 use keyfall_proto::operator::{KeyChange, quoted};
 
 use super::{TenantsArg, key, reprotect};
@@ -40,7 +40,8 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
     if unschedule || older_than.is_some() {
         return schedule(api, &tenants, older_than, out).await;
     }
-    let changes: Vec<KeyChange> = api.post("/rekey", &SomeTenants { tenants: tenants.which() }).await?;
+    let changes: Vec<KeyChange> =
+        api.post("/rekey", &SomeTenants { tenants: tenants.which() }).await?;
     // A repeat of the command follows the routine job that it began.
     let (busy, ours): (Vec<_>, Vec<_>) =
         changes.into_iter().partition(|change| change.attached && !change.routine);
@@ -59,10 +60,18 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
     Err(exit::not_safe_yet(format!("another job is open for {names}, so none was begun there")))
 }
 
-async fn schedule(api: &Api, tenants: &TenantsArg, age: Option<Duration>, out: Output) -> Result<()> {
-    let order = ScheduleRekey { tenants: tenants.which(), older_than_s: age.map(|it| it.as_secs()) };
+async fn schedule(
+    api: &Api,
+    tenants: &TenantsArg,
+    age: Option<Duration>,
+    out: Output,
+) -> Result<()> {
+    let order =
+        ScheduleRekey { tenants: tenants.which(), older_than_s: age.map(|it| it.as_secs()) };
     out.report(&api.post::<Done>("/schedule-rekey", &order).await?, || match age {
-        Some(age) => format!("Routine jobs replace each key before it is {} old.", output::duration(age)),
+        Some(age) => {
+            format!("Routine jobs replace each key before it is {} old.", output::duration(age))
+        }
         None => "The standing order has ended. A job that is open goes on.".into(),
     })
 }

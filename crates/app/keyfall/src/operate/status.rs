@@ -217,15 +217,23 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
             .map(|age| format!("The key rotates every {}", duration(Duration::from_secs(age)))),
     );
     lines.extend(s.rekey_after_s.map(|age| {
-        format!("Routine jobs replace each key before it is {} old", duration(Duration::from_secs(age)))
+        format!(
+            "Routine jobs replace each key before it is {} old",
+            duration(Duration::from_secs(age))
+        )
     }));
     lines.extend(s.routine.then(|| {
         format!("This is a routine job. After a leak: keyfall reprotect {tenant} --again")
     }));
-    lines.extend(s.suspended.then(|| format!("It is SUSPENDED. To serve it again: keyfall tenant resume {tenant}")));
-    lines.extend(s.max_retention_s.map(|most| {
-        format!("A new retention may last {}", duration(Duration::from_secs(most)))
-    }));
+    lines
+        .extend(s.suspended.then(|| {
+            format!("It is SUSPENDED. To serve it again: keyfall tenant resume {tenant}")
+        }));
+    lines.extend(
+        s.max_retention_s.map(|most| {
+            format!("A new retention may last {}", duration(Duration::from_secs(most)))
+        }),
+    );
     let blocked = describe(obstacles(s));
     lines.extend(blocked.iter().take(BLOCKERS_SHOWN).map(|line| format!("Blocked: {line}")));
     if let more @ 1.. = blocked.len().saturating_sub(BLOCKERS_SHOWN) {

@@ -24,7 +24,8 @@ pub struct RotateArgs {
 
 pub async fn rotate(api: &Api, args: RotateArgs, session: &Session) -> Result<()> {
     let RotateArgs { tenants, overlap, tenant_fetches } = args;
-    let order = RotateAccessKeys { tenants: tenants.which(), overlap_s: overlap.as_secs(), tenant_fetches };
+    let order =
+        RotateAccessKeys { tenants: tenants.which(), overlap_s: overlap.as_secs(), tenant_fetches };
     let rotated = api.post::<Vec<_>>("/access-keys/rotate", &order).await;
     report(&session.naming_blockers("the rotation", rotated)?, session.out)?;
     eprintln!(
@@ -35,7 +36,8 @@ pub async fn rotate(api: &Api, args: RotateArgs, session: &Session) -> Result<()
 }
 
 pub async fn show(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
-    let shown: Vec<_> = api.post("/access-keys/successors", &SomeTenants { tenants: tenants.which() }).await?;
+    let shown: Vec<_> =
+        api.post("/access-keys/successors", &SomeTenants { tenants: tenants.which() }).await?;
     ensure!(
         !shown.is_empty(),
         "there is no successor that this token may have; a tenant's own token needs a rotation with \
@@ -47,7 +49,14 @@ pub async fn show(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
 fn report(all: &[SuccessorCredentials], out: Output) -> Result<()> {
     let row = |SuccessorCredentials { successor: it, secret_key }: &SuccessorCredentials| {
         let (end, label) = (it.ends_at.to_string(), output::list(&it.label));
-        [it.tenant.clone(), it.replaces.clone(), end, it.access_key.clone(), secret_key.clone(), label]
+        [
+            it.tenant.clone(),
+            it.replaces.clone(),
+            end,
+            it.access_key.clone(),
+            secret_key.clone(),
+            label,
+        ]
     };
     let head = ["TENANT", "REPLACES", "WHICH ENDS", "ACCESS KEY", "SECRET KEY", "LABEL"];
     out.report(&all, || output::table(head, all.iter().map(row)))
@@ -57,7 +66,13 @@ pub async fn overlaps(api: &Api, out: Output) -> Result<()> {
     let all: Vec<Successor> = api.get("/access-keys/overlaps").await?;
     let row = |it: &Successor| {
         let used = it.last_used_at.filter(|_| it.in_use).map_or("no".into(), |at| at.to_string());
-        [it.tenant.clone(), it.replaces.clone(), it.ends_at.to_string(), used, output::list(&it.label)]
+        [
+            it.tenant.clone(),
+            it.replaces.clone(),
+            it.ends_at.to_string(),
+            used,
+            output::list(&it.label),
+        ]
     };
     let head = ["TENANT", "OLD ACCESS KEY", "ENDS", "USED SINCE THE ROTATION", "LABEL"];
     out.report(&all, || output::table(head, all.iter().map(row)))

@@ -3,7 +3,9 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Result, ensure};
-use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials, SomeTenants, MaxRetention};
+use keyfall_admin::bodies::{
+    Done, MaxRetention, NewAccessKey, NewTenants, SomeTenants, TenantCredentials,
+};
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
 use keyfall_proto::quota::{Quota, TenantUsage};
 use keyfall_proto::view::Deletion;
@@ -215,7 +217,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 
 async fn suspend(api: &Api, tenants: &TenantsArg, yes: bool, out: output::Output) -> Result<()> {
     let whose = tenants.describe();
-    let effect = format!("Every S3 request of {whose} is refused, until an admin runs `keyfall tenant resume`.");
+    let effect = format!(
+        "Every S3 request of {whose} is refused, until an admin runs `keyfall tenant resume`."
+    );
     if !yes {
         tenants.summaries(api).await?;
         let answer = output::ask(&format!("{effect}\nType yes to go on"), "--yes")?;
@@ -282,7 +286,11 @@ fn describe(quota: Quota) -> String {
 
 pub fn table(tenants: &[TenantSummary]) -> String {
     let row = |t: &TenantSummary| {
-        let notes = [(t.paused, " (paused)"), (t.suspended, " (suspended)"), (t.deletion.is_some(), " (being deleted)")];
+        let notes = [
+            (t.paused, " (paused)"),
+            (t.suspended, " (suspended)"),
+            (t.deletion.is_some(), " (being deleted)"),
+        ];
         let phase = notes
             .iter()
             .filter(|note| note.0)

@@ -4,9 +4,6 @@
 mod common;
 
 mod access_log;
-mod successors;
-mod suspensions;
-mod routine;
 mod addenda;
 mod api;
 mod commands;
@@ -23,7 +20,10 @@ mod machines;
 mod orders;
 mod quotas;
 mod roles;
+mod routine;
 mod saved_files;
+mod successors;
+mod suspensions;
 mod troubles;
 mod volumes;
 mod webhook;

@@ -43,8 +43,12 @@ const FOR_VIEWERS_OF_THE_CLUSTER: &[&str] = &[
     "GET /audit/names",
     "POST /audit/verify",
 ];
-const FOR_RESPONDERS: &[&str] =
-    &["POST /revoke", "POST /suspend", "POST /access-keys/successors", "DELETE /tenants/{tenant}/access-keys/{access_key}"];
+const FOR_RESPONDERS: &[&str] = &[
+    "POST /revoke",
+    "POST /suspend",
+    "POST /access-keys/successors",
+    "DELETE /tenants/{tenant}/access-keys/{access_key}",
+];
 
 fn add_token(cluster: &Cluster, name: &str, options: &str) -> Http {
     cluster.run(&format!("admin-token add {name} --dir . {options}"));

@@ -6,7 +6,8 @@ use crate::common::{Cluster, eventually};
 use crate::{BUCKET, assert_filled, assert_says, audited, body, fill};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn old_keys_work_through_the_overlap_and_only_an_admin_lets_a_tenant_fetch_their_successors() {
+async fn old_keys_work_through_the_overlap_and_only_an_admin_lets_a_tenant_fetch_their_successors()
+{
     let cluster = Cluster::up(3);
     let old = cluster.tenant("acme");
     fill(&old[0]).await;
@@ -14,7 +15,9 @@ async fn old_keys_work_through_the_overlap_and_only_an_admin_lets_a_tenant_fetch
     cluster.run("admin-token add dana --dir . --role responder --tenant acme");
     let dana = |line: &str| cluster.try_run(&format!("--config admin-dana.toml {line}"));
     let list = |line: &str| cluster.json(line).as_array().unwrap().clone();
-    let of_reader = |all: &[Value]| all.iter().find(|it| it["replaces"] == reader["access_key"]).cloned().unwrap();
+    let of_reader = |all: &[Value]| {
+        all.iter().find(|it| it["replaces"] == reader["access_key"]).cloned().unwrap()
+    };
 
     let first = list("access-key rotate acme --overlap 72h");
     assert_eq!(first.len(), 2);
@@ -30,7 +33,9 @@ async fn old_keys_work_through_the_overlap_and_only_an_admin_lets_a_tenant_fetch
     assert_says(dana("access-key successors acme"), 1, &["--tenant-fetches"]);
 
     let second = of_reader(&list("access-key rotate --all --overlap 1s --tenant-fetches"));
-    eventually("the end of the overlap", || (list("access-key list acme").len() == 2).then_some(()));
+    eventually("the end of the overlap", || {
+        (list("access-key list acme").len() == 2).then_some(())
+    });
     audited(&cluster, "cluster", "revoke-access-key");
     for s3 in old.iter().chain([&new_reader]) {
         assert_eq!(s3.get(BUCKET, "0", None).await.unwrap_err().status(), Some(403));

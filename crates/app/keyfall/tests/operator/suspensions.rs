@@ -48,7 +48,9 @@ async fn set_default(s3: &Client, years: u32) -> Result<(), Error> {
         "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>\
          <Mode>COMPLIANCE</Mode><Years>{years}</Years></DefaultRetention></Rule></ObjectLockConfiguration>"
     );
-    s3.send(Request::new(Method::PUT, BUCKET, "").query("object-lock", "").digested_body(rule)).await.map(drop)
+    s3.send(Request::new(Method::PUT, BUCKET, "").query("object-lock", "").digested_body(rule))
+        .await
+        .map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -63,7 +65,14 @@ async fn no_new_retention_is_longer_than_the_cap_not_even_by_an_earlier_default(
     assert_denied(put_for(&s3, 3654).await);
     put_for(&s3, 3652).await.unwrap();
     let longer = "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>9999-01-01T00:00:00Z</RetainUntilDate></Retention>";
-    assert_denied(s3.send(Request::new(Method::PUT, BUCKET, "locked").query("retention", "").digested_body(longer)).await);
+    assert_denied(
+        s3.send(
+            Request::new(Method::PUT, BUCKET, "locked")
+                .query("retention", "")
+                .digested_body(longer),
+        )
+        .await,
+    );
     assert_denied(set_default(&s3, 11).await);
     set_default(&s3, 10).await.unwrap();
     s3.put(BUCKET, "by-default", body(0)).await.unwrap();

@@ -1,7 +1,6 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
 mod clocks;
-mod successors;
 mod code;
 mod delta;
 mod disks;
@@ -11,6 +10,7 @@ mod registry;
 mod rights;
 mod sources;
 mod splits;
+mod successors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};

@@ -41,10 +41,12 @@ pub async fn list(
 async fn add_bytes(caller: &Caller, tenant: String, keys: &mut [KeyInfo]) -> Result<(), ApiError> {
     let (id, view) = (super::evidence::tenant_id(caller, tenant).await?, caller.member()?.view());
     let ask = async |disk| {
-        let call = view.is_up(disk).then(|| caller.node.net.call(disk, GetBytesByVersion(id), SIZES_WAIT));
+        let call =
+            view.is_up(disk).then(|| caller.node.net.call(disk, GetBytesByVersion(id), SIZES_WAIT));
         call?.await.ok()
     };
-    let disks = view.nodes.keys().copied().filter(|it| view.is_storage(*it) && !view.is_evicted(*it));
+    let disks =
+        view.nodes.keys().copied().filter(|it| view.is_storage(*it) && !view.is_evicted(*it));
     let answers = join_all(Vec::from_iter(disks.map(ask))).await;
     let mut sums = BTreeMap::<_, u64>::new();
     for (version, bytes) in answers.iter().flatten().flatten() {
@@ -57,12 +59,18 @@ async fn add_bytes(caller: &Caller, tenant: String, keys: &mut [KeyInfo]) -> Res
     Ok(())
 }
 
-pub async fn rekey(caller: Caller, Json(body): Json<bodies::SomeTenants>) -> Answer<Vec<KeyChange>> {
+pub async fn rekey(
+    caller: Caller,
+    Json(body): Json<bodies::SomeTenants>,
+) -> Answer<Vec<KeyChange>> {
     caller.refuse_during_upgrade()?;
     caller.control(Rekey { order: caller.order(), tenants: body.tenants.into() }).await
 }
 
-pub async fn schedule_rekey(caller: Caller, Json(body): Json<bodies::ScheduleRekey>) -> Answer<Done> {
+pub async fn schedule_rekey(
+    caller: Caller,
+    Json(body): Json<bodies::ScheduleRekey>,
+) -> Answer<Done> {
     let change = TenantChange::RekeyAfter(body.older_than_s.map(Duration::from_secs));
     caller.change_tenants(body.tenants, change).await
 }
@@ -71,7 +79,10 @@ pub async fn dry_run(caller: Caller, Path(tenant): Path<String>) -> Answer<DryRu
     caller.control(DryRun { tenant, reader: caller.grant.tenant }).await
 }
 
-pub async fn rotate(caller: Caller, Json(body): Json<bodies::SomeTenants>) -> Answer<Vec<KeyChange>> {
+pub async fn rotate(
+    caller: Caller,
+    Json(body): Json<bodies::SomeTenants>,
+) -> Answer<Vec<KeyChange>> {
     caller.control(RotateKeys { order: caller.order(), tenants: body.tenants.into() }).await
 }
 

@@ -1,7 +1,6 @@
 //! The routes under `/v1`, and the token check in front of them.
 
 mod access_log;
-mod successors;
 mod addenda;
 mod administration;
 pub mod bodies;
@@ -15,6 +14,7 @@ mod keys;
 mod nodes;
 mod packed;
 mod rights;
+mod successors;
 mod tenants;
 pub mod webhook;
 mod withdrawals;

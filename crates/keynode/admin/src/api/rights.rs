@@ -38,7 +38,9 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         | ("GET", ["tenants", _, "certificate" | "certificate.html" | "addenda" | "access-log"]) => {
             (Viewer, TenantInPath)
         }
-        ("POST", ["revoke" | "suspend"] | ["access-keys", "successors"]) => (Responder, ChosenTenants),
+        ("POST", ["revoke" | "suspend"] | ["access-keys", "successors"]) => {
+            (Responder, ChosenTenants)
+        }
         ("DELETE", ["tenants", _, "access-keys", _]) => (Responder, TenantInPath),
         _ => (Admin, Cluster),
     }

@@ -26,7 +26,10 @@ pub async fn rotate(
     with_secrets(&caller, caller.control(order).await?.0).await
 }
 
-pub async fn show(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Vec<SuccessorCredentials>> {
+pub async fn show(
+    caller: Caller,
+    Json(body): Json<SomeTenants>,
+) -> Answer<Vec<SuccessorCredentials>> {
     caller.check_tenants(&body.tenants)?;
     caller.refuse_during_upgrade()?;
     let asked = ShowSuccessors { order: caller.order(), tenants: body.tenants.into() };
@@ -38,11 +41,20 @@ pub async fn overlaps(caller: Caller) -> Answer<Vec<Successor>> {
     caller.control(ListOverlaps(caller.own_tenant()?.map_or(Tenants::All, Tenants::one))).await
 }
 
-async fn with_secrets(caller: &Caller, successors: Vec<Successor>) -> Answer<Vec<SuccessorCredentials>> {
+async fn with_secrets(
+    caller: &Caller,
+    successors: Vec<Successor>,
+) -> Answer<Vec<SuccessorCredentials>> {
     let with_secret = async |successor: Successor| {
-        let asked = AccessSecret { access_key: successor.access_key.clone(), revision: successor.revision };
+        let asked =
+            AccessSecret { access_key: successor.access_key.clone(), revision: successor.revision };
         let secret_key = caller.keys(asked, SECRET_TIMEOUT).await?.0.clone();
         Ok::<_, ApiError>(SuccessorCredentials { successor, secret_key })
     };
-    stream::iter(successors).map(with_secret).buffered(SECRETS_AT_ONCE).try_collect().await.map(Json)
+    stream::iter(successors)
+        .map(with_secret)
+        .buffered(SECRETS_AT_ONCE)
+        .try_collect()
+        .await
+        .map(Json)
 }

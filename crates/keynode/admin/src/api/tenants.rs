@@ -7,17 +7,17 @@ use axum::extract::Path;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
-    AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
-    GetMeantStatus, GetTenantStatus, GetTimeline, Incident, JobTimeline, ListAccessKeys,
-    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary, ChangeTenants, TenantChange,
+    AccessKeyInfo, AddAccessKey, Administration, ChangeTenants, CreateTenants, CreatedTenant,
+    DeleteTenant, GetMeantStatus, GetTenantStatus, GetTimeline, Incident, JobTimeline,
+    ListAccessKeys, ListTenants, RevokeAccessKey, TenantChange, TenantStatus, TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::{AccessKey, Credential, Rights};
 use keyfall_types::Timestamp;
 
 use super::bodies::{
-    AccessKeyAtRisk, ApiError, Done, ErrorCode, NewAccessKey, NewTenants, TenantCredentials,
-    WaiveAccessKeys, Which, SomeTenants, MaxRetention,
+    AccessKeyAtRisk, ApiError, Done, ErrorCode, MaxRetention, NewAccessKey, NewTenants,
+    SomeTenants, TenantCredentials, WaiveAccessKeys, Which,
 };
 use super::caller::Caller;
 use super::error::Answer;

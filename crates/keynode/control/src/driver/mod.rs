@@ -5,7 +5,6 @@
 //! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
 
 mod abandon;
-mod successors;
 mod audit_room;
 mod chores;
 mod clocks;
@@ -38,6 +37,7 @@ mod replica;
 mod restore;
 mod searches;
 mod service;
+mod successors;
 mod timelines;
 mod unlabelled;
 mod voter_list;

@@ -406,7 +406,8 @@ impl Service {
         tenants: &Tenants,
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
-        let is_incident = *tenants == Tenants::All && !matches!(change, KeyOrder::Rotate | KeyOrder::Rekey(()));
+        let is_incident =
+            *tenants == Tenants::All && !matches!(change, KeyOrder::Rotate | KeyOrder::Rekey(()));
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
         let order = if is_incident { state.suspecting_key_node(order) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;

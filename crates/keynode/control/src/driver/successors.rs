@@ -43,9 +43,12 @@ impl Service {
         });
         self.handle(|service, _, ListOverlaps(tenants)| async move {
             let state = service.read().await?;
-            let all = tenant_ids(&state, None, &tenants)?.into_iter().flat_map(|id| report::successors(&state, id));
+            let all = tenant_ids(&state, None, &tenants)?
+                .into_iter()
+                .flat_map(|id| report::successors(&state, id));
             let works = |id: &str| {
-                state.view.access_keys.contains_key(id) && !state.has_access_key_expired(id, Timestamp::now())
+                state.view.access_keys.contains_key(id)
+                    && !state.has_access_key_expired(id, Timestamp::now())
             };
             Ok(all.filter(|it| works(&it.replaces)).collect())
         });
@@ -82,13 +85,18 @@ impl Service {
         Ok(ids.iter().flat_map(|id| report::successors(&state, *id)).collect())
     }
 
-    async fn show_successors(&self, order: &Order, tenants: &[TenantId]) -> ControlResult<Vec<Successor>> {
+    async fn show_successors(
+        &self,
+        order: &Order,
+        tenants: &[TenantId],
+    ) -> ControlResult<Vec<Successor>> {
         let (state, grant) = (self.replica.state(), order.grant());
         let (mut shown, mut entries) = (Vec::new(), Vec::new());
         for &id in tenants {
             let is_allowed = |it: &Successor| {
                 grant.role == Role::Admin
-                    || grant.tenant == Some(id) && state.view.tenants[&id].successions[&it.replaces].is_for_tenant
+                    || grant.tenant == Some(id)
+                        && state.view.tenants[&id].successions[&it.replaces].is_for_tenant
             };
             let own = Vec::from_iter(report::successors(&state, id).filter(is_allowed));
             if !own.is_empty() {

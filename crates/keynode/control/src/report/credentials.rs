@@ -19,10 +19,14 @@ fn first_few(names: BTreeSet<&str>) -> String {
 
 impl Reporter {
     pub(super) fn suspended_tenants(&self) -> Option<Blocker> {
-        let suspended = self.state.view.tenants.values().filter(|it| it.is_suspended && !it.is_emptied());
+        let suspended =
+            self.state.view.tenants.values().filter(|it| it.is_suspended && !it.is_emptied());
         let names = BTreeSet::from_iter(suspended.map(|it| &*it.name));
         let advice = |names| {
-            format!("Every S3 request of {} is refused. `keyfall tenant resume` ends that.", first_few(names))
+            format!(
+                "Every S3 request of {} is refused. `keyfall tenant resume` ends that.",
+                first_few(names)
+            )
         };
         (!names.is_empty()).then(|| Blocker::new("tenant-suspended", advice(names)))
     }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::control::SweepProgress;
+use keyfall_proto::operator::Successor;
 use keyfall_proto::operator::{
     AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
     TenantSummary,
 };
-use keyfall_proto::operator::Successor;
 use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 

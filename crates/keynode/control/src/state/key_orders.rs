@@ -163,7 +163,13 @@ impl State {
         unrevoked.map(|(version, _)| *version).filter(|it| self.has_lost_key(id, *it)).collect()
     }
 
-    pub(super) fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+    pub(super) fn revoke(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        chosen: &[KeyVersion],
+        fresh: FreshKey,
+    ) {
         self.end_routine(&order.actor, id);
         let live = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
         let (revoked, kept): (Vec<_>, Vec<_>) = live

@@ -4,9 +4,6 @@
 //! and says when a schedule is due, but never makes anything safe.
 
 mod abandonment;
-mod successors;
-mod tenant_changes;
-mod routine_jobs;
 mod addenda;
 mod administration;
 mod backups;
@@ -44,8 +41,11 @@ mod places;
 mod recall;
 mod restore;
 mod rights;
+mod routine_jobs;
 mod safety;
+mod successors;
 mod surveys;
+mod tenant_changes;
 mod tenants;
 mod timelines;
 mod tokens;

@@ -76,7 +76,8 @@ impl State {
             let versions = Vec::from_iter(self.view.tenants[&id].revoked_versions());
             for &version in &versions {
                 let theirs = later.tenants.get(&id).and_then(|it| it.history.get(&version));
-                let has_leaked = theirs.and_then(|it| it.revoked.as_ref()).is_some_and(|it| !it.is_routine);
+                let has_leaked =
+                    theirs.and_then(|it| it.revoked.as_ref()).is_some_and(|it| !it.is_routine);
                 if has_leaked && self.was_revoked_by_routine(id, version) {
                     self.mark_routine(id, version, false);
                     self.publish_history(id);
@@ -102,12 +103,14 @@ impl State {
         });
         let places = ROUTINE_JOBS_AT_ONCE.saturating_sub(at_work.count());
         let due_since = |id: TenantId, tenant: &Tenant| {
-            let most = tenant.rekey_after.filter(|_| tenant.job.is_none() && tenant.deletion.is_none())?;
+            let most =
+                tenant.rekey_after.filter(|_| tenant.job.is_none() && tenant.deletion.is_none())?;
             let made = self.tenants[&id].versions[tenant.live_keys.keys().next()?].created_at;
             // A version that was made under a clock that was ahead would otherwise stay as long.
             (now.since(made).max(made.since(now)) >= due_age(id, most)).then_some((made, id))
         };
-        let mut due = Vec::from_iter(self.view.tenants.iter().filter_map(|(id, it)| due_since(*id, it)));
+        let mut due =
+            Vec::from_iter(self.view.tenants.iter().filter_map(|(id, it)| due_since(*id, it)));
         due.sort_unstable();
         due.into_iter().take(places).map(|(_, id)| id).collect()
     }

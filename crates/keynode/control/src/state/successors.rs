@@ -36,13 +36,15 @@ impl State {
     /// Those that work and have no successor. One may have been revoked, or lost in a restore.
     pub fn access_keys_to_replace(&self, tenant: TenantId) -> impl Iterator<Item = &String> {
         let has_successor = |id: &str| {
-            self.view.succession_of(id).is_some_and(|it| self.view.access_keys.contains_key(&it.successor))
+            self.view
+                .succession_of(id)
+                .is_some_and(|it| self.view.access_keys.contains_key(&it.successor))
         };
         let ids = self.tenants[&tenant].access_keys.iter().map(|(id, _)| id);
         ids.filter(move |id| {
             self.view.known_access_key(id).is_some()
                 && !has_successor(id)
-                && !self.has_access_key_expired(id, self.now)
+                && !self.has_access_key_expired(id, self.time_for_overlaps(self.now))
         })
     }
 
@@ -95,7 +97,10 @@ impl State {
                 earlier.successor.clone_from(&successor);
             }
             let ends_at = successions.get(&old).map_or(ends_at, |it| it.ends_at);
-            successions.insert(old, Succession { successor, began_at: self.now, ends_at, is_for_tenant: false });
+            successions.insert(
+                old,
+                Succession { successor, began_at: self.now, ends_at, is_for_tenant: false },
+            );
         }
         for (old, it) in &mut successions {
             (it.ends_at, it.is_for_tenant) = (it.ends_at.min(ends_at), *is_for_tenant);
@@ -122,7 +127,10 @@ impl State {
     }
 
     pub(super) fn end_overlaps(&mut self, ids: &[String]) {
-        let (order, now) = (Order { actor: CLUSTER_ACTOR.into(), ..Order::default() }, self.time_for_overlaps(self.now));
+        let (order, now) = (
+            Order { actor: CLUSTER_ACTOR.into(), ..Order::default() },
+            self.time_for_overlaps(self.now),
+        );
         for id in ids {
             if self.view.succession_of(id).is_some() && self.has_access_key_expired(id, now) {
                 _ = self.revoke_access_key(&order, self.view.access_keys[id].tenant, id);

@@ -1,9 +1,6 @@
 //! The state machine and the planner, with no network and no clock.
 
 mod advice;
-mod successors;
-mod suspensions;
-mod routine_jobs;
 mod backup_waits;
 mod catalog;
 mod client_waits;
@@ -35,10 +32,13 @@ mod range_losses;
 mod range_zones;
 mod restore;
 mod rights;
+mod routine_jobs;
 mod rule_clocks;
 mod safety;
 mod several_disks;
 mod status;
+mod successors;
+mod suspensions;
 mod timelines;
 mod urgent_jobs;
 mod world;

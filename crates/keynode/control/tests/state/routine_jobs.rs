@@ -54,7 +54,10 @@ fn a_leak_of_any_version_makes_a_routine_job_a_real_one() {
         world.change_keys(order(), leak).unwrap();
         let tenant = &world.state.view.tenants[&TENANT];
         assert!(tenant.exposure.as_ref().unwrap().includes(KeyVersion::FIRST));
-        assert_eq!(tenant.job.unwrap().deadline, world.now.plus(world.state.view.settings.job_deadline));
+        assert_eq!(
+            tenant.job.unwrap().deadline,
+            world.now.plus(world.state.view.settings.job_deadline)
+        );
         rekey(&mut world);
         assert!(!is_routine(&world) && !finish(&mut world).routine);
     }

@@ -12,9 +12,16 @@ const HOUR: Duration = Duration::from_hours(1);
 
 /// Each successor's id is that of the key before it, and a plus.
 pub fn rotate(world: &mut World, overlap: Duration) -> ControlResult<Outcome> {
-    let next = |old: &String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
+    let next =
+        |old: &String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
     let successors = world.state.access_keys_to_replace(TENANT).map(next).collect();
-    let rotation = Rotation { order: order(), tenants: vec![TENANT], overlap, is_for_tenant: false, successors };
+    let rotation = Rotation {
+        order: order(),
+        tenants: vec![TENANT],
+        overlap,
+        is_for_tenant: false,
+        successors,
+    };
     world.apply(Command::RotateAccessKeys(rotation))
 }
 
@@ -43,7 +50,7 @@ fn a_restore_that_loses_the_successor_keeps_the_old_key_and_its_end() {
     let backup = world.state.clone();
     rotate(&mut world, HOUR).unwrap();
     let last = world.state.view.clone();
-    world.lose_control(&backup);
+    world.lose_control_at(&backup, world.now);
     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
     assert_eq!(world.state.view.end_of_access_key("KEY"), last.end_of_access_key("KEY"));
     assert!(world.state.access_keys_to_replace(TENANT).eq(["KEY"]));

@@ -190,8 +190,12 @@ impl Surveyor<'_> {
     fn rank(&self) -> Rank {
         let view = self.server.member.view();
         let job = self.survey.span.start.tenant().and_then(|id| view.tenants.get(&id)?.job);
-        job.map(|job| Rank { deadline: job.own_deadline(), order: job.order_number(), is_routine: job.is_routine })
-            .unwrap_or_default()
+        job.map(|job| Rank {
+            deadline: job.own_deadline(),
+            order: job.order_number(),
+            is_routine: job.is_routine,
+        })
+        .unwrap_or_default()
     }
 
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {

@@ -37,7 +37,9 @@ impl Caller {
 
     fn check_retention(&self, length: Duration) -> S3Result {
         match self.max_retention().filter(|most| length > *most).map(duration::format) {
-            Some(most) => Err(s3_error!(AccessDenied, "The operator allows no retention longer than {most}.")),
+            Some(most) => {
+                Err(s3_error!(AccessDenied, "The operator allows no retention longer than {most}."))
+            }
             None => Ok(()),
         }
     }

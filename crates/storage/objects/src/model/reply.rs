@@ -53,7 +53,9 @@ pub enum Refusal {
     ChangedByClient,
     #[error("The bucket is being imported.")]
     Importing,
-    #[error("The bucket's default retention is longer than the operator allows. Shorten it, or give the object its own.")]
+    #[error(
+        "The bucket's default retention is longer than the operator allows. Shorten it, or give the object its own."
+    )]
     DefaultRetentionTooLong,
 }
 
