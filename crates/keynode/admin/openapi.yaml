@@ -255,6 +255,45 @@ paths:
       responses:
         "200": { description: The addenda, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Addendum" } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/incidents:
+    get:
+      summary: The thefts that were reported, oldest first, each with its steps
+      responses:
+        "200": { description: The incidents, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Incident" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Begin the whole answer to a theft, or find the incident that is open for it
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [stolen, name]
+              properties:
+                stolen: { $ref: "#/components/schemas/Incident/properties/stolen" }
+                name: { type: string, description: "A node's name, or a backup's place" }
+                reason: { type: string }
+                leaked_at: { $ref: "#/components/schemas/Time" }
+      responses:
+        "200": { description: The incident, content: { application/json: { schema: { $ref: "#/components/schemas/Incident" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/incidents/waive:
+    post:
+      summary: End steps of an incident undone. The audit records that, with the reason
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [incident, steps, reason]
+              properties:
+                incident: { type: integer }
+                steps: { type: array, items: { $ref: "#/components/schemas/IncidentStep" } }
+                reason: { type: string }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/destroyed-disks:
     post:
       summary: Attest that an outstanding disk is destroyed. Each certificate that lists it, and has no addendum for it, gets one
@@ -269,6 +308,7 @@ paths:
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
                 serial: { type: integer, description: Only this certificate }
+                stolen: { type: boolean, description: The disk was stolen instead }
                 node: { type: string }
                 former: { type: boolean, default: false, description: It is about every disk that the node ran on earlier }
                 statement: { type: string, description: "How it was destroyed, in up to 256 bytes" }
@@ -880,6 +920,31 @@ components:
               next: { type: [string, "null"], description: Null after the last page }
 
   schemas:
+    IncidentStep: { enum: [shut-out, backup-key, tenant-keys, admin-tokens, s3-ca, ca, access-keys, webhook, sealing-keys] }
+    Incident:
+      type: object
+      properties:
+        number: { type: integer }
+        stolen: { enum: [key-node, storage-node, backup] }
+        name: { type: string }
+        opened_at: { $ref: "#/components/schemas/Time" }
+        opened_by: { type: string }
+        reason: { type: [string, "null"] }
+        leaked_at: { $ref: "#/components/schemas/TimeOrNull" }
+        contained: { type: boolean, description: "The thief gets no new secret, and no new data goes under a stolen key" }
+        closed: { type: boolean }
+        closed_at: { $ref: "#/components/schemas/TimeOrNull" }
+        steps:
+          type: array
+          description: In the safe order
+          items:
+            type: object
+            properties:
+              name: { $ref: "#/components/schemas/IncidentStep" }
+              state: { enum: [done, running, waiting, waived] }
+              advice: { type: string }
+              ended_at: { $ref: "#/components/schemas/TimeOrNull" }
+              ended_by: { type: [string, "null"] }
     WriteOffReport:
       type: object
       properties:
@@ -1284,6 +1349,7 @@ components:
         outcome:
           anyOf:
             - const: erased
+            - { type: object, properties: { stolen: { type: object, properties: { attested_by: { type: string }, statement: { type: string } } } } }
             - { type: object, properties: { destroyed: { type: object, properties: { attested_by: { type: string }, statement: { type: string } } } } }
         signature: { $ref: "#/components/schemas/Certificate/properties/signature" }
     AuditEntry:

@@ -36,6 +36,7 @@ use crate::output::Output;
 
 const AFTER_HELP: &str = "\
 After a leak:  keyfall reprotect TENANT --dry-run, then the same without --dry-run
+After a theft: keyfall incident open --help
 Exit codes:    0 done, 1 failed, 2 wrong usage, 3 refused because it is not safe yet";
 
 /// An S3-compatible object store that re-protects a tenant's data after its key leaks
@@ -56,6 +57,9 @@ struct Cli {
 enum Command {
     /// After a leak: revoke the keys, rewrite the data, destroy the keys, print the certificate
     Reprotect(operate::reprotect::Args),
+    /// After the theft of a key node, a storage node or a backup: the whole answer, step by step
+    #[command(subcommand)]
+    Incident(operate::incident::Command),
     /// How the cluster stands, or one tenant's job and what is in its way
     Status {
         #[arg(value_parser = operate::tenant_name())]
@@ -151,6 +155,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     match command {
         Command::Reprotect(args) => wait(operate::reprotect::run(args, session)),
+        Command::Incident(command) => wait(operate::incident::run(command, session)),
         Command::Status { tenant } => wait(operate::status::run(tenant.as_deref(), session)),
         Command::Tenant(command) => wait(operate::tenant::run(command, session)),
         Command::Import(args) => wait_on_all_cores(operate::import::run(args, session)),

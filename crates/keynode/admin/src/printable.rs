@@ -169,6 +169,10 @@ pub fn addendum(addendum: &Addendum) -> String {
     let disk = format!("the disk of {} that is listed as \"{}\"", disk.node, disk.reason);
     match outcome {
         DiskOutcome::Erased => format!("At {recorded_at}, {disk} confirmed its erasure."),
+        DiskOutcome::Stolen(word) => format!(
+            "At {recorded_at}, {} attested that {disk} was STOLEN: {}",
+            word.attested_by, word.statement
+        ),
         DiskOutcome::Destroyed { attested_by, statement } => {
             format!(
                 "At {recorded_at}, {attested_by} attested that {disk} is destroyed: {statement}"

@@ -153,6 +153,19 @@ impl Api {
             .is_ok()
     }
 
+    /// Sends nothing more to the key node of this name, unless no other is known.
+    pub async fn avoid(&self, name: &str) {
+        let is_it = |(_, health): &(String, Option<Health>)| {
+            health.as_ref().is_some_and(|it| it.name == name)
+        };
+        let others = self.survey().await.into_iter().filter(|node| !is_it(node));
+        let others = Vec::from_iter(others.map(|(address, _)| address));
+        if !others.is_empty() {
+            self.addresses.lock().retain(|address| others.contains(address));
+            *self.idle.lock() = None;
+        }
+    }
+
     /// For an order that a key node without a lease takes too, though it may only be cut off.
     pub async fn prefer_ready(&self) {
         let ask = async |address: String| {

@@ -36,6 +36,8 @@ pub enum Command {
     List { tenant: Option<String> },
     /// Attest that an outstanding disk is destroyed. The certificates that list it get a signed addendum
     DiskDestroyed(addenda::DestroyedArgs),
+    /// Attest that an outstanding disk was stolen. For a whole node, see `keyfall incident open`
+    DiskStolen(addenda::DestroyedArgs),
     /// Check a saved certificate or addendum, offline
     Verify {
         /// From `certificate show --json` or `evidence export`
@@ -91,7 +93,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 text_with(&signed, &later)?
             })
         }
-        Command::DiskDestroyed(args) => addenda::attest(&session.api()?, args, out).await,
+        Command::DiskDestroyed(args) => addenda::attest(&session.api()?, args, false, out).await,
+        Command::DiskStolen(args) => addenda::attest(&session.api()?, args, true, out).await,
         Command::List { tenant } => {
             let query =
                 tenant.map(|tenant| format!("?tenant={}", escaped(&tenant))).unwrap_or_default();

@@ -108,6 +108,7 @@ async fn export(
     let lacks = (for_each(&api, &tenants, save).await)
         .with_context(|| format!("{} is incomplete; remove it, and try again", dir.display()))?;
     caveats.extend(lacks.concat());
+    caveats.extend(super::incident::export(&api, dir).await?);
     if !api.get::<Vec<ChainHead>>("/audit/archived").await?.is_empty() {
         caveats.push("Audit entries that were archived are left out.".into());
     }
@@ -342,9 +343,14 @@ async fn verify(
         let contents = Certificate::deserialize(contents).with_context(|| name.to_string())?;
         let own = addenda.iter().map(|(_, it)| it).filter(|it| it.certificate_digest == digest);
         for disk in &contents.disks_outstanding {
-            if own.clone().all(|addendum| addendum.disk != *disk) {
-                let OutstandingDisk { node, reason, .. } = disk;
+            let OutstandingDisk { node, reason, .. } = disk;
+            let mut words = own.clone().filter(|addendum| addendum.disk == *disk).peekable();
+            if words.peek().is_none() {
                 unresolved.push(format!("{name} has no addendum for a disk of {node}: {reason}."));
+            } else if words
+                .any(|it| matches!(it.outcome, keyfall_proto::operator::DiskOutcome::Stolen(_)))
+            {
+                unresolved.push(format!("{name} lists a disk of {node} that was STOLEN."));
             }
         }
         digests.insert(digest);

@@ -13,6 +13,7 @@ pub mod evidence;
 pub mod exposure;
 mod find_key;
 pub mod import;
+pub mod incident;
 pub mod key;
 mod keys_at_risk;
 mod latency;

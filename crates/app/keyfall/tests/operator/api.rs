@@ -279,6 +279,9 @@ async fn answers_match_the_description() {
     for (method, route) in operations(&document).filter(is_plain_get) {
         check(&method, route, Value::Null, 200);
     }
+    check("POST", "/v1/incidents", json!({ "stolen": "storage-node", "name": "storage-1" }), 200);
+    let waiver = json!({ "incident": 1, "steps": ["sealing-keys"], "reason": "A drill" });
+    check("POST", "/v1/incidents/waive", waiver, 200);
     check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
     check("DELETE", "/v1/tenants/{tenant}", Value::Null, 409);
     assert_eq!(unchecked, []);

@@ -24,6 +24,7 @@ mod routine;
 mod saved_files;
 mod successors;
 mod suspensions;
+mod thefts;
 mod troubles;
 mod volumes;
 mod webhook;

@@ -38,6 +38,7 @@ const FOR_VIEWERS_OF_THE_CLUSTER: &[&str] = &[
     "GET /nodes",
     "GET /settings",
     "GET /backups",
+    "GET /incidents",
     "GET /unused-keys",
     "GET /access-log",
     "GET /audit/names",

@@ -31,6 +31,15 @@ pub enum DiskOutcome {
     Erased,
     /// An admin's word, which the cluster cannot check.
     Destroyed { attested_by: String, statement: String },
+    /// Also an admin's word. Whatever the disk held must count as exposed.
+    #[serde(with = "keyfall_types::only_v7")]
+    Stolen(TheftStatement),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TheftStatement {
+    pub attested_by: String,
+    pub statement: String,
 }
 
 /// Oldest first.
@@ -58,6 +67,9 @@ pub struct DestroyedDisk {
     /// It is about all that the node ran on earlier, and not about the one that it had then.
     pub is_former: bool,
     pub statement: String,
+    /// The word is that the disk was stolen instead.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub is_stolen: bool,
 }
 
 /// Replies with the serials of the certificates that list the disk. Without an order it changes nothing.

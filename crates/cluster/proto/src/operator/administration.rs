@@ -68,6 +68,11 @@ pub enum Administration {
     /// A step of `keyfall pki`, and the fingerprint of the bundle of CAs that it has left.
     #[serde(with = "keyfall_types::only_v7")]
     PkiStep((String, String)),
+    /// The order may say why, and since when.
+    #[serde(with = "keyfall_types::only_v7")]
+    OpenIncident(crate::view::Stolen),
+    #[serde(with = "keyfall_types::only_v7")]
+    WaiveSteps(super::StepWaiver),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

@@ -58,6 +58,8 @@ pub struct ViewDelta {
     leaked_credential_version: Option<keyfall_types::KeyVersion>,
     #[serde(default, with = "keyfall_types::since_v7")]
     ca_bundle: Option<String>,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    thefts: Changes<u64, Arc<super::Theft>>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -116,6 +118,7 @@ impl ClusterView {
             backup_places,
             leaked_credential_version,
             ca_bundle,
+            thefts,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -140,6 +143,7 @@ impl ClusterView {
             backup_places: collect_changes(&old.backup_places, backup_places),
             leaked_credential_version: *leaked_credential_version,
             ca_bundle: ca_bundle.clone(),
+            thefts: collect_changes(&old.thefts, thefts),
         }
     }
 
@@ -163,6 +167,7 @@ impl ClusterView {
                 apply_changes(&mut view.credential_leads, &delta.credential_leads);
                 apply_changes(&mut view.backup_places, &delta.backup_places);
                 view.leaked_credential_version = delta.leaked_credential_version;
+                apply_changes(&mut view.thefts, &delta.thefts);
                 view.ca_bundle.clone_from(&delta.ca_bundle);
                 view.clocks = delta.clocks.clone().unwrap_or(view.clocks);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);

@@ -11,6 +11,7 @@ mod rights;
 mod sources;
 mod splits;
 mod successors;
+mod thefts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -29,6 +30,7 @@ pub use registry::{Act, KeyEnd, KeyHistory, Resumption};
 pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
 pub use successors::Succession;
+pub use thefts::{StepEnd, Stolen, Theft, TheftStep};
 
 use crate::catalog::{RangeDescriptor, Span};
 use crate::settings::Settings;
@@ -90,6 +92,9 @@ pub struct ClusterView {
     /// The fingerprint of the bundle of CAs that `keyfall pki` last made for the nodes.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub ca_bundle: Option<String>,
+    /// By the number of the incident.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub thefts: OrdMap<u64, Arc<Theft>>,
 }
 
 /// What follows from a restore of control (rule 14).
@@ -152,6 +157,7 @@ impl ClusterView {
         !self.tenants.ptr_eq(&old.tenants)
             || !self.access_keys.ptr_eq(&old.access_keys)
             || self.admins != old.admins
+            || !self.thefts.ptr_eq(&old.thefts)
             || self.settings != old.settings
             || self.pairing.since != old.pairing.since
             || self.has_lasting_conditions_since(old)

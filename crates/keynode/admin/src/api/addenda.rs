@@ -41,8 +41,17 @@ pub async fn destroyed_disk(
     caller: Caller,
     Json(body): Json<bodies::DestroyedDisk>,
 ) -> Answer<Vec<u64>> {
-    let bodies::DestroyedDisk { tenants, serial, node, former, statement, dry_run } = body;
-    let word =
-        DestroyedDisk { tenants: tenants.into(), serial, node, is_former: former, statement };
+    let bodies::DestroyedDisk { tenants, serial, node, former, statement, dry_run, stolen } = body;
+    if stolen {
+        caller.refuse_during_upgrade()?;
+    }
+    let word = DestroyedDisk {
+        tenants: tenants.into(),
+        serial,
+        node,
+        is_former: former,
+        statement,
+        is_stolen: stolen,
+    };
     caller.control(RecordDestroyedDisk((!dry_run).then(|| caller.order()), word)).await
 }

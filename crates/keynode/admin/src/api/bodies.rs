@@ -443,6 +443,9 @@ pub struct DestroyedDisk {
     pub statement: String,
     #[serde(default)]
     pub dry_run: bool,
+    /// The word is that it was stolen instead. Earlier releases refuse this field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stolen: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -459,4 +462,22 @@ pub struct SuccessorCredentials {
     #[serde(flatten)]
     pub successor: keyfall_proto::operator::Successor,
     pub secret_key: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewIncident {
+    pub stolen: keyfall_proto::operator::StolenKind,
+    /// A node's name, or a backup's place.
+    pub name: String,
+    pub reason: Option<String>,
+    pub leaked_at: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WaiveSteps {
+    pub incident: u64,
+    pub steps: Vec<keyfall_proto::view::TheftStep>,
+    pub reason: String,
 }

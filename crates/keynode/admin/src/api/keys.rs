@@ -235,7 +235,7 @@ pub async fn destroy(
 
 /// Only a format that records how far the cluster is behind may take the caller's word for the time.
 /// An earlier one would miss the reads that the cluster has dated before the leak.
-fn date_incident(
+pub(super) fn date_incident(
     incident: &mut Incident,
     format: FormatVersion,
     of_caller: Option<Timestamp>,
@@ -248,7 +248,7 @@ fn date_incident(
     incident.check(Timestamp::now().max(of_caller.unwrap_or_default()))
 }
 
-fn callers_clock(headers: &HeaderMap) -> Option<Timestamp> {
+pub(super) fn callers_clock(headers: &HeaderMap) -> Option<Timestamp> {
     let date = headers.get(header::DATE)?.to_str().ok()?;
     httpdate::parse_http_date(date).ok().map(Timestamp::from)
 }

@@ -9,6 +9,7 @@ mod endpoints;
 mod error;
 mod evidence;
 mod exposure;
+mod incidents;
 mod key_nodes;
 mod keys;
 mod nodes;
@@ -62,6 +63,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/certificate.html", get(evidence::printable_certificate))
         .route("/tenants/{tenant}/addenda", get(addenda::list))
         .route("/destroyed-disks", post(addenda::destroyed_disk))
+        .route("/incidents", get(incidents::list).post(incidents::open))
+        .route("/incidents/waive", post(incidents::waive))
         .route("/rotate", post(keys::rotate))
         .route("/schedule-rotation", post(keys::schedule_rotation))
         .route("/rekey", post(keys::rekey))

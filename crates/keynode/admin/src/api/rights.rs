@@ -25,6 +25,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
     use {Reach::*, Role::*};
     match (method, &Vec::from_iter(path.split('/').skip(1))[..]) {
         ("GET", ["status" | "nodes" | "settings" | "backups" | "unused-keys" | "access-log"])
+        | ("GET", ["incidents"])
         | ("GET", ["audit", "names"])
         | ("POST", ["audit", "verify"]) => (Viewer, Cluster),
         ("GET", ["audit", "archived"]) => (Viewer, NoTenant),

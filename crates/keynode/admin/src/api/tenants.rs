@@ -119,16 +119,20 @@ pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>>
     Ok(Json(keys))
 }
 
+pub(super) fn check_reason(reason: &str) -> Result<(), ApiError> {
+    if reason.trim().is_empty() {
+        return Err(ApiError::new(ErrorCode::Invalid, "give a reason, for the audit"));
+    }
+    let checked = Incident { reason: Some(reason.into()), ..Incident::default() };
+    checked.check(Timestamp::now()).map_err(|why| ApiError::new(ErrorCode::Invalid, why))
+}
+
 pub async fn waive_access_keys(
     caller: Caller,
     Json(WaiveAccessKeys { tenants, reason }): Json<WaiveAccessKeys>,
 ) -> Answer<Done> {
     caller.refuse_during_upgrade()?;
-    if reason.trim().is_empty() {
-        return Err(ApiError::new(ErrorCode::Invalid, "give a reason, for the audit"));
-    }
-    let checked = Incident { reason: Some(reason.clone()), ..Incident::default() };
-    checked.check(Timestamp::now()).map_err(|why| ApiError::new(ErrorCode::Invalid, why))?;
+    check_reason(&reason)?;
     caller.administer(Administration::WaiveAccessKeys((tenants.into(), reason))).await
 }
 

@@ -16,7 +16,7 @@ fn may_withdraw(request: &Request) -> bool {
     let route = Vec::from_iter(request.uri().path().split('/').skip(1));
     let is_listed = matches!(
         route[..],
-        ["revoke" | "reprotect" | "rekey" | "suspend" | "admin-tokens"]
+        ["revoke" | "reprotect" | "rekey" | "suspend" | "incidents" | "admin-tokens"]
             | ["tenants", _, "prune"]
             | ["access-keys", "rotate"]
             | ["nodes", _, "change"]

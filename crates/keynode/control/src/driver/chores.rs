@@ -119,6 +119,8 @@ impl Service {
             repeat("deletions", || self.once_current(self.empty_tenants())),
             repeat("schedules", || self.once_current(self.keep_schedules())),
             repeat("overlaps", || self.once_current(self.end_overlaps())),
+            repeat("incidents", || self.once_current(self.advance_incidents())),
+            repeat("stolen nodes", || self.once_current(self.evict_stolen_nodes())),
             repeat("placement", || self.once_current(self.plan(&planning))),
             repeat("forgotten groups", || self.once_current(self.remake_groups())),
             repeat("limping nodes", || self.mark_limping(&judge)),

@@ -14,6 +14,7 @@ mod eras;
 mod events;
 mod format;
 mod founding;
+mod incidents;
 #[cfg(feature = "inspect")]
 mod inspect;
 mod job_log;

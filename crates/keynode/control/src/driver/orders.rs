@@ -93,7 +93,7 @@ impl Service {
         self.handle(Self::create_tenants);
         self.handle_order(Self::add_access_key);
         self.handle_order(Self::destroy_keys);
-        self.handle_order(Self::change_node);
+        self.handle_order(|service, _, request| async move { service.change_node(request).await });
         self.handle(Self::override_recovery);
         self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
@@ -519,7 +519,7 @@ impl Service {
         reporter.ranges_need(node, &earlier)
     }
 
-    async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
+    pub(super) async fn change_node(&self, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
         let addressee = before.addressee(&node)?;

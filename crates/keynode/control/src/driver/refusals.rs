@@ -28,7 +28,7 @@ macro_rules! has_order {
 
 has_order!(AddAccessKey, ChangeNode, DeleteTenant, DestroyKeys, PruneKeys, Reprotect);
 has_order!(RevokeAccessKey, RevokeKeys, RotateKeys, ScheduleRotation, SteerSweep);
-has_order!(ChangeTenants, Rekey, RotateAccessKeys);
+has_order!(ChangeTenants, OpenIncident, Rekey, RotateAccessKeys);
 
 impl Service {
     /// As [`Self::handle`], for an order that names a tenant or a node.

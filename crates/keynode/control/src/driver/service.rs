@@ -212,6 +212,7 @@ impl Service {
         service.serve_leases();
         service.serve_nodes();
         service.serve_orders();
+        service.serve_incidents();
         service.serve_successors();
         service.serve_key_nodes();
         service.serve_voter_list();

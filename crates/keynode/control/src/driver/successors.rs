@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_net::Peer;
-use keyfall_proto::control::ControlResult;
+use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::grant::Role;
 use keyfall_proto::operator::{
     ListOverlaps, MAX_TENANTS_PER_CALL, Order, RotateAccessKeys, ShowSuccessors, Successor, Tenants,
@@ -91,6 +91,12 @@ impl Service {
         tenants: &[TenantId],
     ) -> ControlResult<Vec<Successor>> {
         let (state, grant) = (self.replica.state(), order.grant());
+        let is_suspect =
+            |entry: &String| state.view.thefts.values().any(|it| it.may_have_token(entry));
+        if grant.role != Role::Admin && order.token_hash.as_ref().is_some_and(is_suspect) {
+            let why = "a stolen key node may have been sent this token; ask an admin for a new one";
+            return Err(ControlError::Forbidden(why.into()));
+        }
         let (mut shown, mut entries) = (Vec::new(), Vec::new());
         for &id in tenants {
             let is_allowed = |it: &Successor| {

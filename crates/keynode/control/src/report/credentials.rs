@@ -9,7 +9,7 @@ use super::Reporter;
 
 const NAMES_SHOWN: usize = 5;
 
-fn first_few(names: BTreeSet<&str>) -> String {
+pub(super) fn first_few(names: BTreeSet<&str>) -> String {
     let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
     match names.len().saturating_sub(NAMES_SHOWN) {
         0 => shown,

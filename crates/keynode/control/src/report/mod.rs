@@ -6,6 +6,7 @@ mod coding;
 mod credentials;
 mod dry_run;
 mod evictions;
+mod incidents;
 mod lacking;
 mod limping;
 mod lost_keys;

@@ -140,6 +140,7 @@ impl Reporter {
                 self.disks_down(),
                 self.repair_problems(),
                 self.key_problems(),
+                self.open_incidents(),
                 Vec::from_iter(self.access_keys_at_risk()),
             ]
             .concat(),

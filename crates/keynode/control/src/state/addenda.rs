@@ -2,7 +2,7 @@
 
 use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants};
+use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants, TheftStatement};
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,7 @@ impl State {
         for serial in serials.into_iter().filter(|_| self.view.format >= FormatVersion::V5) {
             let silent = self.destructions[&serial].issued.iter().flat_map(|it| &it.unconfirmed);
             self.addenda.unconfirmed.extend(silent.map(|node| (*node, serial)));
+            self.note_stolen_disks(serial);
         }
     }
 
@@ -150,7 +151,7 @@ impl State {
         &self,
         word: &DestroyedDisk,
     ) -> ControlResult<Vec<(u64, Outstanding)>> {
-        let DestroyedDisk { tenants, serial, node, is_former, statement } = word;
+        let DestroyedDisk { tenants, serial, node, is_former, statement, .. } = word;
         let is_unfit =
             statement.len() > MAX_STATEMENT_BYTES || statement.contains(char::is_control);
         if statement.trim().is_empty() || is_unfit {
@@ -211,12 +212,25 @@ impl State {
             listed.extend(disks.find(|it| *it == same).map(|disk| (serial, disk)));
         }
         for (serial, disk) in listed {
-            if self.addenda_of(serial).iter().all(|known| known.disk != disk) {
-                let (attested_by, statement) = (actor.into(), word.statement.clone());
-                self.add_addendum(serial, disk, DiskOutcome::Destroyed { attested_by, statement });
-            }
+            let (attested_by, statement) = (actor.into(), word.statement.clone());
+            let outcome = match word.is_stolen {
+                true => DiskOutcome::Stolen(TheftStatement { attested_by, statement }),
+                false => DiskOutcome::Destroyed { attested_by, statement },
+            };
+            self.add_word_once(serial, disk, outcome);
         }
         Ok(())
+    }
+
+    /// A stolen disk may turn up and be destroyed, and one that passed for destroyed may have been stolen.
+    pub(super) fn add_word_once(&mut self, serial: u64, disk: Outstanding, outcome: DiskOutcome) {
+        let is_theft = |it: &DiskOutcome| matches!(it, DiskOutcome::Stolen(_));
+        let says_it = |known: &AddendumFacts| {
+            known.disk == disk && is_theft(&known.outcome) == is_theft(&outcome)
+        };
+        if !self.addenda_of(serial).iter().any(says_it) {
+            self.add_addendum(serial, disk, outcome);
+        }
     }
 
     fn add_addendum(&mut self, serial: u64, disk: Outstanding, outcome: DiskOutcome) {
@@ -225,6 +239,7 @@ impl State {
             DiskOutcome::Destroyed { attested_by, statement } => {
                 (&**attested_by, format!("destroyed: {statement}"))
             }
+            DiskOutcome::Stolen(it) => (&*it.attested_by, format!("stolen: {}", it.statement)),
         };
         let detail =
             format!("certificate {serial}, a disk of {} is {what}", self.view.nodes[&disk.0].name);

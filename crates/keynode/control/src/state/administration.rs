@@ -92,7 +92,10 @@ impl State {
             Administration::WaiveAccessKeys((tenants, reason)) => {
                 return self.waive_access_keys(&order, &tenants, &reason);
             }
+            Administration::OpenIncident(stolen) => return self.open_incident(&order, stolen),
+            Administration::WaiveSteps(waiver) => return self.waive_steps(&order, waiver),
             Administration::PkiStep((step, bundle)) => {
+                self.note_pki_step_in_incidents(&step);
                 self.view.ca_bundle = Some(bundle.clone());
                 (format!("pki-{step}"), format!("CA bundle {bundle}"))
             }

@@ -154,6 +154,9 @@ pub enum Command {
     /// Revokes those of these access keys whose overlap has ended.
     #[serde(with = "keyfall_types::only_v7")]
     EndOverlaps(Vec<String>),
+    /// The leader has seen that this step of that incident is done.
+    #[serde(with = "keyfall_types::only_v7")]
+    FinishStep((u64, keyfall_proto::view::TheftStep)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -113,6 +113,10 @@ impl State {
                 "{name} started before the cluster came to format {}; start it on this release first",
                 self.format()
             )),
+            NodeChange::Resume if self.is_reported_stolen(id) => invalid(format!(
+                "{name} is reported as stolen, and stays out until that incident is closed; see \
+                 `keyfall incident show`"
+            )),
             _ => Ok(()),
         }
     }

@@ -50,6 +50,11 @@ impl Events {
 }
 
 impl State {
+    /// The version of the credential key that the webhook's secret derives from.
+    pub(super) fn webhook_credential(&self) -> Option<keyfall_types::KeyVersion> {
+        self.events.webhook.as_ref().map(|it| it.secret.credential_version)
+    }
+
     pub fn webhook_state(&self) -> WebhookState {
         let Events { webhook, waiting, first, dropped, failure, .. } = self.events.clone();
         let next = (first..).zip(waiting.iter().cloned()).take(EVENTS_PER_CALL).collect();

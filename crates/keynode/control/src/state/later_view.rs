@@ -32,6 +32,7 @@ impl State {
             backup_places: _,
             credential_leads: _,
             leaked_credential_version,
+            thefts,
             ca_bundle,
             // Key nodes erase what is archived, so only control may say so.
             archived_chains: _,
@@ -45,6 +46,7 @@ impl State {
         } = later;
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
+        thefts.iter().for_each(|(number, theft)| self.recall_theft(*number, theft));
         self.take_resumptions(later);
         self.take_backup_places(later);
         self.take_lead_of_rules(later);

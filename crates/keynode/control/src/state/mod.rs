@@ -23,6 +23,7 @@ mod genesis;
 mod groups;
 mod health;
 mod history;
+mod incidents;
 mod invariants;
 mod jobs;
 mod key_nodes;
@@ -302,6 +303,7 @@ impl State {
             Command::ClockLead(lead) => self.note_clock_lead(lead),
             Command::LeadOfRules(lead) => self.raise_lead_of_rules(lead),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
+            Command::FinishStep((number, step)) => self.finish_step(number, step),
             Command::RotateAccessKeys(rotation) => self.rotate_access_keys(&rotation)?,
             Command::EndOverlaps(ids) => self.end_overlaps(&ids),
             Command::ChangeTenants((order, tenants, change)) => {

@@ -50,6 +50,13 @@ impl State {
 
     /// Refuses while a thief could work out the secret of a new access key.
     fn check_secrets_are_safe(&self) -> ControlResult<()> {
+        if let Some((number, _)) = self.open_thefts().find(|(_, it)| !it.is_contained()) {
+            let advice = format!(
+                "The thief would get the new secrets too, until the first step of incident {number} \
+                 is done. See `keyfall incident show {number}`."
+            );
+            return Err(ControlError::Blocked(vec![Blocker::new("incident-open", advice)]));
+        }
         if self.is_credential_key_leaked() {
             let advice = "The key from which secrets derive has leaked, and the cluster is replacing \
                           it. Try again, or see `keyfall status`.";

@@ -16,6 +16,7 @@ mod growth;
 mod growth_model;
 mod health;
 mod heirs;
+mod incidents;
 mod job_model;
 mod key_nodes;
 mod keys;

@@ -19,7 +19,7 @@ pub struct DestroyedArgs {
     /// Whose disk it was, as the certificate names it
     #[arg(long, value_name = "NAME")]
     node: String,
-    /// How and when it was destroyed or wiped, in up to 256 bytes. Each of those tenants can read this
+    /// What became of it and when, in up to 256 bytes. Each of those tenants can read this
     #[arg(long, value_name = "TEXT")]
     statement: String,
     /// You mean every disk that the node ran on earlier, which is listed as "ran on another disk"
@@ -33,15 +33,23 @@ pub struct DestroyedArgs {
     yes: bool,
 }
 
-pub async fn attest(api: &Api, args: DestroyedArgs, out: Output) -> Result<()> {
+pub async fn attest(api: &Api, args: DestroyedArgs, stolen: bool, out: Output) -> Result<()> {
     let DestroyedArgs { tenants, node, statement, former, serial, yes } = args;
-    let mut body =
-        DestroyedDisk { tenants: tenants.which(), serial, node, former, statement, dry_run: true };
+    let mut body = DestroyedDisk {
+        tenants: tenants.which(),
+        serial,
+        node,
+        former,
+        statement,
+        dry_run: true,
+        stolen,
+    };
     let serials: Vec<u64> = api.post("/destroyed-disks", &body).await?;
     let consequence = format!(
-        "You attest that the outstanding disk of {} in {} is destroyed.",
+        "You attest that the outstanding disk of {} in {} is {}.",
         body.node,
-        in_words(&serials)
+        in_words(&serials),
+        if stolen { "stolen" } else { "destroyed" }
     );
     output::confirm(yes, &consequence)?;
     body.dry_run = false;

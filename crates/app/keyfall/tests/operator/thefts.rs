@@ -1,0 +1,101 @@
+//! `keyfall incident`, followed to its end as an operator would.
+
+use serde_json::Value;
+
+use crate::common::{Cluster, eventually};
+use crate::{BUCKET, OBJECTS, assert_filled, assert_says, audited, fill};
+
+fn step(cluster: &Cluster, name: &str) -> Value {
+    let incident = cluster.json("incident show");
+    incident["steps"].as_array().unwrap().iter().find(|step| step["name"] == name).unwrap().clone()
+}
+
+fn await_done(cluster: &Cluster, name: &str) {
+    eventually(name, || (step(cluster, name)["state"] == "done").then_some(()));
+}
+
+fn replace_ca(cluster: &Cluster) {
+    for step in ["new-ca", "renew --skip-down", "drop-old-ca --skip-down"] {
+        // Each step is refused until the nodes have read their files.
+        eventually(step, || (cluster.try_run(&format!("pki {step} --dir .")).0 == 0).then_some(()));
+        cluster.dev("reload");
+    }
+    await_done(cluster, "ca");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_key_node_is_answered_in_full_but_for_the_names() {
+    let cluster = Cluster::up(3);
+    let old = cluster.tenant("acme").remove(0);
+    fill(&old).await;
+    cluster.run("admin-token add dana --dir . --role responder --tenant acme");
+    cluster.dev("stop key-3 --kill");
+    assert_says(cluster.try_run("incident open --storage-node key-3 --yes"), 1, &["--key-node"]);
+    for _ in 0..2 {
+        let opened = cluster.json("incident open --key-node key-3 --reason INC-7 --yes");
+        assert!(opened["number"] == 1 && opened["closed"] == false, "{opened}");
+        assert_eq!(cluster.key_states("acme").len(), 2);
+    }
+    await_done(&cluster, "tenant-keys");
+    assert_says(cluster.try_run("certificate show acme"), 0, &["INC-7", "STOLEN: incident 1"]);
+    assert_eq!(cluster.json_lines("exposure acme").len(), OBJECTS);
+    for name in ["admin-tokens", "ca", "access-keys", "sealing-keys"] {
+        assert_eq!(step(&cluster, name)["state"], "waiting", "{name}");
+    }
+
+    replace_ca(&cluster);
+    let new = cluster.json("access-key rotate --all --overlap 0 --tenant-fetches");
+    let fetched = cluster.try_run("--config admin-dana.toml access-key successors acme");
+    assert_says(fetched, 1, &["stolen key node"]);
+    await_done(&cluster, "access-keys");
+    assert_eq!(old.get(BUCKET, "0", None).await.unwrap_err().status(), Some(403));
+    assert_filled(&cluster.clients(&new[0])[0]).await;
+
+    cluster.run("incident waive admin-tokens --reason OnlyFiles --yes");
+    assert!(cluster.problems("incident-open")[0].contains("waived: sealing-keys."));
+    let closed = cluster.try_run("incident waive sealing-keys --reason Told --yes");
+    assert_says(closed, 0, &["was closed", "NAMES STAY EXPOSED"]);
+    assert_eq!(cluster.problems("incident-open"), [""; 0]);
+    audited(&cluster, "admin", "close-incident");
+    cluster.run("evidence export acme --out saved");
+    let verified = cluster.try_run("evidence verify saved --ca ca.pem");
+    assert_says(verified, 0, &["sealing-keys of incident 1 is waived", "key-3 that was STOLEN"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_storage_node_stays_out_and_its_disk_is_recorded_as_stolen() {
+    let cluster = Cluster::up(4);
+    let s3 = cluster.tenant("acme").remove(0);
+    fill(&s3).await;
+    cluster.wait_until_settled();
+    cluster.dev("stop storage-4 --kill");
+    cluster.run("incident open --storage-node storage-4 --yes");
+    assert_says(cluster.try_run("node resume storage-4"), 1, &["reported as stolen"]);
+    assert_eq!(cluster.key_states("acme"), ["active"]);
+    assert_eq!(cluster.json("access-key at-risk").as_array().unwrap().len(), 1);
+    cluster.run("reprotect acme --yes");
+    cluster.run("certificate disk-stolen acme --node storage-4 --statement Again --yes");
+    cluster.run("certificate disk-destroyed acme --node storage-4 --statement Found --yes");
+    let shown = cluster.run("certificate show acme");
+    assert!(shown.matches("STOLEN").count() == 1 && shown.contains("destroyed: Found"), "{shown}");
+    assert_filled(&s3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_backup_gets_no_new_key() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme")[0]).await;
+    let back_up = |name: &str| {
+        cluster.try_run(&format!(
+            "backup create {name} --node nodes/key-1/keyfall.toml --backup-key {name}.key"
+        ))
+    };
+    assert_says(back_up("old"), 0, &[]);
+    let place = cluster.json("backup list")[0]["place"].as_str().unwrap().to_owned();
+    cluster.run(&format!("incident open --backup {place} --yes"));
+    assert_eq!(step(&cluster, "tenant-keys")["state"], "waiting");
+    assert_says(back_up("old"), 1, &["reported as stolen"]);
+    assert_says(back_up("new"), 0, &[]);
+    await_done(&cluster, "tenant-keys");
+    assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
+}

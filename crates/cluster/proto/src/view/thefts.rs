@@ -1,0 +1,206 @@
+//! The theft of a node or a backup, and how far the answer to it has come.
+//!
+//! It is in the view, so that it outlasts a restore. Everything in it only ever moves forward.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use keyfall_types::{KeyVersion, NodeId, Revision, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Act;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stolen {
+    KeyNode(NodeId),
+    /// With all its disks.
+    StorageNode(NodeId),
+    /// The backup at this place, and its key.
+    Backup(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum TheftStep {
+    ShutOut,
+    BackupKey,
+    TenantKeys,
+    AdminTokens,
+    S3Ca,
+    Ca,
+    AccessKeys,
+    Webhook,
+    SealingKeys,
+}
+
+impl fmt::Display for TheftStep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepEnd {
+    pub act: Act,
+    /// Why it was left undone.
+    pub waiver: Option<String>,
+}
+
+/// The moment from which new secrets are out of the thief's reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Containment {
+    revision: Revision,
+    credential_version: KeyVersion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum CaStage {
+    Stolen,
+    NewOneMade,
+    OldOneDropped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Theft {
+    stolen: Stolen,
+    opened: Act,
+    ended: BTreeMap<TheftStep, StepEnd>,
+    containment: Option<Containment>,
+    ca: CaStage,
+    /// How the hashes begin of the admin tokens that a stolen key node may have been sent.
+    tokens: BTreeSet<String>,
+    /// The backups that may be under the key of a stolen one.
+    backups: BTreeSet<String>,
+}
+
+fn token_mark(entry: &str) -> String {
+    entry.chars().take(16).collect()
+}
+
+impl Stolen {
+    pub fn node(&self) -> Option<NodeId> {
+        match self {
+            Self::KeyNode(id) | Self::StorageNode(id) => Some(*id),
+            Self::Backup(_) => None,
+        }
+    }
+}
+
+impl Theft {
+    pub fn new(stolen: Stolen, opened: Act, mut backups: BTreeSet<String>) -> Self {
+        backups.retain(|_| stolen.node().is_none());
+        let (ended, tokens) = Default::default();
+        Self { stolen, opened, ended, containment: None, ca: CaStage::Stolen, tokens, backups }
+    }
+
+    pub fn stolen(&self) -> &Stolen {
+        &self.stolen
+    }
+
+    pub fn opened(&self) -> &Act {
+        &self.opened
+    }
+
+    /// In the safe order. The first contains the theft, and no secret is replaced before it has ended.
+    pub fn steps(&self) -> &'static [TheftStep] {
+        use TheftStep::*;
+        match self.stolen {
+            Stolen::KeyNode(_) => {
+                &[ShutOut, TenantKeys, AdminTokens, Ca, AccessKeys, Webhook, SealingKeys]
+            }
+            // It gets no tenant's key, but it can ask for any S3 secret.
+            Stolen::StorageNode(_) => &[ShutOut, S3Ca, Ca, AccessKeys, SealingKeys],
+            Stolen::Backup(_) => &[BackupKey, TenantKeys, AccessKeys, Webhook, SealingKeys],
+        }
+    }
+
+    pub fn end_of(&self, step: TheftStep) -> Option<&StepEnd> {
+        self.ended.get(&step)
+    }
+
+    pub fn is_waived(&self, step: TheftStep) -> bool {
+        self.end_of(step).is_some_and(|end| end.waiver.is_some())
+    }
+
+    pub fn open_steps(&self) -> impl Iterator<Item = TheftStep> {
+        self.steps().iter().copied().filter(|step| !self.ended.contains_key(step))
+    }
+
+    pub fn awaits(&self, step: TheftStep) -> bool {
+        self.open_steps().any(|open| open == step)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open_steps().next().is_some()
+    }
+
+    pub fn closed_at(&self) -> Option<Timestamp> {
+        self.ended.values().map(|end| end.act.time).max().filter(|_| !self.is_open())
+    }
+
+    pub fn end(&mut self, step: TheftStep, end: StepEnd) {
+        self.ended.entry(step).or_insert(end);
+    }
+
+    pub fn contain(&mut self, revision: Revision, credential_version: KeyVersion) {
+        self.containment.get_or_insert(Containment { revision, credential_version });
+    }
+
+    pub fn is_contained(&self) -> bool {
+        self.containment.is_some()
+    }
+
+    /// Whether the thief may have a key that was made at this revision.
+    pub fn may_have_key_from(&self, made: Revision) -> bool {
+        self.containment.is_none_or(|it| made <= it.revision)
+    }
+
+    /// The same for a secret that derives from this version of the credential key.
+    pub fn may_have_secrets_of(&self, version: KeyVersion) -> bool {
+        self.containment.is_none_or(|it| version <= it.credential_version)
+    }
+
+    pub fn suspect_tokens<'a>(&mut self, entries: impl Iterator<Item = &'a String>) {
+        if self.steps().contains(&TheftStep::AdminTokens) {
+            self.tokens.extend(entries.map(|entry| token_mark(entry)));
+        }
+    }
+
+    /// A waiver of the step says that the node saw no token.
+    pub fn may_have_token(&self, entry: &str) -> bool {
+        !self.is_waived(TheftStep::AdminTokens) && self.tokens.contains(&token_mark(entry))
+    }
+
+    pub fn may_open_backup(&self, place: &str) -> bool {
+        self.backups.contains(place)
+    }
+
+    /// A CA that was made before the theft was reported may have issued the thief's identity.
+    pub fn note_pki_step(&mut self, step: &str) {
+        match (step, self.ca) {
+            ("new-ca", CaStage::Stolen) => self.ca = CaStage::NewOneMade,
+            ("drop-old-ca", CaStage::NewOneMade) => self.ca = CaStage::OldOneDropped,
+            _ => {}
+        }
+    }
+
+    pub fn has_new_ca(&self) -> bool {
+        self.ca >= CaStage::NewOneMade
+    }
+
+    pub fn has_dropped_old_ca(&self) -> bool {
+        self.ca == CaStage::OldOneDropped
+    }
+
+    /// Adds what a disk remembers. Returns false if that is of another theft.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_same = (&self.stolen, &self.opened) == (&other.stolen, &other.opened);
+        if is_same {
+            other.ended.iter().for_each(|(step, end)| self.end(*step, end.clone()));
+            self.containment = self.containment.max(other.containment);
+            self.ca = self.ca.max(other.ca);
+            self.tokens.extend(other.tokens.iter().cloned());
+        }
+        is_same
+    }
+}

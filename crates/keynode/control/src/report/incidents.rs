@@ -1,0 +1,294 @@
+//! How far the answer to each theft has come, and what the operator must do for each step.
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::operator::{
+    Blocker, IncidentReport, NodeChange, StepReport, StepState, StolenKind, quoted,
+};
+use keyfall_proto::view::{Membership, Stolen, Theft, TheftStep};
+use keyfall_types::TenantId;
+
+use super::Reporter;
+use super::credentials::first_few;
+use crate::state::Without;
+
+type Standing = (StepState, String);
+
+const NAMES_STAY_EXPOSED: &str = "OBJECT NAMES STAY EXPOSED. Keyfall cannot replace sealing keys.";
+
+/// What holds once the step is done.
+fn result_of(step: TheftStep) -> &'static str {
+    match step {
+        TheftStep::ShutOut => {
+            "The node is evicted, and gets no new key or data. Add a node in its place."
+        }
+        TheftStep::BackupKey => {
+            "No voter keeps a backup that may be under the stolen key. Never use that key again: make \
+             backups by hand in a new folder with a new key, and `keyfall backup forget` the old ones."
+        }
+        TheftStep::TenantKeys => {
+            "Every tenant's key is replaced and destroyed. `keyfall evidence export` saves the certificates."
+        }
+        TheftStep::AdminTokens => "No admin token that the node may have been sent still works.",
+        TheftStep::Ca => {
+            "No member trusts the CA of the stolen identity. Give the new ca.pem to everybody who has the old one."
+        }
+        TheftStep::AccessKeys => "No access key whose secret the thief may have still works.",
+        TheftStep::Webhook => "No webhook has a secret that the thief can work out.",
+        TheftStep::S3Ca | TheftStep::SealingKeys => "",
+    }
+}
+
+/// What remains if the step is waived.
+fn risk_of(step: TheftStep) -> &'static str {
+    match step {
+        TheftStep::ShutOut => "The node may go on getting keys and data.",
+        TheftStep::BackupKey => {
+            "A backup under the stolen key would give the thief the new keys too."
+        }
+        TheftStep::TenantKeys => "The thief may have keys that still open tenants' data.",
+        TheftStep::AdminTokens => {
+            "Whoever was in the node while it ran may have admin tokens that still work."
+        }
+        TheftStep::S3Ca => {
+            "The thief can pose as the node to any S3 client that trusts the old CA."
+        }
+        TheftStep::Ca => "The stolen identity may still be accepted.",
+        TheftStep::AccessKeys => "The thief may have S3 secrets that still work.",
+        TheftStep::Webhook => "The thief can forge the webhook's events.",
+        TheftStep::SealingKeys => NAMES_STAY_EXPOSED,
+    }
+}
+
+impl Reporter {
+    pub fn incidents(&self) -> Vec<IncidentReport> {
+        self.state.view.thefts.iter().map(|(number, theft)| self.incident(*number, theft)).collect()
+    }
+
+    pub(super) fn open_incidents(&self) -> Vec<Blocker> {
+        let problem = |(number, theft): (u64, &Theft)| {
+            let steps = Vec::from_iter(theft.open_steps().map(|step| step.to_string())).join(", ");
+            let advice = format!(
+                "Incident {number}, the theft of {}, has steps that are neither done nor waived: {steps}. \
+                 `keyfall incident show {number}` says what to do.",
+                self.state.name_of_stolen(theft.stolen())
+            );
+            Blocker::new("incident-open", advice)
+        };
+        self.state.open_thefts().map(problem).collect()
+    }
+
+    pub fn incident(&self, number: u64, theft: &Theft) -> IncidentReport {
+        let step = |&step: &TheftStep| {
+            let end = theft.end_of(step);
+            let (state, advice) = match end.map(|end| &end.waiver) {
+                Some(Some(reason)) => {
+                    (StepState::Waived, format!("{} The reason given: {reason}", risk_of(step)))
+                }
+                Some(None) => (StepState::Done, result_of(step).into()),
+                None => self.standing_of(theft, step),
+            };
+            let (ended_at, ended_by) = end.map(|end| (end.act.time, end.act.actor.clone())).unzip();
+            StepReport { name: step, state, advice, ended_at, ended_by }
+        };
+        let (opened, cause) = (theft.opened(), theft.opened().incident.as_deref());
+        let is_fenced =
+            |id: &TenantId| self.state.jobs.get(id).is_none_or(|job| job.fenced_at.is_some());
+        IncidentReport {
+            number,
+            stolen: match theft.stolen() {
+                Stolen::KeyNode(_) => StolenKind::KeyNode,
+                Stolen::StorageNode(_) => StolenKind::StorageNode,
+                Stolen::Backup(_) => StolenKind::Backup,
+            },
+            name: self.state.name_of_stolen(theft.stolen()).into(),
+            opened_at: opened.time,
+            opened_by: opened.actor.clone(),
+            reason: cause.and_then(|it| it.reason.clone()),
+            leaked_at: cause.and_then(|it| it.leaked_at),
+            contained: theft.is_contained()
+                && (!theft.awaits(TheftStep::TenantKeys)
+                    || self.state.tenants_to_reprotect(theft).is_empty()
+                        && self.state.tenants_with_stolen_keys(theft).iter().all(is_fenced)),
+            closed: !theft.is_open(),
+            closed_at: theft.closed_at(),
+            steps: theft.steps().iter().map(step).collect(),
+        }
+    }
+
+    /// Whether the leader may record the step as done.
+    pub fn is_step_done(&self, theft: &Theft, step: TheftStep) -> bool {
+        self.state.is_step_met(theft, step)
+            && (step != TheftStep::Ca || self.nodes_with_old_ca().is_empty())
+    }
+
+    /// A member that is down may start with its old files, so it counts too.
+    fn nodes_with_old_ca(&self) -> BTreeSet<&str> {
+        let view = &self.state.view;
+        let is_current = |id| {
+            let cas = self.loads.get(id).and_then(|load| load.trusted_cas.as_ref());
+            cas.is_some_and(|it| Some(&it.bundle) == view.ca_bundle.as_ref() && it.count == 1)
+        };
+        let members = view.nodes.iter().filter(|(id, _)| !view.is_denied_keys(**id));
+        members
+            .filter(|(id, _)| !id.is_further_disk() && !is_current(*id))
+            .map(|(_, it)| it.node_name())
+            .collect()
+    }
+
+    /// Whether control would refuse to evict the stolen node now.
+    pub fn needs_stolen_node(&self, theft: &Theft) -> bool {
+        self.state.stolen_disks(theft).into_iter().any(|id| {
+            self.state.view.nodes[&id].membership == Membership::Member
+                && !self.state.is_safe(Without::Member(id))
+        })
+    }
+
+    fn standing_of(&self, theft: &Theft, step: TheftStep) -> Standing {
+        let waiting = |advice: String| (StepState::Waiting, advice);
+        match step {
+            _ if self.is_step_done(theft, step) => (StepState::Running, "It is about to end.".into()),
+            TheftStep::ShutOut => self.shut_out_standing(theft),
+            TheftStep::BackupKey => waiting(format!(
+                "Voters keep backups that may be under the stolen key, and new keys must not go there: {}. \
+                 Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
+                 `[backup]`, and restart it. Then run `keyfall backup forget PLACE` for each of those. If \
+                 none is under the stolen key, waive this step.",
+                self.state.backups_under_stolen_key(theft).join(", ")
+            )),
+            TheftStep::SealingKeys => waiting(format!(
+                "{NAMES_STAY_EXPOSED} The thief can read objects' names, metadata, tags and digests, and \
+                 the access log, from {}. Contents are not under those keys. Guard those disks, tell the \
+                 tenants, and then run `keyfall incident waive sealing-keys --reason TEXT`.",
+                match theft.stolen() {
+                    Stolen::StorageNode(_) => "the stolen node's disks, and from any copy of them",
+                    _ => "any storage node's disk, for ever, also those of objects that are written later",
+                }
+            )),
+            _ if !theft.is_contained() => waiting(format!(
+                "It waits for the step {}, until which the thief would get the new secrets too.",
+                theft.steps()[0]
+            )),
+            TheftStep::TenantKeys => self.tenant_keys_standing(theft),
+            TheftStep::AdminTokens => waiting(format!(
+                "Whoever was in the node while it ran has seen the tokens that it was sent, and an admin's \
+                 can show any new S3 secret. Replace those of {} with `keyfall admin-token add` and `keyfall \
+                 admin-token remove`. Its files have only hashes, so if only those were taken, waive this step.",
+                first_few(self.state.stolen_tokens(theft).collect())
+            )),
+            TheftStep::S3Ca => waiting(
+                "The node's S3 certificate lets the thief pose as it to S3 clients. Before the step ca, run \
+                 `keyfall pki new-s3-ca --dir D`, and have clients trust the new s3-ca.pem too. After that \
+                 step, have them drop the old one. If you use `s3.certificate`, have its issuer revoke it. The \
+                 cluster cannot see what clients trust, so then waive this step. Do that at once if S3 has no TLS."
+                    .into(),
+            ),
+            TheftStep::Ca => waiting(self.ca_advice(theft)),
+            TheftStep::AccessKeys => self.access_keys_standing(),
+            TheftStep::Webhook => waiting(
+                "The thief can work out the webhook's secret, and may have its address. Run `keyfall webhook \
+                 set URL` again, and give the receiver the new secret."
+                    .into(),
+            ),
+        }
+    }
+
+    fn shut_out_standing(&self, theft: &Theft) -> Standing {
+        let name = self.state.name_of_stolen(theft.stolen());
+        let (evict, abandon) = (
+            format!("keyfall node evict {}", quoted(name)),
+            format!("keyfall node abandon {}", quoted(name)),
+        );
+        if !self.needs_stolen_node(theft) {
+            return (
+                StepState::Running,
+                format!("The cluster is evicting it. If that lasts, `{evict}` says why."),
+            );
+        }
+        let blockers =
+            self.state.addressee(name).map(|id| self.refusal_blockers(id, NodeChange::Evict));
+        let causes = String::from_iter(
+            blockers.iter().flatten().map(|it| format!(" [{}] {}", it.kind, it.advice)),
+        );
+        let advice = format!(
+            "The cluster cannot do without {name} yet, and evicts it as soon as it can. Cut it off from the \
+             network meanwhile. `{abandon} --dry-run` says what giving it up would lose.{causes}"
+        );
+        (StepState::Waiting, advice)
+    }
+
+    fn tenant_keys_standing(&self, theft: &Theft) -> Standing {
+        let (state, left) = (&self.state, self.state.tenants_with_stolen_keys(theft));
+        let progress =
+            format!("{} tenant(s) have a stolen key that is not destroyed yet.", left.len());
+        let obstacle = |id: &TenantId| {
+            let (tenant, name) = (&state.view.tenants[id], quoted(&state.view.tenants[id].name));
+            if tenant.steering.paused {
+                Some(format!("The sweep of {name} is paused: run `keyfall sweep resume {name}`."))
+            } else if tenant.is_held_for_backup()
+                && state.backup_maker() == Some(crate::state::BackupMaker::Operator)
+            {
+                Some("The sweeps wait for a backup of the new keys. Run `keyfall backup create`, never with a stolen \
+                      backup key, or `keyfall sweep resume --all --without-backup`.".into())
+            } else {
+                let is_put_off =
+                    state.due_versions(*id, self.now).len() < tenant.revoked_versions().count();
+                is_put_off.then(|| format!("A destruction is put off or not ordered: run `keyfall key destroy {name} --wait`."))
+            }
+        };
+        match left.iter().find_map(obstacle) {
+            Some(advice) => (StepState::Waiting, format!("{progress} {advice}")),
+            None => (
+                StepState::Running,
+                format!(
+                    "{progress} `keyfall reprotect --all --attach` follows the jobs, and names what holds them up."
+                ),
+            ),
+        }
+    }
+
+    fn ca_advice(&self, theft: &Theft) -> String {
+        let next = if theft.has_dropped_old_ca() {
+            format!(
+                "Bring {} the files from `keyfall pki drop-old-ca`, and start those that are down.",
+                first_few(self.nodes_with_old_ca())
+            )
+        } else {
+            let first = if theft.has_new_ca() { "" } else { "`keyfall pki new-ca --dir D`, then " };
+            format!(
+                "Run {first}`keyfall pki renew --dir D --skip-down`, and then `keyfall pki drop-old-ca --dir D \
+                 --skip-down`. After each, bring every node but the stolen one its files."
+            )
+        };
+        format!("The stolen identity is valid until the CA is replaced. {next}")
+    }
+
+    fn access_keys_standing(&self) -> Standing {
+        let at_risk =
+            Vec::from_iter(self.state.access_keys_at_risk(self.now).into_values().flatten());
+        let ends = at_risk.iter().map(|id| Some(self.state.view.succession_of(id)?.ends_at));
+        match ends.collect::<Option<Vec<_>>>().map(|ends| ends.into_iter().max()) {
+            Some(None) => (
+                StepState::Running,
+                "The cluster is replacing the key from which secrets derive.".into(),
+            ),
+            Some(Some(end)) => (
+                StepState::Running,
+                format!(
+                    "{} old access key(s) work, also for the thief, until {end}. `keyfall access-key overlaps` \
+                     shows which are in use, and `keyfall access-key revoke` ends one sooner.",
+                    at_risk.len()
+                ),
+            ),
+            None => (
+                StepState::Waiting,
+                format!(
+                    "The thief may have the secrets of {} access key(s) that still work. After the steps above, run \
+                     `keyfall access-key rotate --all --overlap 72h`, or with a shorter time, and hand out the successors. \
+                     `keyfall tenant suspend` shuts a tenant meanwhile.",
+                    at_risk.len()
+                ),
+            ),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The steps of an incident come in the safe order, and outlast a restore.
+
+use std::time::Duration;
+
+use keyfall_control::state::{Command, KeyCommand, KeyOrder};
+use keyfall_member::Memory;
+use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
+use keyfall_proto::operator::{
+    Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepWaiver, Tenants,
+};
+use keyfall_proto::view::{Stolen, Theft, TheftStep};
+use keyfall_types::{Fingerprint, NodeId};
+
+use crate::successors::rotate;
+use crate::world::{KEY_NODES, TENANT, World, order};
+
+fn administer(world: &mut World, change: Administration) {
+    world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+}
+
+fn theft(world: &World) -> Theft {
+    Theft::clone(&world.state.view.thefts[&1])
+}
+
+/// Claims that every step is done, as a leader with an old state might. Returns those that stay open.
+fn try_to_finish(world: &mut World) -> Vec<TheftStep> {
+    for step in theft(world).steps() {
+        world.apply(Command::FinishStep((1, *step))).unwrap();
+    }
+    while let Some(name) = world.state.due_cluster_key() {
+        world
+            .apply(Command::Keys(KeyCommand::AddClusterKey(name, Fingerprint::default())))
+            .unwrap();
+    }
+    theft(world).open_steps().collect()
+}
+
+fn with_stolen_key_node() -> World {
+    let mut world = World::new(3);
+    world.report_keys(&KEY_NODES);
+    administer(&mut world, Administration::OpenIncident(Stolen::KeyNode(NodeId(KEY_NODES[2]))));
+    world
+}
+
+fn shut_out(world: &mut World) {
+    world.report_keys(&KEY_NODES);
+    world.change_node(KEY_NODES[2], NodeChange::Evict).unwrap();
+}
+
+#[test]
+fn whatever_is_made_before_the_node_is_shut_out_counts_as_stolen() {
+    let mut world = with_stolen_key_node();
+    assert_eq!(try_to_finish(&mut world), theft(&world).steps());
+    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), []);
+    assert!(matches!(rotate(&mut world, Duration::ZERO), Err(ControlError::Blocked(_))));
+    world.reprotect();
+    world.add_access_key(TENANT, "EARLY").unwrap();
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+    assert_eq!(world.state.access_keys_at_risk(world.now)[&TENANT], ["EARLY", "KEY"]);
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), []);
+    rotate(&mut world, Duration::ZERO).unwrap();
+    let open = try_to_finish(&mut world);
+    assert_eq!(open, [TheftStep::TenantKeys, TheftStep::Ca, TheftStep::SealingKeys]);
+    assert!(!theft(&world).is_waived(TheftStep::AccessKeys));
+}
+
+#[test]
+fn a_routine_job_is_no_answer_and_kept_access_keys_are_no_done_step() {
+    let mut world = with_stolen_key_node();
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    world.change_keys(order(), KeyOrder::Rekey(())).unwrap();
+    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+    administer(&mut world, Administration::WaiveAccessKeys((Tenants::All, "A drill".into())));
+    try_to_finish(&mut world);
+    assert!(theft(&world).is_waived(TheftStep::AccessKeys));
+}
+
+#[test]
+fn the_ca_is_replaced_only_by_a_later_one_that_every_member_trusts_alone() {
+    let mut world = with_stolen_key_node();
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    let is_done = |world: &World, left_out: u32| {
+        let mut reporter = world.reporter();
+        for id in world.state.view.nodes.keys().filter(|id| id.0 != left_out) {
+            let cas = Some(TrustedCas { bundle: "new".into(), count: 1 });
+            reporter.loads.insert(*id, NodeLoad { trusted_cas: cas, ..NodeLoad::default() }.into());
+        }
+        reporter.is_step_done(&theft(world), TheftStep::Ca)
+    };
+    for step in ["drop-old-ca", "new-ca", "renew", "drop-old-ca"] {
+        assert!(!is_done(&world, 0));
+        administer(&mut world, Administration::PkiStep((step.into(), "new".into())));
+    }
+    assert!(is_done(&world, KEY_NODES[2]) && !is_done(&world, 11));
+}
+
+#[test]
+fn no_key_is_replaced_while_a_voter_keeps_a_backup_under_a_stolen_key() {
+    let mut world = World::new(3);
+    let record = |world: &mut World, place: &str, step| {
+        let record = RecordBackup { order: Order::by("key:key-1"), place: place.into(), step };
+        world.apply(Command::Keys(KeyCommand::Backup(record)))
+    };
+    record(&mut world, "key-1:/old", BackupStep::Begin).unwrap();
+    administer(&mut world, Administration::OpenIncident(Stolen::Backup("key-1:/old".into())));
+    assert!(record(&mut world, "key-1:/old", BackupStep::Begin).is_err());
+    record(&mut world, "key-1:/new", BackupStep::Begin).unwrap();
+    assert_eq!(try_to_finish(&mut world), theft(&world).steps());
+    record(&mut world, "key-1:/old", BackupStep::Forget).unwrap();
+    try_to_finish(&mut world);
+    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+}
+
+#[test]
+fn an_incident_outlasts_a_restore_from_before_or_during_it() {
+    for is_in_backup in [false, true] {
+        let mut world = World::new(3);
+        let before = world.state.clone();
+        administer(&mut world, Administration::OpenIncident(Stolen::Backup("lost".into())));
+        let during = world.state.clone();
+        try_to_finish(&mut world);
+        let waiver =
+            StepWaiver { incident: 1, steps: vec![TheftStep::SealingKeys], reason: "Told".into() };
+        administer(&mut world, Administration::WaiveSteps(waiver));
+        let last = world.state.view.clone();
+        world.lose_control(if is_in_backup { &during } else { &before });
+        (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        assert_eq!(world.state.view.thefts, last.thefts);
+        assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+        assert!(
+            world.reporter().cluster_status().problems.iter().any(|it| it.kind == "incident-open")
+        );
+    }
+}
