@@ -22,6 +22,9 @@ use crate::key::{HasLeft, KeyThreads};
 
 pub const TRUST_FILE: &str = "ca.pem";
 
+/// A storage node's chain from the CA for S3, if the cluster has one.
+pub const S3_FILE: &str = "s3.pem";
+
 /// Stands where a key node that has left had its identity. It is empty, or has its [`Leftovers`].
 pub const LEFT_FILE: &str = "has-left";
 
@@ -47,7 +50,7 @@ pub struct Identities {
     pub net: Net,
     /// Storage nodes only.
     pub custodian: Option<Net>,
-    /// `s3.certificate`, if that is set.
+    /// `s3.certificate` if that is set, or else [`S3_FILE`] if that is there.
     pub s3: Option<watch::Receiver<HttpsCertificate>>,
     _reloading: AbortOnDropHandle<()>,
     _key_threads: Option<KeyThreads>,
@@ -78,7 +81,9 @@ impl Identities {
             Net::listen_apart(listener, identity, key_threads.as_ref().map(KeyThreads::handle));
         let custodian = custodian.map(|identity| net.with_identity(identity));
 
-        let s3_path = config.s3.as_ref().filter(|s3| s3.tls).and_then(|s3| s3.certificate.clone());
+        let issued = keyfall_disk::existing([dir.join(S3_FILE)])?.pop();
+        let s3_path =
+            config.s3.as_ref().filter(|s3| s3.tls).and_then(|s3| s3.certificate.clone().or(issued));
         let (s3_sender, s3) =
             s3_path.as_deref().map(load_for_s3).transpose()?.map(watch::channel).unzip();
 
@@ -184,7 +189,7 @@ fn make_host_key(dir: &Path) -> Result<()> {
 
 fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
     let (config, expires) = Identity::load_for_https(path)
-        .context("`s3.certificate` should hold a chain and its private key")?;
+        .context("`s3.certificate`, or else s3.pem, should hold a chain and its private key")?;
     Ok(HttpsCertificate { config, expires })
 }
 

@@ -39,7 +39,7 @@ pub struct Shape {
     /// The first port. Each node takes three
     #[arg(long, default_value_t = 9000)]
     pub port: u16,
-    /// Serve S3 over HTTPS, under the CA in D/ca.pem
+    /// Serve S3 over HTTPS, under the CA in D/s3-ca.pem. D/ca.pem works too, until it is replaced
     #[arg(long)]
     pub tls: bool,
     /// Change a cluster setting, such as evict_after=30s. The settings code=3+3 and code=4+2 need 7 nodes, in 3 and 6 zones

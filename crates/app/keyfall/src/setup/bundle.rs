@@ -40,6 +40,9 @@ pub struct Bundle {
     pub identities: Vec<String>,
     pub admins: Option<Admins>,
     pub genesis: Option<Genesis>,
+    /// A chain and its private key, from the CA for S3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub s3_certificate: Option<String>,
 }
 
 /// An old token would bring back admins and CAs that were withdrawn since. Control goes by the same
@@ -128,6 +131,9 @@ impl Bundle {
         trust.save(&identity_dir.join(TRUST_FILE))?;
         for identity in identities {
             identity.save(&identity_dir.join(identity_file(identity.peer().role)))?;
+        }
+        if let Some(pem) = &self.s3_certificate {
+            keyfall_disk::replace(&identity_dir.join(keyfall_node::S3_FILE), pem.as_bytes())?;
         }
         if let Some(admins) = self.admins.clone() {
             let path = dir.join(ADMINS_FILE);
@@ -308,7 +314,14 @@ mod tests {
             inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
         let trust = keyfall_net::pki::Authority::generate().unwrap().trust().to_pem();
         let config = node_config(&inventory, &node, false);
-        let bundle = Bundle { config, trust, identities: Vec::new(), admins: None, genesis: None };
+        let bundle = Bundle {
+            config,
+            trust,
+            identities: Vec::new(),
+            admins: None,
+            genesis: None,
+            s3_certificate: None,
+        };
         let host = tempfile::tempdir().unwrap();
         let left = host.path().join(IDENTITY_DIR).join(LEFT_FILE);
         bundle.install_with(host.path(), |_| Vec::new()).unwrap();

@@ -4,6 +4,8 @@
 //! cluster.toml   the nodes, the founding settings and the admins
 //! ca.key         the CA that issues identities; no server needs it
 //! ca.pem         the CAs that are trusted
+//! s3-ca.key      the CA that issues certificates for S3, if that has TLS
+//! s3-ca.pem      what S3 clients should trust
 //! admin.toml     where the admin API is, and a token for it
 //! signers.toml   how many voters sign a certificate, once that has changed
 //! nodes/NAME/    one node's config and identity; a root key only if the node runs from here
@@ -17,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keyfall_disk::existing;
 use keyfall_net::Role;
 use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
-use keyfall_node::{LEFT_FILE, TRUST_FILE, identity_file, read_toml};
+use keyfall_node::{LEFT_FILE, S3_FILE, TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
@@ -102,6 +104,9 @@ impl ClusterDir {
         let authority = Authority::generate()?;
         authority.save(&cluster.authority_path())?;
         authority.trust().save(&cluster.trust_path())?;
+        if cluster.inventory.s3_tls {
+            cluster.make_s3_authority()?;
+        }
         let genesis = cluster.inventory.genesis();
         let nodes = &cluster.inventory.nodes;
         let addresses = Vec::from_iter(nodes.iter().map(|node| node.address(node.peer_port())));
@@ -109,7 +114,7 @@ impl ClusterDir {
         for node in nodes {
             let genesis = (node.kind == NodeKind::KeyVoter).then(|| genesis.clone());
             cluster
-                .bundle(node, cluster.issue(&authority, node, None)?, genesis)?
+                .new_bundle(&authority, node, genesis)?
                 .install_with(&cluster.node_dir(&node.name), |address| found[address].clone())?;
         }
         cluster.write_client_config(&cluster.client_config_path(), token)?;
@@ -177,8 +182,7 @@ impl ClusterDir {
     pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
         let authority = Authority::load(&self.authority_path())?;
         let node = self.inventory.add(new)?;
-        self.bundle(&node, self.issue(&authority, &node, None)?, None)?
-            .install(&self.node_dir(&node.name))?;
+        self.new_bundle(&authority, &node, None)?.install(&self.node_dir(&node.name))?;
         self.announce(&node)?;
         self.save()?;
         Ok(node)
@@ -270,7 +274,11 @@ impl ClusterDir {
         let identities = bundle::roles(node).iter().map(|role| self.identity(node, *role));
         let identities = identities.collect::<Result<_>>()?;
         let genesis = existing([dir.join(GENESIS_FILE)])?.pop();
-        self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
+        let for_s3 = existing([dir.join(IDENTITY_DIR).join(S3_FILE)])?.pop();
+        Ok(Bundle {
+            s3_certificate: for_s3.as_deref().map(keyfall_disk::read_text).transpose()?,
+            ..self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)?
+        })
     }
 
     /// Whether it ran from this folder, and has erased its identity here.
@@ -305,8 +313,58 @@ impl ClusterDir {
         let mut bundle = self.current_bundle(node)?;
         if let Some(authority) = authority {
             bundle.identities = self.issue(authority, node, None)?;
+            bundle.s3_certificate = self.issue_for_s3(authority, node)?;
         }
         bundle.install(&self.node_dir(&node.name))
+    }
+
+    fn hosts_of(&self, node: &NodeEntry) -> Vec<String> {
+        let mut hosts = vec![node.host.clone()];
+        if node.is_storage() {
+            hosts.extend_from_slice(&self.inventory.s3_hosts);
+        }
+        if node.listen(node.port).ip().is_loopback() {
+            hosts.push("localhost".into());
+        }
+        hosts
+    }
+
+    fn s3_authority_path(&self) -> PathBuf {
+        self.path.join("s3-ca.key")
+    }
+
+    /// A folder from an earlier release has none, and its nodes serve S3 with their identities.
+    pub fn s3_authority(&self) -> Result<Option<Authority>> {
+        Ok(existing([self.s3_authority_path()])?
+            .pop()
+            .as_deref()
+            .map(Authority::load)
+            .transpose()?)
+    }
+
+    pub fn make_s3_authority(&self) -> Result<()> {
+        let authority = Authority::generate_for_s3()?;
+        authority.save(&self.s3_authority_path())?;
+        Ok(authority.trust().save(&self.path.join("s3-ca.pem"))?)
+    }
+
+    fn issue_for_s3(&self, authority: &Authority, node: &NodeEntry) -> Result<Option<String>> {
+        let Some(for_s3) = self.s3_authority()?.filter(|_| node.is_storage()) else {
+            return Ok(None);
+        };
+        Ok(Some(for_s3.issue_for_s3(&self.hosts_of(node), authority)?.to_string()))
+    }
+
+    fn new_bundle(
+        &self,
+        authority: &Authority,
+        node: &NodeEntry,
+        genesis: Option<Genesis>,
+    ) -> Result<Bundle> {
+        Ok(Bundle {
+            s3_certificate: self.issue_for_s3(authority, node)?,
+            ..self.bundle(node, self.issue(authority, node, None)?, genesis)?
+        })
     }
 
     fn issue(
@@ -315,13 +373,7 @@ impl ClusterDir {
         node: &NodeEntry,
         join_by: Option<Timestamp>,
     ) -> Result<Vec<String>> {
-        let mut hosts = vec![node.host.clone()];
-        if node.is_storage() {
-            hosts.extend_from_slice(&self.inventory.s3_hosts);
-        }
-        if node.listen(node.port).ip().is_loopback() {
-            hosts.push("localhost".into());
-        }
+        let hosts = self.hosts_of(node);
         let quorum = Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
         let cosigns = !node.is_storage();
         let terms = Terms { quorum: cosigns.then_some(quorum), join_by };
@@ -364,6 +416,7 @@ impl ClusterDir {
             trust: Trust::load(&self.trust_path())?.to_pem(),
             identities,
             admins: (!node.is_storage()).then(|| self.inventory.admins.clone()),
+            s3_certificate: None,
             genesis,
         })
     }

@@ -28,6 +28,8 @@ pub enum Command {
     Renew(Step),
     /// Step 3 of replacing the CA: stop trusting the old one and all that it issued
     DropOldCa(Step),
+    /// Make a new CA for S3 clients, after the theft of a storage node. The next `renew` uses it
+    NewS3Ca(DirArg),
     /// Have the CA sign a list of the certificates of destruction so far, and of the voters that have left
     Attest(attestation::Attest),
 }
@@ -55,12 +57,15 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     let step = match command {
         Command::NewCa(_) => "new-ca",
-        Command::Renew(_) | Command::Status(_) | Command::Attest(_) => "renew",
+        Command::Renew(_) | Command::Status(_) | Command::Attest(_) | Command::NewS3Ca(_) => {
+            "renew"
+        }
         Command::DropOldCa(_) => "drop-old-ca",
     };
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
         Command::Attest(args) => return attestation::run(&args, session).await,
+        Command::NewS3Ca(at) => return new_s3_ca(&at, out),
         Command::NewCa(at) => {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
@@ -109,6 +114,19 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
     Trust::from_pem(&bundle)?.save(&cluster.trust_path())?;
     authority.save(&cluster.authority_path())?;
     refresh_all(cluster, None)
+}
+
+fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
+    let cluster = ClusterDir::open_to_change(&at.dir)?;
+    ensure!(
+        cluster.s3_authority()?.is_some(),
+        "this cluster has no CA for S3, so replacing the nodes' CA replaces its S3 certificates too"
+    );
+    cluster.make_s3_authority()?;
+    out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
+        "Made a new s3-ca.pem. Have S3 clients trust it beside the old one, and then run `keyfall pki \
+         renew`. Once every node has its files, have them drop the old one."
+    })
 }
 
 async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {

@@ -1,5 +1,6 @@
 //! `keyfall incident`, followed to its end as an operator would.
 
+use keyfall_s3_client::{Client, Credentials, Endpoint};
 use serde_json::Value;
 
 use crate::common::{Cluster, eventually};
@@ -20,7 +21,6 @@ fn replace_ca(cluster: &Cluster) {
         eventually(step, || (cluster.try_run(&format!("pki {step} --dir .")).0 == 0).then_some(()));
         cluster.dev("reload");
     }
-    await_done(cluster, "ca");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -44,6 +44,7 @@ async fn a_stolen_key_node_is_answered_in_full_but_for_the_names() {
     }
 
     replace_ca(&cluster);
+    await_done(&cluster, "ca");
     let new = cluster.json("access-key rotate --all --overlap 0 --tenant-fetches");
     let fetched = cluster.try_run("--config admin-dana.toml access-key successors acme");
     assert_says(fetched, 1, &["stolen key node"]);
@@ -98,4 +99,34 @@ async fn a_stolen_backup_gets_no_new_key() {
     assert_says(back_up("new"), 0, &[]);
     await_done(&cluster, "tenant-keys");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s3_clients_outlast_a_new_ca_for_the_nodes_but_not_one_for_s3() {
+    let cluster = Cluster::up_with("--nodes 3 --tls");
+    let (keys, url) =
+        (cluster.json("tenant create acme"), cluster.storage_nodes().remove(0).s3_url.unwrap());
+    let read = |name: &str| std::fs::read(cluster.dir().join(name)).unwrap();
+    let is_served = async |ca: &[u8]| {
+        let [access, secret] = ["access_key", "secret_key"].map(|it| keys[it].as_str().unwrap());
+        let s3 = Client::new(
+            Endpoint::with_ca(&url, Some(ca)).unwrap(),
+            Credentials::new(access, secret),
+        );
+        s3.bucket_names().await.is_ok()
+    };
+    let await_refusal = async |ca: &[u8]| {
+        let refused = async { while is_served(ca).await {} };
+        tokio::time::timeout(std::time::Duration::from_secs(90), refused).await.unwrap();
+    };
+    let (for_nodes, for_s3) = (read("ca.pem"), read("s3-ca.pem"));
+    assert!(is_served(&for_nodes).await && is_served(&for_s3).await);
+    replace_ca(&cluster);
+    await_refusal(&for_nodes).await;
+    assert!(is_served(&read("ca.pem")).await && is_served(&for_s3).await);
+    cluster.run("pki new-s3-ca --dir .");
+    cluster.run("pki renew --dir .");
+    cluster.dev("reload");
+    await_refusal(&for_s3).await;
+    assert!(is_served(&read("s3-ca.pem")).await);
 }

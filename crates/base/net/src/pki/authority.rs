@@ -32,11 +32,18 @@ impl Authority {
     pub fn generate() -> Result<Self, PkiError> {
         // Names differ, so that an old and a new CA can share a trust bundle in any TLS library.
         let name = format!("Keyfall CA {:016x}", rand::random::<u64>());
-        let mut params = params(&name, Vec::new(), AUTHORITY_DAYS)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)?;
-        let certificate = params.self_signed(&key).map_err(invalid)?;
+        // The one CA below it is that for S3.
+        Self::self_signed(&ca_params(&name, 1, AUTHORITY_DAYS)?, &new_key()?)
+    }
+
+    /// A CA for S3 alone, which clients can go on trusting while the nodes' CA is replaced.
+    pub fn generate_for_s3() -> Result<Self, PkiError> {
+        let key = new_key()?;
+        Self::self_signed(&ca_params(&name_for_s3(&key), 0, AUTHORITY_DAYS)?, &key)
+    }
+
+    fn self_signed(params: &CertificateParams, key: &KeyPair) -> Result<Self, PkiError> {
+        let certificate = params.self_signed(key).map_err(invalid)?;
         Self::from_pem(&Zeroizing::new(certificate.pem() + &key.serialize_pem()))
     }
 
@@ -95,10 +102,7 @@ impl Authority {
         hosts: &[String],
         terms: Terms,
     ) -> Result<Identity, PkiError> {
-        let reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(DOMAIN);
-        if let Some(host) = hosts.iter().find(reserved) {
-            return Err(invalid(format!("the host name {host:?} is reserved")));
-        }
+        check_hosts(hosts)?;
         let mut names = vec![holder_name(Peer { node, role })];
         names.extend(terms.names());
         let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
@@ -112,11 +116,59 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = usages;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(invalid)?;
         let pem = Zeroizing::new(certificate.pem() + &key.serialize_pem());
         Identity::from_pem(&pem, self.trust.clone())
     }
+
+    /// From a CA for S3: a chain and its private key, which is no node's identity.
+    ///
+    /// The chain also has this CA as signed by `nodes`, so a client may trust either of the two.
+    pub fn issue_for_s3(
+        &self,
+        hosts: &[String],
+        nodes: &Self,
+    ) -> Result<Zeroizing<String>, PkiError> {
+        check_hosts(hosts)?;
+        let mut leaf = params("Keyfall S3", hosts.to_vec(), IDENTITY_DAYS)?;
+        leaf.is_ca = IsCa::ExplicitNoCa;
+        leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        leaf.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let mut link = ca_params(&name_for_s3(self.issuer.key()), 0, IDENTITY_DAYS)?;
+        (
+            leaf.use_authority_key_identifier_extension,
+            link.use_authority_key_identifier_extension,
+        ) = (true, true);
+        let key = new_key()?;
+        let leaf = leaf.signed_by(&key, &self.issuer).map_err(invalid)?;
+        let link = link.signed_by(self.issuer.key(), &nodes.issuer).map_err(invalid)?;
+        Ok(Zeroizing::new(leaf.pem() + &link.pem() + &key.serialize_pem()))
+    }
+}
+
+fn new_key() -> Result<KeyPair, PkiError> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)
+}
+
+fn check_hosts(hosts: &[String]) -> Result<(), PkiError> {
+    let reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(DOMAIN);
+    hosts
+        .iter()
+        .find(reserved)
+        .map_or(Ok(()), |host| Err(invalid(format!("the host name {host:?} is reserved"))))
+}
+
+/// It follows from the key, since both of that CA's certificates must have the same name.
+fn name_for_s3(key: &KeyPair) -> String {
+    format!("Keyfall S3 CA {}", hex::encode(&key.public_key_raw()[1..9]))
+}
+
+fn ca_params(name: &str, cas_below: u8, days: u32) -> Result<CertificateParams, PkiError> {
+    let mut params = params(name, Vec::new(), days)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(cas_below));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(params)
 }
 
 fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams, PkiError> {
