@@ -161,6 +161,12 @@ fn path_for(route: &str) -> String {
         .replace("{name}", "dana")
 }
 
+fn check_incidents(check: &mut impl FnMut(&str, &str, Value, u16)) {
+    check("POST", "/v1/incidents", json!({ "stolen": "storage-node", "name": "storage-1" }), 200);
+    let waiver = json!({ "incident": 1, "steps": ["sealing-keys"], "reason": "A drill" });
+    check("POST", "/v1/incidents/waive", waiver, 200);
+}
+
 fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
     check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
@@ -279,9 +285,7 @@ async fn answers_match_the_description() {
     for (method, route) in operations(&document).filter(is_plain_get) {
         check(&method, route, Value::Null, 200);
     }
-    check("POST", "/v1/incidents", json!({ "stolen": "storage-node", "name": "storage-1" }), 200);
-    let waiver = json!({ "incident": 1, "steps": ["sealing-keys"], "reason": "A drill" });
-    check("POST", "/v1/incidents/waive", waiver, 200);
+    check_incidents(&mut check);
     check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
     check("DELETE", "/v1/tenants/{tenant}", Value::Null, 409);
     assert_eq!(unchecked, []);

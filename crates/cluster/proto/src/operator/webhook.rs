@@ -69,6 +69,10 @@ pub struct JobFacts {
     pub deadline: Option<Timestamp>,
     pub certificate: Option<u64>,
     pub blockers: Vec<EventBlocker>,
+    /// The job answers no leak.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
+    pub routine: bool,
 }
 
 /// It names no object, since those names must stay sealed.

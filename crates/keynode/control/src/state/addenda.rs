@@ -75,7 +75,8 @@ impl State {
 
     /// As certificates are issued, and for the earlier ones as the format rises to 5.
     pub(super) fn await_key_nodes(&mut self, serials: impl IntoIterator<Item = u64>) {
-        for serial in serials.into_iter().filter(|_| self.view.format >= FormatVersion::V5) {
+        let has_addenda = self.view.format >= FormatVersion::V5;
+        for serial in serials.into_iter().filter(|_| has_addenda) {
             let silent = self.destructions[&serial].issued.iter().flat_map(|it| &it.unconfirmed);
             self.addenda.unconfirmed.extend(silent.map(|node| (*node, serial)));
             self.note_stolen_disks(serial);

@@ -151,6 +151,10 @@ impl State {
         let facts = JobFacts {
             versions: destroyed.versions.clone(),
             certificate: Some(serial),
+            routine: destroyed
+                .versions
+                .iter()
+                .all(|it| self.was_revoked_by_routine(destroyed.tenant, *it)),
             ..self.job_facts(destroyed.tenant, destroyed.job)
         };
         self.announce(EventKind::Certified, Some(facts));
@@ -164,6 +168,7 @@ impl State {
             versions: tenant.revoked_versions().collect(),
             deadline: tenant.job.map(|job| job.deadline),
             certificate: None,
+            routine: tenant.has_routine_job(),
             blockers: Vec::new(),
         }
     }

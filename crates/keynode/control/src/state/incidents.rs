@@ -40,7 +40,7 @@ impl State {
             _ if self.view.nodes[&id].node_name() != name => invalid(
                 "name the whole node; to record one stolen disk, use `keyfall certificate disk-stolen`",
             ),
-            (StolenKind::StorageNode, true) => Ok(Stolen::StorageNode(id.whole_node())),
+            (StolenKind::StorageNode, true) => Ok(Stolen::StorageNode(id.with_disk(0))),
             (StolenKind::KeyNode, false) => Ok(Stolen::KeyNode(id)),
             (_, true) => invalid(format!("{name} is a storage node; give --storage-node")),
             (_, false) => invalid(format!("{name} is a key node; give --key-node")),
@@ -233,7 +233,7 @@ impl State {
 
     fn thefts_of_node(&self, disk: NodeId) -> impl Iterator<Item = (u64, &Theft)> {
         self.open_thefts().filter(move |(_, it)| {
-            it.stolen().node() == Some(disk.whole_node()) && !it.is_waived(TheftStep::ShutOut)
+            it.stolen().node() == Some(disk.with_disk(0)) && !it.is_waived(TheftStep::ShutOut)
         })
     }
 

@@ -18,16 +18,21 @@ pub async fn delete_a_tenant(context: &Context<'_>) -> Result<()> {
     let (name, endpoints) = (format!("doomed-{since_us}"), context.recorder.endpoints());
     let create = async || cli.json::<Tenant>(&format!("tenant create {name}")).await;
     let keys = context.eventually("a tenant", create).await?;
-    let credentials = Credentials::new(&keys.access_key, &keys.secret_key);
-    let client = |endpoint: &Endpoint| Client::new(endpoint.clone(), credentials.clone());
+    let client = |endpoint: &Endpoint, keys: &Tenant| {
+        Client::new(endpoint.clone(), Credentials::new(&keys.access_key, &keys.secret_key))
+    };
     let fill = async || {
-        let client = client(&endpoints[rand::random_range(0..endpoints.len())]);
+        let client = client(&endpoints[rand::random_range(0..endpoints.len())], &keys);
         client.create_bucket(BUCKET).await?;
         client.put(BUCKET, "whole", fresh_body(2000)).await?;
         let upload = client.start_upload(BUCKET, "open").await?;
         Ok(client.send(upload.part(1).body(fresh_body(2000))).await?)
     };
     context.eventually("its objects", fill).await?;
+    let access = match context.format().await? {
+        7.. if rand::random() => super::containment::contain(context, &name, keys).await?,
+        _ => keys,
+    };
 
     context.order(&format!("tenant delete {name} --yes")).await?;
     let keys = context.keys(&name).await?;
@@ -48,7 +53,7 @@ pub async fn delete_a_tenant(context: &Context<'_>) -> Result<()> {
         }
     }
     for endpoint in endpoints {
-        if client(endpoint).create_bucket("revived").await.is_ok() {
+        if client(endpoint, &access).create_bucket("revived").await.is_ok() {
             left.push(format!("access at {}", endpoint.authority()));
         }
     }

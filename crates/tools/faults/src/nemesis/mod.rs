@@ -5,6 +5,7 @@
 //! of each kind before the cluster has made up for it.
 
 mod commands;
+mod containment;
 mod deletion;
 mod inject;
 mod kind;

@@ -54,7 +54,7 @@ pub async fn watch(context: &Context<'_>, stop: &CancellationToken) -> Result<()
     Ok(())
 }
 
-async fn confirm_revoked(context: &Context<'_>, key: &Tenant) {
+pub async fn confirm_revoked(context: &Context<'_>, key: &Tenant) {
     for node in accepting(context, key).await {
         context
             .find(Problem::AccessAllowed, format!("{node} accepts the revoked {}", key.access_key));
@@ -63,7 +63,7 @@ async fn confirm_revoked(context: &Context<'_>, key: &Tenant) {
 
 /// The gateways that let the key in. They are asked for a feature that they lack, since even one that is
 /// cut off from the catalog can say so, and says it only to a caller whom it has accepted.
-async fn accepting<'a>(context: &'a Context<'_>, key: &Tenant) -> Vec<&'a str> {
+pub async fn accepting<'a>(context: &'a Context<'_>, key: &Tenant) -> Vec<&'a str> {
     let ask = async |endpoint: &'a Endpoint| {
         let request = Request::new(Method::GET, BUCKET, "").query("session", "");
         let outcome = client(endpoint, key).send(request).await;

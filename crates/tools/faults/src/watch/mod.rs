@@ -1,6 +1,6 @@
 //! Promises that the clients' history cannot show. Each is watched beside the load, through the faults.
 
-mod access;
+pub mod access;
 pub mod access_log;
 mod buckets;
 pub mod copies;
