@@ -289,10 +289,14 @@ impl Member {
     /// Changes what the next renewals report. The time and the p99 are filled in for the caller.
     pub fn update_load(&self, update: impl FnOnce(&mut NodeLoad)) {
         let mut load = self.shared.load.lock();
-        let sweeps_before = load.sweeps.len();
+        let (sweeps_before, was_fetching) = (load.sweeps.len(), !load.shares.unfetched.is_empty());
+        let shares_as_of = load.shares.as_of;
         update(&mut load);
         // The operator who has just revoked is waiting to see how much there is to do.
-        if load.sweeps.len() > sweeps_before {
+        // A job may wait for nothing but a deputy's word.
+        let has_shares =
+            load.shares.unfetched.is_empty() && (was_fetching || load.shares.as_of != shares_as_of);
+        if load.sweeps.len() > sweeps_before || has_shares {
             self.shared.renew_now.notify_one();
         }
     }

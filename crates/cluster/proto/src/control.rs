@@ -388,6 +388,16 @@ pub struct FillProgress {
     pub stalled_for: std::time::Duration,
 }
 
+/// How far a deputy is with the shares of the tenants that have jobs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareReport {
+    /// It speaks of the groups and jobs of this view.
+    pub as_of: Revision,
+    pub unfetched: std::collections::BTreeSet<TenantId>,
+    /// Those of them for which it has no space, with the bytes that it lacks of each.
+    pub too_large: std::collections::BTreeMap<TenantId, u64>,
+}
+
 /// Sent with each renewal. For display and placement; never part of a proof.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLoad {
@@ -444,6 +454,8 @@ pub struct NodeLoad {
     /// Those that it should have coded, and wrote as copies.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub chunks_fell_back: u64,
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub shares: ShareReport,
 }
 
 impl NodeLoad {

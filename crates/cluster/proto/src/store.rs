@@ -90,7 +90,7 @@ pub struct ConfirmCopies {
     pub chunks: Vec<ChunkRef>,
     pub accepts_revoked: bool,
     /// The asker's view, in which it chose this node as a witness. A node that is behind catches
-    /// up first, and confirms nothing in a group of which it is no witness.
+    /// up first, and confirms nothing in a group of which it is neither a witness nor a deputy.
     pub revision: Revision,
 }
 

@@ -79,6 +79,7 @@ async fn main() {
         span: Span::of_tenant(TENANT),
         groups: None,
         copies_needed: 2,
+        excused: Default::default(),
         accepts_revoked: false,
     };
     cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), Arc::new(survey)));

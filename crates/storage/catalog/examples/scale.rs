@@ -77,7 +77,7 @@ async fn run() {
     measure("commit", 1000, repeat(1000, || put(catalog, any() + objects))).await;
 
     let span = Span::of_tenant(TENANT);
-    let survey = Survey { span, groups: None, copies_needed: 1, accepts_revoked: false };
+    let survey = Survey::new(span, 1, false);
     let everything = Exposure { job: JobId(1), through: KeyVersion(1), ..Exposure::default() };
     view.tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
     let kinds =

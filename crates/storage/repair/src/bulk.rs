@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_store::Admission;
-use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
 
 use crate::compare::SLICES_PER_LIST;
@@ -22,12 +22,18 @@ const FETCHES_PER_SOURCE: usize = 3;
 pub struct BulkCopy<'a> {
     repair: &'a Repair,
     group: GroupId,
+    /// Only these tenants' shares, or all.
+    tenants: Option<&'a BTreeSet<TenantId>>,
     in_flight: Mutex<BTreeSet<ChunkId>>,
 }
 
 impl<'a> BulkCopy<'a> {
     pub fn new(repair: &'a Repair, group: GroupId) -> Self {
-        Self { repair, group, in_flight: Mutex::default() }
+        Self { repair, group, tenants: None, in_flight: Mutex::default() }
+    }
+
+    pub fn of_shares(repair: &'a Repair, group: GroupId, tenants: &'a BTreeSet<TenantId>) -> Self {
+        Self { tenants: Some(tenants), ..Self::new(repair, group) }
     }
 
     pub async fn take_from(&self, peer: NodeId, epoch: GroupEpoch) -> Result<(), RepairError> {
@@ -35,7 +41,8 @@ impl<'a> BulkCopy<'a> {
         let slices = self.repair.compare_with(peer, group, epoch).await?.slices;
         let mut lacking = Vec::new();
         for slices in slices.chunks(SLICES_PER_LIST) {
-            let copies = net.call(peer, LocateCopies { group, slices: slices.to_vec() }, SLOW_CALL);
+            let (slices, tenants) = (slices.to_vec(), self.tenants.cloned());
+            let copies = net.call(peer, LocateCopies { group, slices, tenants }, SLOW_CALL);
             let copies = copies.await?.into_iter();
             lacking.extend(copies.filter(|copy| !store.has(group, copy.content.chunk)));
             if lacking.len() >= COPIES_PER_ROUND {
@@ -74,6 +81,10 @@ impl<'a> BulkCopy<'a> {
     }
 
     async fn fetch(&self, peer: NodeId, batch: Vec<Content>) -> Result<(), RepairError> {
+        let _place = match self.tenants {
+            None => Some(self.repair.precedence.give_way().await),
+            Some(_) => None,
+        };
         self.repair.copy_from(peer, self.group, &batch, Admission::Repair).await?;
         let mut in_flight = self.in_flight.lock();
         batch.iter().for_each(|content| _ = in_flight.remove(&content.chunk));

@@ -15,6 +15,8 @@ pub enum Duty {
     Keep,
     /// Offer the members whatever this disk has of the group, then drop it.
     HandOver,
+    /// Keep whatever this disk has of the group. It fetches only the shares of tenants with jobs.
+    Deputize,
 }
 
 pub fn duty(me: NodeId, group: &Group) -> Duty {
@@ -22,6 +24,8 @@ pub fn duty(me: NodeId, group: &Group) -> Duty {
         Duty::Keep
     } else if group.is_kept_on(me) {
         Duty::Fill
+    } else if group.has_deputy_on(me) {
+        Duty::Deputize
     } else {
         Duty::HandOver
     }

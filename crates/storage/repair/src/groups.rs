@@ -31,7 +31,7 @@ const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
 
-/// Ends once the group has split, or is neither kept on this node nor on its disk. No two tasks
+/// Ends once the group has split, or is neither held on this node nor on its disk. No two tasks
 /// have a chunk in common, so a drop never runs beside a fill (rule 15).
 struct GroupTask {
     repair: Repair,
@@ -101,7 +101,7 @@ impl Task for GroupTask {
                 }
                 self.is_due = false;
             }
-            Duty::Keep => {}
+            Duty::Keep | Duty::Deputize => {}
         }
         Ok(Next::Wait)
     }
@@ -137,10 +137,10 @@ impl Repair {
         loop {
             let view = views.borrow_and_update().clone();
             if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
-                let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(self.net.me()));
+                let kept = view.groups.iter().filter(|(_, group)| group.is_held_on(self.net.me()));
                 let stored = self.store.groups_in(&view);
                 let is_stray = |id: &GroupId| {
-                    view.groups.get(id).is_none_or(|group| !group.is_kept_on(self.net.me()))
+                    view.groups.get(id).is_none_or(|group| !group.is_held_on(self.net.me()))
                 };
                 let stray_group =
                     stored.iter().copied().filter(is_stray).max().map(GroupId::origin);
@@ -345,12 +345,16 @@ impl Repair {
         let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
         let takers = if has_sound { self.offer(id, group).await? } else { BTreeSet::new() };
         let mut not_taken = None;
+        // An appointment leaves the epoch as it is.
+        let is_as_it_was = |view: &ClusterView| {
+            let now = view.groups.get(&id);
+            now.is_some_and(|now| now.epoch == group.epoch && !now.has_deputy_on(self.net.me()))
+        };
         // A part at a time, as all of a full node's groups may be here at once.
         for slices in Vec::from_iter(0..=u8::MAX).chunks(SLICES_PER_LIST) {
             let copies = Vec::from_iter(slices.iter().flat_map(|it| self.store.entries(id, *it)));
             // What has become readable since the offer began, or came with a move back, waits for the next.
-            let epoch = self.member.view().groups.get(&id).map(|group| group.epoch);
-            if self.store.revived_copies() != revived || epoch != Some(group.epoch) {
+            if self.store.revived_copies() != revived || !is_as_it_was(&self.member.view()) {
                 break;
             } else if copies.is_empty() {
                 continue;
@@ -360,7 +364,8 @@ impl Repair {
                 kept.extend(self.not_safe_elsewhere(id, group, slices, &doubtful, &takers).await?);
             }
             let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
-            self.store.drop_copies(&Vec::from_iter(dropped.map(|copy| (id, copy.chunk)))).await;
+            let dropped = Vec::from_iter(dropped.map(|copy| (id, copy.chunk)));
+            self.store.drop_while(&dropped, is_as_it_was).await;
             not_taken = not_taken.or(kept.first().copied());
         }
         not_taken.map_or(Ok(()), |chunk| Err(RepairError::NotTaken(chunk)))

@@ -2,7 +2,7 @@
 //!
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
-//! disks and anti-entropy, and `bulk` speeds up the first two.
+//! disks and anti-entropy, and `bulk` speeds up the first two. `shares` fetches for a deputy.
 //! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
 //! while its key could not be had.
@@ -21,6 +21,7 @@ mod last_copies;
 mod mend;
 mod scrub;
 mod serve;
+mod shares;
 mod unopened;
 mod unused;
 mod wire;
@@ -85,6 +86,7 @@ pub struct Repair {
     fetches: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
     unopened: Arc<unopened::Unopened>,
+    precedence: Arc<shares::Precedence>,
     /// This node's disk may have forgotten writes to these (rule 11).
     groups_at_start: Arc<[GroupId]>,
     /// The groups that it has compared with all their witnesses since.
@@ -100,7 +102,7 @@ impl Repair {
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
         let groups_at_start = kept.map(|(id, _)| *id).collect();
-        let (fetch_size, unopened, recovered) = Default::default();
+        let (fetch_size, unopened, precedence, recovered) = Default::default();
         let repair = Self {
             net,
             member,
@@ -110,6 +112,7 @@ impl Repair {
             fetches,
             fetch_size,
             unopened,
+            precedence,
             groups_at_start,
             recovered,
         };
@@ -128,6 +131,7 @@ impl Repair {
         tokio::join!(
             self.tend_groups(),
             mend,
+            scheduler.run(shares::Shares::new(self.clone())),
             scheduler.run(scrub::Scrub::new(self.clone())),
             self.keep_opening(),
             self.drop_unused(take_unused),

@@ -11,7 +11,7 @@ use crate::Repair;
 use crate::copy::BYTES_PER_FETCH;
 use crate::wire::{
     CompareCopies, Comparison, DescribeCopies, DropCondemned, FetchCopies, InspectCopies,
-    ListCopies, ListedCopy, LocateCopies, LocatedCopy, OfferCopies,
+    ListCopies, ListedCopy, LocateCopies, LocatedCopy, MeasureShares, OfferCopies,
 };
 
 /// Even if all such copies turn out to be full chunks, the reply stays well inside a frame.
@@ -27,6 +27,9 @@ impl Repair {
             entries.map(|e| ListedCopy { content: e.into(), is_damaged: e.is_damaged() }).collect()
         });
         self.answer(|this, _, request: LocateCopies| async move { this.locate(request) });
+        self.answer(|this, _, MeasureShares { group, tenants }| async move {
+            this.measure_shares(group, &tenants).await
+        });
         self.answer(|this, _, InspectCopies { group, chunks }| async move {
             stream::iter(chunks).then(|chunk| this.condition(group, chunk)).collect().await
         });
@@ -90,13 +93,15 @@ impl Repair {
         copies
     }
 
-    fn locate(&self, LocateCopies { group, slices }: LocateCopies) -> Vec<LocatedCopy> {
+    fn locate(&self, LocateCopies { group, slices, tenants }: LocateCopies) -> Vec<LocatedCopy> {
         let is_fenced = self.store.fenced();
         let entries = slices.into_iter().flat_map(|slice| self.store.entries(group, slice));
         let located = entries.filter(|entry| !entry.is_damaged()).filter_map(|entry| {
             let (place, bytes) = (entry.place(), entry.bytes());
-            let is_revoked = is_fenced(self.store.segment(place.segment)?.name.key);
-            Some(LocatedCopy { content: entry.into(), place, bytes, is_revoked })
+            let key = self.store.segment(place.segment)?.name.key;
+            let is_asked = tenants.as_ref().is_none_or(|tenants| tenants.contains(&key.tenant));
+            let is_revoked = is_fenced(key);
+            is_asked.then(|| LocatedCopy { content: entry.into(), place, bytes, is_revoked })
         });
         located.collect()
     }

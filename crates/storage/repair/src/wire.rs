@@ -1,15 +1,18 @@
 //! What the members of a group say to each other.
 
+use std::collections::BTreeSet;
+
 use keyfall_custodian::Copies;
 use keyfall_net::requests;
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_store::Place;
 use keyfall_store::format::footer::{Entry, ShortDigest};
-use keyfall_types::{ChunkId, GroupEpoch, GroupId, Start};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::duty::Condition;
+use crate::shares::Sizes;
 
 /// A chunk's id, and as much of a copy's digest as the index keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +72,16 @@ pub struct ListCopies {
 pub struct LocateCopies {
     pub group: GroupId,
     pub slices: Vec<u8>,
+    /// Only these tenants' copies, or all.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub tenants: Option<BTreeSet<TenantId>>,
+}
+
+/// The bytes that each of these tenants has in the group.
+#[derive(Serialize, Deserialize)]
+pub struct MeasureShares {
+    pub group: GroupId,
+    pub tenants: BTreeSet<TenantId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +130,7 @@ requests! {
     CompareCopies => Result<Comparison, StoreError>, "repair.compare", Background, [Storage];
     ListCopies => Vec<ListedCopy>, "repair.list", Background, [Storage];
     LocateCopies => Vec<LocatedCopy>, "repair.locate", Background, [Storage];
+    MeasureShares => Sizes, "repair.measure", Background, [Storage];
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
     InspectCopies => Vec<Condition>, "repair.inspect", Background, [Storage];
     DropCondemned => (), "repair.drop", Background, [Storage];

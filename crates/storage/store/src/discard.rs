@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use keyfall_disk::Queue;
+use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, GroupId};
 use tokio::time::sleep;
 
@@ -25,6 +26,23 @@ impl Store {
         self.drop_each(copies, |inventory, &(group, chunk, digest)| {
             if inventory.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {
                 inventory.drop_copy(group, chunk);
+            }
+        })
+        .await;
+    }
+
+    /// Only for copies that are safe elsewhere while `is_allowed` holds (rule 10).
+    ///
+    /// It reads the view under the index's lock. So a survey that has found a copy here in a later
+    /// view, in which that does not hold, does not lose it.
+    pub async fn drop_while(
+        &self,
+        copies: &[(GroupId, ChunkId)],
+        is_allowed: impl Fn(&ClusterView) -> bool,
+    ) {
+        self.drop_each(copies, |inventory, (group, chunk)| {
+            if is_allowed(&self.0.member.view()) {
+                inventory.drop_copy(*group, *chunk);
             }
         })
         .await;

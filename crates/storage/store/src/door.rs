@@ -23,7 +23,7 @@ const MAX_WAITING_BYTES: usize = 128 << 20;
 pub enum Admission {
     /// A client's write. The group must be open, at this epoch (rule 10).
     Write { epoch: GroupEpoch },
-    /// A peer's copy. The group must be kept on this node, but may be closed.
+    /// A peer's copy. The group must be held on this node, but may be closed.
     Repair,
     /// The same, for a copy that is damaged or that a survey misses. It may use the headroom.
     Mend,
@@ -107,7 +107,7 @@ impl Door {
             Admission::Write { epoch } => {
                 group.epoch == epoch && group.moving.is_none() && group.has_member(me)
             }
-            Admission::Repair | Admission::Mend => group.is_kept_on(me),
+            Admission::Repair | Admission::Mend => group.is_held_on(me),
         });
         let (_, group) = welcome.ok_or(StoreError::GroupChanged(view.revision))?;
         if group.shard_of(me) != Some(shard) {

@@ -83,7 +83,10 @@ impl Store {
             return Err(StoreError::GroupChanged(view.revision));
         }
         let is_witness = |chunk: &ChunkRef| {
-            view.group_of(chunk).is_some_and(|g| g.witnesses().any(|n| n == member.me()))
+            view.group_of(chunk).is_some_and(|group| {
+                group.witnesses().any(|node| node == member.me())
+                    || group.has_deputy_on(member.me())
+            })
         };
         let mut answers = Vec::with_capacity(call.chunks.len());
         for slice in call.chunks.chunks(ENTRIES_PER_LOCK) {

@@ -18,6 +18,8 @@ use crate::store::Store;
 const HEADROOM_SEGMENTS: u64 = 4;
 /// What a rewrite that may take days leaves to clients, above the headroom.
 const SEGMENTS_LEFT_BY_SLOW_REWRITES: u64 = 8;
+/// Moves leave clients one byte for so many that are stored.
+const STORED_PER_KEPT_BYTE: u64 = 32;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
 pub const MAX_SEGMENT_COPIES: usize = 8192;
 /// With so much to spare, new records are admitted on credit.
@@ -107,6 +109,17 @@ impl Store {
         job.await
     }
 
+    /// The bytes that copies of groups of which this node is no member may still take.
+    pub async fn space_for_moved_copies(&self) -> io::Result<u64> {
+        let job = self.0.run(Queue::Writes, |shared| {
+            let kept = shared.space.kept_from_moves.load(Ordering::Relaxed);
+            let spare = shared.disk.balance()?.bytes_for(Class::Data).saturating_sub(kept);
+            // What is kept from moves grows with what they bring.
+            Ok(spare - spare / STORED_PER_KEPT_BYTE)
+        });
+        job.await
+    }
+
     /// The bytes free for new records, and the largest output that fits. Blocks.
     pub fn measure_space(&self) -> io::Result<(u64, u64)> {
         let balance = self.0.disk.balance()?;
@@ -143,7 +156,7 @@ impl SpaceKeeper {
     /// Keeps a share of `stored_bytes` free for clients. Returns whether moves are getting near
     /// that, so that control can end them before they are refused.
     pub fn keep_from_moves(&self, stored_bytes: u64, spare_bytes: u64) -> bool {
-        self.kept_from_moves.store(stored_bytes / 32, Ordering::Relaxed);
+        self.kept_from_moves.store(stored_bytes / STORED_PER_KEPT_BYTE, Ordering::Relaxed);
         spare_bytes < stored_bytes / keyfall_proto::control::STORED_PER_SPARE_BYTE
     }
 

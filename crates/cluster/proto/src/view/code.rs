@@ -151,11 +151,10 @@ impl<'de> Deserialize<'de> for ShardId {
 }
 
 impl Group {
-    /// The shard that a member keeps. The target of a move keeps that of the member that it replaces.
+    /// The shard that a member keeps. Its deputy keeps the same, and so does the target of a move off it.
     pub fn shard_of(&self, node: NodeId) -> Option<ShardId> {
-        let seat_of = |node| self.nodes().position(|member| member == node);
-        let replaced = || seat_of(self.moving.filter(|step| step.to == node)?.from);
-        self.code().shard_at(seat_of(node).or_else(replaced)?)
+        let member = self.holders().find(|it| it.to == node)?.from;
+        self.code().shard_at(self.nodes().position(|it| it == member)?)
     }
 }
 

@@ -3,6 +3,7 @@
 mod clocks;
 mod code;
 mod delta;
+mod deputies;
 mod disks;
 mod origins;
 mod pairing;
@@ -19,6 +20,7 @@ use std::sync::{Arc, LazyLock};
 pub use clocks::{ClockHistory, ClockStep, Credential, LEAST_CORRECTION};
 pub use code::{Code, MOST_SEATS, Seats, ShardId};
 pub use delta::{ViewDelta, ViewUpdate, changes};
+pub use deputies::{Deputy, Excuse};
 pub use disks::{MOST_DISKS, by_node, count_nodes, disk_name, one_of_each_node};
 use imbl::{OrdMap, OrdSet};
 use keyfall_types::{
@@ -397,6 +399,9 @@ pub struct Group {
     pub members: Seats,
     /// While set, the group takes no writes (rule 10).
     pub moving: Option<Move>,
+    /// At most one for each seat.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub deputies: Vec<Deputy>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -419,7 +424,7 @@ impl GroupMember {
 impl Group {
     /// A new group, which takes writes.
     pub fn new(members: impl Into<Seats>) -> Self {
-        Self { epoch: GroupEpoch(1), members: members.into(), moving: None }
+        Self { epoch: GroupEpoch(1), members: members.into(), moving: None, deputies: Vec::new() }
     }
 
     pub fn code(&self) -> Code {
@@ -639,4 +644,7 @@ pub struct Survey {
     pub copies_needed: u8,
     /// Whether a copy under a revoked key counts. It does for an eviction during a job.
     pub accepts_revoked: bool,
+    /// The dead disks that the job does without. Their deputies are asked in their place.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub excused: BTreeMap<NodeId, Excuse>,
 }

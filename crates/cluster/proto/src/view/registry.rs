@@ -91,7 +91,7 @@ impl ClusterView {
     /// Whether `node` must store this view, if `old` is the last that it stored. Each group's own
     /// nodes store its moves, so the newest view on any disk has them all.
     pub fn is_news_to(&self, node: NodeId, old: &Self) -> bool {
-        let is_its = |group: &Group| group.is_kept_on(node);
+        let is_its = |group: &Group| group.is_held_on(node);
         let rest = Self {
             revision: old.revision,
             surveys: old.surveys.clone(),

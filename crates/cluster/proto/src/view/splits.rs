@@ -3,6 +3,7 @@
 use keyfall_types::GroupId;
 
 use super::{ClusterView, Code, Group, Survey};
+use crate::catalog::Span;
 use crate::chunk::ChunkRef;
 
 impl ClusterView {
@@ -35,6 +36,11 @@ impl Survey {
         } else {
             code.safe() as u8
         }
+    }
+
+    /// Of all groups, and with no disk excused.
+    pub fn new(span: Span, copies_needed: u8, accepts_revoked: bool) -> Self {
+        Self { span, groups: None, copies_needed, accepts_revoked, excused: Default::default() }
     }
 
     pub fn covers(&self, chunk: &ChunkRef) -> bool {

@@ -227,7 +227,9 @@ impl Service {
                 || !state.view.groups.ptr_eq(&seen.groups)
                 || state.view.settings.code != seen.settings.code
         });
-        let unchanged = timeout(TICK, changed).await.is_err();
+        // Deputies report with their loads, which do not change the state.
+        let is_awaited = self.replica.with(planner::may_await_deputies);
+        let unchanged = timeout(if is_awaited { TICK / 5 } else { TICK }, changed).await.is_err();
         let ((state, renewals), now) = (self.replica.state_and_renewals(), Instant::now());
         let (earlier, loads) = (planning.lock().stalls.clone(), self.loads.lock().clone());
         // Time alone matters only to moves, refills and nodes that are down or sick.
@@ -238,6 +240,7 @@ impl Service {
             && !planner::awaits_coded_groups(&state)
             && without_room == planning.lock().without_room
             && state.view.degraded_groups().next().is_none()
+            && !planner::has_work_for_deputies(&state)
             && state.staying_storage().all(|(id, _)| state.view.is_fit(id))
             && !state.storage_members().any(|(id, _)| state.is_drain_stuck(id))
             && (&shares, &state.view.conditions) == (&planning.lock().shares, &seen.conditions)

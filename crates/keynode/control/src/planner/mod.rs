@@ -2,6 +2,7 @@
 
 mod balance;
 mod copysets;
+mod deputies;
 mod finish_line;
 mod limping;
 mod moves;
@@ -23,6 +24,7 @@ use keyfall_proto::control::NodeLoad;
 use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
+pub use deputies::{Share, has_work_for_deputies, may_await_deputies, share_of};
 pub use finish_line::FinishLine;
 pub use limping::{LimpJudge, silences};
 pub use new_groups::{awaits_coded_groups, coded_groups, first_groups, forgotten_groups};
@@ -58,7 +60,16 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     steps.extend(retired::replacements(state));
     steps.extend(coded_groups(state));
     steps.extend(splits::splits(state));
-    if steps.is_empty() { moves::plan_moves(state, &outages, loads) } else { steps }
+    // A move goes to its seat's deputy, so those come first.
+    if steps.is_empty() {
+        steps = moves::appointments(state, loads, &deputies::needing_deputies(state, &outages));
+    }
+    if steps.is_empty() {
+        steps = moves::plan_moves(state, &outages, loads);
+        steps.extend(deputies::surveys(state, &outages, loads));
+    }
+    steps.extend(deputies::releases(state, &outages));
+    steps
 }
 
 /// Whether a leaving node still does its work. A barred one takes no copies and cannot sweep, so a

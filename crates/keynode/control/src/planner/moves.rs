@@ -1,6 +1,7 @@
 //! Choosing moves: off leaving, lost and emptied nodes first, then back to those that have
 //! returned, then toward each node's share.
 
+mod deputies;
 mod evening;
 
 use std::cmp::Reverse;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, count_nodes};
 use keyfall_types::{GroupId, NodeId};
 
+pub(super) use self::deputies::appointments;
 use super::balance::{Balance, cohort_of};
 use super::space::Room;
 use super::zones::{GroupZones, most_in_a_zone, shuffle, without};
@@ -144,8 +146,11 @@ impl<'a> Mover<'a> {
         let spreads_refill =
             |code, node: NodeId| has_many_takers(code, node) || view.condition(node).full;
         let must_go = |code, GroupMember { node, filled }: &GroupMember| {
-            let refills_slowly =
-                || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
+            let refills_slowly = || {
+                state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE
+                    // Such a disk has all but the destroyed copies, so no other would end sooner.
+                    && (!state.nodes[node].missed_destruction || view.condition(*node).full)
+            };
             view.nodes[node].membership != Membership::Member
                 || view.condition(*node).catalog_only
                 || overdue.contains(node)
@@ -174,9 +179,8 @@ impl<'a> Mover<'a> {
             };
             let has_room = |node| self.room_on(node, group.code()) > 0 || has_copies(node);
             let free = self.ready.iter().copied().filter(|node| {
-                !group.has_member(*node)
+                group.has_place_for(Move { from, to: *node })
                     && has_room(*node)
-                    && node.is_apart_from(&staying)
                     && self.may_move(group.code(), *node, MAX_REBUILDS_PER_NODE)
             });
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
@@ -197,6 +201,11 @@ impl<'a> Mover<'a> {
             let has_space =
                 |node: &NodeId| !early.contains(&from) || fitting.has_one(*node, group.code());
             let best = free.filter(|node| !can_keep_apart || fits(*node)).filter(has_space);
+            // A deputy has a part of the group, so the move waits while that node is only busy.
+            let deputy = group.deputy_for(from).map(|deputy| deputy.node).filter(|node| {
+                self.ready.contains(node) && has_room(*node) && (!can_keep_apart || fits(*node))
+            });
+            let best = best.filter(|node| deputy.is_none_or(|deputy| deputy == *node));
             let best = best.min_by_key(|node| {
                 (!has_copies(*node), self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
             });

@@ -80,13 +80,15 @@ impl<'a> Outages<'a> {
     /// A move from fewer than a majority costs a survey, so it first waits out a restart.
     pub fn has_sources(&self, group: &Group, from: NodeId) -> bool {
         let view = &self.state.view;
-        let is_gone = |node: NodeId| {
-            view.is_abandoned(node) || self.lasted.get(&node) >= Some(&self.restart_time())
-        };
+        let is_gone = |node: NodeId| view.is_abandoned(node) || self.outlasts_a_restart(node);
         group.witnesses().filter(|node| view.is_source(group, *node)).count()
             >= group.code().majority()
             || view.may_replace_in_doubt(group, from)
                 && group.witnesses().all(|node| view.is_up(node) || is_gone(node))
+    }
+
+    pub(super) fn outlasts_a_restart(&self, node: NodeId) -> bool {
+        self.lasted.get(&node) >= Some(&self.restart_time())
     }
 
     fn restart_time(&self) -> Duration {

@@ -9,6 +9,7 @@ use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
 use super::lacking::on_object_of;
+use crate::planner::{self, Share};
 use crate::state::{BackupMaker, Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
@@ -215,8 +216,8 @@ impl Reporter {
         }
         let subject = self.name_of_what_is_down(node);
         let advice = if self.state.nodes[&node].departure.is_some() {
-            "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
-             is verified. If that waits, `keyfall status` says for what."
+            "The node is down, and its data is being rebuilt elsewhere. Tenants with jobs go first, and a \
+             job goes on once its own share is copied. If that waits, `keyfall status` says for what."
                 .into()
         } else if self.state.is_up(node) {
             "The node has missed its last renewals. If it has stopped, start it.".into()
@@ -251,9 +252,26 @@ impl Reporter {
         )
     }
 
+    pub(super) fn share_without_space(&self, node: NodeId, tenant: TenantId) -> Option<Blocker> {
+        let state = &self.state;
+        let waits = state.may_be_excused(node)
+            && !state.view.is_abandoned(node)
+            && planner::share_of(state, &self.loads, tenant, node) == Share::DoesNotFit;
+        let subject = self.name_of_what_is_down(node);
+        let advice = format!(
+            "The node is down, and no other has space for its copies of this tenant. Delete objects, \
+             or add a node: `keyfall node add`. To end the job while its chunks lack those copies, \
+             run `keyfall node abandon {}`. The certificate then says so.",
+            quoted(subject)
+        );
+        waits.then(|| Blocker::new("no-space-for-share", advice).on(subject))
+    }
+
     fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {
         if self.seems_down(node) {
-            return vec![self.node_down(node)];
+            return Vec::from_iter(
+                self.share_without_space(node, tenant).or_else(|| Some(self.node_down(node))),
+            );
         }
         if self.state.view.condition(node).barred {
             // It gets no keys, so the job waits for its eviction.

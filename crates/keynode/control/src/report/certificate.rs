@@ -5,6 +5,7 @@ use keyfall_proto::certificate::{
 };
 use keyfall_proto::control::SweepTotals;
 use keyfall_proto::operator::{Addendum, CertificateSummary};
+use keyfall_proto::view::Excuse;
 use keyfall_proto::write_off::WrittenOff;
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 
@@ -184,6 +185,13 @@ fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> Outstandin
         }
         WhyOutstanding::CopyOnWrite => {
             "had the key file on a copy-on-write file system, which cannot erase it"
+        }
+        WhyOutstanding::Excused(Excuse::AllCopies) => {
+            "down and being evicted; every copy that it held of the tenant was made again elsewhere"
+        }
+        WhyOutstanding::Excused(Excuse::SafeCopies) => {
+            "abandoned while no node had space for its copies of the tenant; each of those chunks \
+             was verified on enough other nodes to be safe, but lacked this copy"
         }
         WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };

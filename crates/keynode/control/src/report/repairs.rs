@@ -161,10 +161,14 @@ impl Reporter {
         let (state, view) = (&self.state, &self.state.view);
         let down = state.storage_members().filter(|(_, node)| !node.up);
         let for_nodes = down.filter_map(|(id, node)| {
-            let jobs = state.jobs.values().filter(|job| !job.has_report(id, node.incarnation));
-            let count = Some(jobs.count()).filter(|count| *count > 0)?;
+            let jobs = state.jobs.iter().filter(|(_, job)| {
+                !job.has_report(id, node.incarnation) && !job.excused.contains_key(&id)
+            });
+            let count = Some(jobs.clone().count()).filter(|count| *count > 0)?;
             let what = format!("{count} job(s) wait for this node");
-            Some(waiting("job-waits", &what, self.node_down(id)))
+            let mut looked_at = jobs.take(MOST_LISTED);
+            let cause = looked_at.find_map(|(tenant, _)| self.share_without_space(id, *tenant));
+            Some(waiting("job-waits", &what, cause.unwrap_or_else(|| self.node_down(id))))
         });
         let for_nodes = BTreeMap::from_iter(for_nodes.map(|it| (it.node.clone(), it)));
         let mut problems: Vec<_> = for_nodes.into_values().take(MOST_LISTED).collect();

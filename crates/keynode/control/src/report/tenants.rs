@@ -144,7 +144,8 @@ impl Reporter {
         let nodes_unknown = |id: &TenantId| {
             let Some(job) = self.state.jobs.get(id) else { return 0 };
             let void = gone.iter().filter(|node| job.reports.contains_key(**node)).count();
-            let known = job.reports.len() - void + left.get(id).map_or(0, |left| left.nodes);
+            let known = job.reports.len() + job.excused.len() - void
+                + left.get(id).map_or(0, |left| left.nodes);
             members.saturating_sub(known as u32)
         };
         let summary = |(name, id): (&String, &TenantId)| {

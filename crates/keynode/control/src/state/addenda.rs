@@ -3,6 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants, TheftStatement};
+use keyfall_proto::view::Excuse;
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub enum WhyOutstanding {
     FormerDisk,
     /// A key node's volume on which nothing can be overwritten. It may be a former one by now.
     CopyOnWrite,
+    /// A storage node that was down and leaving, but still a member.
+    Excused(Excuse),
 }
 
 pub type Outstanding = (NodeId, WhyOutstanding);
@@ -62,6 +65,7 @@ impl Destroyed {
         let kept = self.issued.iter().flat_map(|issued| &issued.copy_on_write);
         let former = self.former_disks.iter().map(|id| (*id, WhyOutstanding::FormerDisk));
         evicted
+            .chain(self.excused.iter().map(|(id, why)| (*id, WhyOutstanding::Excused(*why))))
             .chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed)))
             .chain(former)
             .chain(kept.map(|id| (*id, WhyOutstanding::CopyOnWrite)))

@@ -277,6 +277,15 @@ pub enum Step {
     /// `AddGroups` for any code, which `first` names. Each list is in the order of the seats.
     #[serde(with = "keyfall_types::only_v7")]
     AddCodedGroups((GroupId, Vec<Vec<NodeId>>)),
+    /// In the place of any deputy that the member has.
+    #[serde(with = "keyfall_types::only_v7")]
+    AppointDeputy((GroupId, Move)),
+    /// The deputy of this member.
+    #[serde(with = "keyfall_types::only_v7")]
+    ReleaseDeputy((GroupId, GroupEpoch, NodeId)),
+    /// Begins the job's survey, though these disks have not reported.
+    #[serde(with = "keyfall_types::only_v7")]
+    SurveyWithout((TenantId, super::Excuses)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -208,6 +208,7 @@ impl State {
         self.view.nodes[&id].membership = Membership::Leaving;
         self.publish_exit(id);
         self.abort_moves_to(id);
+        self.release_deputies_on(id);
         if reason != Reason::Silent {
             self.give_up_returns(id);
         }

@@ -47,6 +47,9 @@ pub struct Destroyed {
     /// Present if each of `reports` is the sum of a node's disks.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub summed: Option<SummedDisks>,
+    /// The members whose walks the proof did without.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub excused: super::Excuses,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,6 +250,7 @@ impl State {
             return;
         }
         let Some(proof) = self.complete_proof(id) else { return };
+        self.excused_members(id).into_keys().for_each(|disk| self.bar_excused_disk(disk));
         for (job, versions) in self.split_by_job(id, versions) {
             let serial = self.keep_facts(id, job, &versions, proof);
             for version in versions {
@@ -303,6 +307,7 @@ impl State {
             revision: self.next_revision(),
             reports,
             summed,
+            excused: self.excused_members(id),
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,

@@ -1,5 +1,6 @@
 //! Placement groups: their moves (rule 10) and their refills (rule 11).
 
+mod deputies;
 mod returns;
 mod splits;
 mod stand_ins;
@@ -51,13 +52,7 @@ impl State {
             Step::AddGroups { first, members } => self.add_groups(first, &members),
             Step::AddCodedGroups((first, members)) => self.add_groups(first, &members),
             Step::StartMove(id, epoch, step) => {
-                let fits = |group: &Group| {
-                    let staying = Vec::from_iter(group.nodes().filter(|it| *it != step.from));
-                    group.moving.is_none()
-                        && group.has_member(step.from)
-                        && !group.has_member(step.to)
-                        && step.to.is_apart_from(&staying)
-                };
+                let fits = |group: &Group| group.moving.is_none() && group.has_place_for(step);
                 if self.takes_groups(step.to) && self.group_at(id, epoch).is_some_and(fits) {
                     if self.retired_members(&self.view.groups[&id]).any(|it| it == step.from) {
                         return self.replace_retired(id, step);
@@ -75,6 +70,13 @@ impl State {
                     self.abort_move(id);
                 }
             }
+            Step::AppointDeputy((id, step)) => self.appoint_deputy(id, step),
+            Step::ReleaseDeputy((id, epoch, member)) => {
+                if self.group_at(id, epoch).is_some() {
+                    self.release_deputy(id, member);
+                }
+            }
+            Step::SurveyWithout((tenant, excuses)) => self.survey_without(tenant, excuses),
             Step::SplitGroups(ids) => self.split_groups(&ids),
             Step::EvictSilent(node) => self.evict_silent(node),
             Step::SetBehind(nodes) => self.mark(&nodes, |condition| &mut condition.behind),
@@ -91,6 +93,7 @@ impl State {
         for member in self.change_group(id).members.iter_mut().filter(|m| m.node == from) {
             *member = GroupMember { node: to, filled: false };
         }
+        self.release_deputy(id, from);
         self.void_surveys();
         self.left_group(from, id);
     }
@@ -167,6 +170,7 @@ impl State {
             *member = GroupMember { node, filled: true };
         }
         if replaced != node {
+            self.release_deputy(id, replaced);
             self.end_return(node, id);
             self.nodes[&replaced].former_groups.iter_mut().for_each(|ids| _ = ids.insert(id));
         }
@@ -189,7 +193,7 @@ impl State {
         let present = Vec::from_iter(self.view.groups_overlapping(group));
         let may_hold = |id: &NodeId| {
             let former = self.nodes[id].former_groups.as_ref();
-            present.iter().any(|(_, group)| group.is_kept_on(*id))
+            present.iter().any(|(_, group)| group.is_held_on(*id))
                 || former.is_none_or(|ids| ids.iter().any(|id| id.overlaps(group)))
         };
         self.storage_members().map(|(id, _)| id).filter(may_hold).collect()
@@ -199,6 +203,10 @@ impl State {
     pub(super) fn unfill(&mut self, node: NodeId) {
         self.abort_moves_to(node);
         self.give_up_returns(node);
+        self.unfill_seats(node);
+    }
+
+    pub(super) fn unfill_seats(&mut self, node: NodeId) {
         for id in self.groups_kept_on(node).map(|(id, _)| id).collect::<Vec<_>>() {
             for member in self.change_group(id).members.iter_mut().filter(|m| m.node == node) {
                 member.filled = false;

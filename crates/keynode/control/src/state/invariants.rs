@@ -38,6 +38,8 @@ impl State {
             }
         }
         for job in self.jobs.values() {
+            assert!(job.excused.is_empty() || job.stage != Stage::Sweeping);
+            assert!(job.excused.keys().all(|id| !self.is_up(*id) || view.is_evicted(*id)));
             let mut reports = job.reports.iter();
             assert!(reports.all(|(id, report)| report.incarnation == view.nodes[id].incarnation));
         }

@@ -15,7 +15,7 @@ use keyfall_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, SurveyPurpose, Without};
+use super::{Excuses, State, SurveyPurpose, Without};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -59,9 +59,12 @@ pub struct JobRecord {
     /// What the latest proof counted as exposed.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub list: Option<Arc<ExposureList>>,
-    /// When the latest proof's survey began. The fence held, and each disk was clean or evicted.
+    /// When the latest proof's survey began. The fence held, and each disk was clean, excused or evicted.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub swept_at: Option<Timestamp>,
+    /// The dead disks that the present survey, or its proof, does without.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub excused: Excuses,
 }
 
 impl JobRecord {
@@ -106,6 +109,7 @@ impl State {
             early_survey: None,
             list: None,
             swept_at: None,
+            excused: Excuses::new(),
         };
         let others = self.jobs.insert(tenant, job).is_some() || self.jobs.len() > 1;
         if others || self.view.tenants[&tenant].steering != Steering::default() {
@@ -298,6 +302,7 @@ impl State {
 
     pub(super) fn void_catalog_proof(&mut self, tenant: TenantId) {
         self.end_early_survey(tenant);
+        self.jobs[&tenant].excused.clear();
         let stage = std::mem::replace(&mut self.jobs[&tenant].stage, Stage::Sweeping);
         if let Stage::Verifying(survey) = stage {
             self.end_survey(survey);
@@ -323,9 +328,9 @@ impl State {
         proven.map(|(tenant, _)| *tenant).collect()
     }
 
-    /// The member storage nodes whose disks are not known to be clean.
+    /// The member storage nodes whose disks are neither known to be clean nor excused.
     pub fn unreported<'a>(&'a self, job: &'a JobRecord) -> impl Iterator<Item = NodeId> + 'a {
-        let members = self.storage_members();
+        let members = self.storage_members().filter(|(id, _)| !job.excused.contains_key(id));
         members.filter(|(id, node)| !job.has_report(*id, node.incarnation)).map(|(id, _)| id)
     }
 
@@ -354,7 +359,7 @@ impl State {
             // Counting first saves a walk over all nodes for each report but the last.
             let members = *members.get_or_insert_with(|| self.storage_members().count());
             match job.stage {
-                _ if job.reports.len() < members || self.awaits_fence(job) => {}
+                _ if job.reports.len() + job.excused.len() < members || self.awaits_fence(job) => {}
                 Stage::Sweeping if self.unreported(job).next().is_none() => self.verify(tenant),
                 Stage::Proven(_) => self.destroy_due_versions(tenant),
                 Stage::Sweeping | Stage::Verifying(_) => {}
@@ -396,10 +401,11 @@ impl State {
         })
     }
 
-    fn verify(&mut self, tenant: TenantId) {
+    pub(super) fn verify(&mut self, tenant: TenantId) {
         self.end_early_survey(tenant);
         let survey =
-            self.start_survey(SurveyPurpose::Destruction(tenant), rewritten_copies(tenant));
+            Survey { excused: self.jobs[&tenant].excused.clone(), ..rewritten_copies(tenant) };
+        let survey = self.start_survey(SurveyPurpose::Destruction(tenant), survey);
         self.jobs[&tenant].stage = Stage::Verifying(survey);
         self.jobs[&tenant].swept_at = (self.format() >= FormatVersion::V5).then_some(self.now);
         if self.format() >= FormatVersion::V4 && self.is_exposure_of_job(tenant) {
@@ -414,5 +420,5 @@ impl State {
 
 fn rewritten_copies(tenant: TenantId) -> Survey {
     let (span, copies_needed) = (Span::of_tenant(tenant), Code::Copies.safe() as u8);
-    Survey { span, groups: None, copies_needed, accepts_revoked: false }
+    Survey::new(span, copies_needed, false)
 }

@@ -16,6 +16,7 @@ mod destruction;
 mod directory;
 mod disks;
 mod events;
+mod excuses;
 mod exposure_lists;
 mod format;
 mod further_disks;
@@ -77,6 +78,7 @@ pub use departures::{Departure, DepartureStage, Reason};
 pub use destruction::{Destroyed, Issued};
 pub use directory::Directory;
 pub use events::{EVENTS_KEPT, Notice};
+pub use excuses::Excuses;
 pub use format::RaiseFormat;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
@@ -195,6 +197,12 @@ impl State {
         let outcome = self.dispatch_once(command);
         if outcome.is_ok() {
             self.forget_lost_orders(decided);
+        }
+        if !self.view.nodes.ptr_eq(&before.nodes)
+            || !self.view.groups.ptr_eq(&before.groups)
+            || !self.view.conditions.ptr_eq(&before.conditions)
+        {
+            self.end_lapsed_excuses();
         }
         self.time_credentials_since(&before);
         self.note_changes_since(&before);

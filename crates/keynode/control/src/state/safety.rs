@@ -7,6 +7,7 @@
 //! | Keys, the audit | One start | With that start |
 //! | Compared copies, replicas that vote | One start, under one unbroken lease | With that lease |
 //! | A survey, of what is committed or still being written | All witnesses | With any one's disk, or a fill in doubt |
+//! | A survey without a dead disk | Its deputies too | Also with any one's term, or that disk's next lease |
 //!
 //! What has not been shown counts as lacking.
 
@@ -126,6 +127,10 @@ impl State {
             Without::RevokedKeys(tenant) => {
                 let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };
                 gaps.extend(self.unreported(job).map(Gap::DiskUnreported));
+                // The command that ends an excuse may also complete the proof.
+                if !self.are_valid(&job.excused) {
+                    gaps.extend(job.excused.keys().copied().map(Gap::DiskUnreported));
+                }
                 if let Stage::Verifying(survey) = job.stage {
                     gaps.insert(Gap::Unverified(survey));
                 }

@@ -161,7 +161,7 @@ impl State {
         groups: Option<BTreeSet<GroupId>>,
     ) -> SurveyId {
         let (span, copies_needed) = (Span::everything(), Code::Copies.safe() as u8);
-        self.start_survey(purpose, Survey { span, groups, copies_needed, accepts_revoked: true })
+        self.start_survey(purpose, Survey { groups, ..Survey::new(span, copies_needed, true) })
     }
 
     /// Starts the survey of the groups in doubt afresh, with these too.
@@ -184,7 +184,7 @@ impl State {
 
     pub(super) fn start_count(&mut self, tenant: TenantId) -> SurveyId {
         let span = Span::of_tenant(tenant);
-        let survey = Survey { span, groups: None, copies_needed: 0, accepts_revoked: true };
+        let survey = Survey::new(span, 0, true);
         self.start_survey(SurveyPurpose::Count { started_at: self.now }, survey)
     }
 

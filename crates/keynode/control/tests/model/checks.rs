@@ -3,7 +3,7 @@
 use super::*;
 
 impl World<'_> {
-    pub(super) fn check_destruction(&mut self, versions: &[KeyVersion]) {
+    pub(super) fn check_destruction(&mut self, versions: &[KeyVersion], old: &ClusterView) {
         note!(self, "  destroyed {versions:?}");
         self.seen.insert("destroyed");
         let view = self.state.view.clone();
@@ -17,13 +17,18 @@ impl World<'_> {
                 && !node.hides_loss
                 && under.chain(&node.disk.dead_space).any(|version| versions.contains(version))
         };
-        if self.nodes.iter().any(keeps) {
-            self.fail("P4 old data on a member");
+        for id in Vec::from_iter(self.nodes.iter().filter(|it| keeps(*it)).map(|(id, _)| *id)) {
+            if old.is_up(id) {
+                self.fail("P4 old data on a member");
+            }
+            self.check_excuse(id, old);
         }
         let is_short = |(n, chunk): (usize, &Chunk)| {
             let group = chunk.group_in(&view);
             let is_excused = chunk.flipped
-                || group.members.iter().any(|m| !m.filled || self.nodes[&m.node].hides_loss);
+                || group.nodes().any(|id| self.nodes[&id].hides_loss)
+                // This destruction may have unfilled a member, which excuses nothing.
+                || chunk.group_in(old).members.iter().any(|m| !m.filled);
             let good = group.nodes().filter(|id| self.is_good(*id, n)).count();
             chunk.committed && good + usize::from(is_excused) < 2
         };
@@ -41,6 +46,7 @@ impl World<'_> {
     }
 
     pub(super) fn check(&mut self) {
+        self.check_witnesses_have_no_destroyed_copy();
         let is_on_a_minority = |(n, chunk): (usize, &Chunk)| {
             let lacks = |id: &NodeId| !self.is_good(*id, n) && !self.nodes[id].hides_loss;
             let witnesses = chunk.group_in(&self.state.view).witnesses();

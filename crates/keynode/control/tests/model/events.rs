@@ -70,7 +70,7 @@ impl World<'_> {
             // In a segment with no footer, a start does not find the record at all.
             let vanishes = kind == 0 && self.nodes[&id].process.is_none();
             self.put(id, n, Some((version, Rotten)).filter(|_| !vanishes));
-            self.chunks[n].flipped = true;
+            (self.chunks[n].flipped, self.chunks[n].was_flipped) = (true, true);
             self.seen.insert("flipped");
             return Some(());
         }
@@ -86,7 +86,13 @@ impl World<'_> {
         Some(())
     }
 
-    pub(super) fn mend_budget(&mut self) {
+    pub(super) fn step(&mut self, action: usize) {
+        self.act(action);
+        self.mend_budget();
+        self.check();
+    }
+
+    fn mend_budget(&mut self) {
         for n in 0..self.chunks.len() {
             let group = self.chunks[n].group_in(&self.state.view);
             let is_whole = group.moving.is_none() && group.nodes().all(|id| self.is_good(id, n));
@@ -94,7 +100,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn act(&mut self, action: usize) -> Option<()> {
+    fn act(&mut self, action: usize) -> Option<()> {
         let (storage, key) = (self.any(false), self.any(true));
         let any = if self.chance(0.7) { storage } else { key };
         match action {
@@ -144,10 +150,11 @@ impl World<'_> {
                 }
                 Some(())
             }
-            _ => {
+            30 => {
                 let node = self.node(any);
                 node.image.replace(node.disk.clone()).map(drop)
             }
+            _ => self.plan_deputies(),
         }
     }
 }

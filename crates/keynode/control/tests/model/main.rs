@@ -9,6 +9,7 @@ macro_rules! note {
 }
 
 mod checks;
+mod deputies;
 mod events;
 mod keys;
 mod members;
@@ -47,7 +48,9 @@ const STEPS: usize = 3000;
 const MOST_CHUNKS: usize = 3;
 const MOST_VERSIONS: u32 = 5;
 /// What the models of the nodes can be made to leave out, to show that the search would notice.
-const RULES: [&str; 8] = [
+const RULES: [&str; 10] = [
+    "no-all-copies",
+    "no-erasure-at-start",
     "no-door",
     "no-epoch-check",
     "no-held-check",
@@ -121,6 +124,9 @@ struct Chunk {
     acks: usize,
     committed: bool,
     flipped: bool,
+    was_flipped: bool,
+    /// It was committed when the latest survey without a dead disk began.
+    needs_all_copies: bool,
     /// A survey has read its range while it was open.
     missed_at: Option<usize>,
     /// Its group was filled in doubt.
@@ -171,6 +177,8 @@ struct World<'a> {
     seen: BTreeSet<&'static str>,
     /// Hears nothing from control for a while, though its peers reach it.
     laggard: Option<NodeId>,
+    /// Neither starts nor renews for a while.
+    frozen: Option<NodeId>,
     zones: u32,
     verbose: bool,
 }
@@ -262,6 +270,7 @@ impl World<'_> {
         if self.state.view.revision != old.revision {
             note!(self, "r{} {}", self.state.view.revision, text.unwrap());
             self.views.push(self.state.view.clone());
+            self.note_excuses(&old);
             for id in self.nodes.keys().copied().collect::<Vec<_>>() {
                 if self.state.view.is_evicted(id) && !old.is_evicted(id) {
                     note!(self, "  evicted {id}");
@@ -273,7 +282,8 @@ impl World<'_> {
             }
         }
         if self.state.destructions.len() > destructions {
-            self.check_destruction(&self.state.destructions.get_max().unwrap().1.versions.clone());
+            let versions = self.state.destructions.get_max().unwrap().1.versions.clone();
+            self.check_destruction(&versions, &old);
         }
         outcome.ok()
     }
@@ -320,6 +330,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
         weights.extend((12..19).map(|_| [0, 0, 3, 10, 30][rng.random_range(0..5)]));
         weights.extend((19..31).map(|_| [0, 0, 0, 0, 2, 12][rng.random_range(0..6)]));
         weights[28] *= 4;
+        weights.push([0, 20][rng.random_range(0..2)]);
         rand::distr::weighted::WeightedIndex::new(weights).unwrap()
     };
     let mut actions = draw_weights(&mut rng);
@@ -346,6 +357,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
         broken,
         seen,
         laggard: None,
+        frozen: None,
         zones,
         verbose,
     };
@@ -353,6 +365,9 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
         world.node(id).disk.keys.extend((id.0 < 10).then_some((KeyVersion::FIRST, 0)));
         world.start(id);
         world.renew(id);
+    }
+    if seed % 4 == 3 {
+        world.lose_a_node_in_a_job();
     }
     while world.broken.is_none() && world.now < STEPS as u64 {
         world.now += 1;
@@ -362,9 +377,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
             world.laggard = Some(world.any(keys)).filter(|_| world.chance(0.4));
         }
         let action = world.rng.sample(&actions);
-        world.act(action);
-        world.mend_budget();
-        world.check();
+        world.step(action);
     }
     world
 }
@@ -386,6 +399,7 @@ fn no_order_of_events_breaks_a_proof() {
     assert!(broken.is_empty(), "{broken:?}");
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
     assert!(seen.contains("fill from the last source") && seen.contains("split in a move"));
+    assert!(seen.contains("destroyed without a disk"), "the search met only {seen:?}");
     assert!(seen.contains("source passed over"), "the search met only {seen:?}");
     assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
 }

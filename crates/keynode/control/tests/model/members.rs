@@ -44,7 +44,7 @@ impl World<'_> {
     }
 
     pub(super) fn start(&mut self, id: NodeId) -> Option<()> {
-        self.nodes[&id].process.is_none().then_some(())?;
+        (self.nodes[&id].process.is_none() && self.frozen != Some(id)).then_some(())?;
         let Founder { name, kind, address, zone, .. } = founder(id, self.zones);
         let (nonce, disk) = (self.rng.random(), self.nodes[&id].disk.mark);
         let latest = self.state.view.nodes.get(&id).map(|node| node.start);
@@ -75,8 +75,9 @@ impl World<'_> {
         let Outcome::Registered(answer) = self.apply(command)? else { unreachable!() };
         let (view, state) = (self.views.len() - 1, self.state.view.clone());
         let fails_reads = self.chance(0.15);
+        let erases = !self.flag("no-erasure-at-start");
         let node = self.node(id);
-        let is_live = |v: &KeyVersion| state.key_state(T, *v) != Some(KeyState::Destroyed);
+        let is_live = |v: &_| !erases || state.key_state(T, *v) != Some(KeyState::Destroyed);
         (node.disk.mark, node.hides_loss) = (Some(answer.disk), false);
         node.disk.copies.retain(|_, (version, _)| is_live(version));
         node.disk.dead_space.retain(is_live);
@@ -98,6 +99,7 @@ impl World<'_> {
     }
 
     pub(super) fn renew(&mut self, id: NodeId) -> Option<()> {
+        (self.frozen != Some(id)).then_some(())?;
         if id.0 >= 10 && self.now.is_multiple_of(8) {
             return self.renew_gateway(id);
         }

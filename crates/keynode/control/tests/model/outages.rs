@@ -74,7 +74,7 @@ impl World<'_> {
 
     /// Returns whether a job was open, and has ended.
     fn outlast_an_outage(&mut self) -> bool {
-        self.laggard = None;
+        (self.laggard, self.frozen) = (None, None);
         (16..=19).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
         let victim = self.state.view.groups.get_min().unwrap().1.members[0].node;
         let mut dead = self.outage_around(victim);

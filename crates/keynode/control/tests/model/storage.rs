@@ -23,7 +23,7 @@ impl World<'_> {
     ) -> Option<()> {
         let view = self.view_of(id)?;
         let group = self.chunks[chunk].group_in(&view);
-        let is_welcome = epoch.map_or(group.is_kept_on(id), |epoch| {
+        let is_welcome = epoch.map_or(group.is_held_on(id), |epoch| {
             self.flag("no-epoch-check")
                 || (group.epoch == epoch && group.moving.is_none() && group.has_member(id))
         });
@@ -55,6 +55,8 @@ impl World<'_> {
             acks: 0,
             committed: false,
             flipped: false,
+            was_flipped: false,
+            needs_all_copies: false,
             missed_at: None,
             doubted: false,
         });
@@ -159,6 +161,10 @@ impl World<'_> {
                     let peer = *peers.iter().choose(&mut self.rng).filter(|_| compares)?;
                     return self.pull(me, peer, id, at).map(drop);
                 }
+                Duty::Deputize => {
+                    let peer = *peers.iter().choose(&mut self.rng)?;
+                    return self.pull(me, peer, id, at).map(drop);
+                }
                 Duty::Fill => None,
                 Duty::HandOver => {
                     Some(Some(here.collect::<Vec<_>>()).filter(|here| !here.is_empty())?)
@@ -194,6 +200,7 @@ impl World<'_> {
         if let Some(offered) = task.offered {
             // repair/groups.rs: `hand_over`.
             let offers = !self.flag("no-offer");
+            self.view_of(me)?.groups.get(&id).filter(|now| !now.has_deputy_on(me))?;
             let needs_offer = offered.iter().any(|n| self.has(me, *n)) && offers;
             (!needs_offer || duty::may_drop(&task.group, &task.sources.copied)).then_some(())?;
             for n in offered {
@@ -325,14 +332,18 @@ impl World<'_> {
             return Some(());
         };
         let view = self.views[poll.view].clone();
-        let asked = view
-            .witnesses_up(self.chunks[n].group_in(&view))
-            .filter(|w| !poll.confirmed.contains(w))
+        let group = self.chunks[n].group_in(&view);
+        let asked = (poll.survey.witnesses_in(group).flatten())
+            .filter(|w| view.is_up(*w) && !poll.confirmed.contains(w))
             .choose(&mut self.rng);
+        let needed = match self.flag("no-all-copies") {
+            true => poll.survey.copies_needed,
+            false => poll.survey.copies_needed_in(group),
+        };
         let confirms =
             asked.filter(|w| self.confirms(*w, n, poll.view, poll.survey.accepts_revoked));
         poll.confirmed.extend(confirms);
-        if poll.confirmed.len() >= poll.survey.copies_needed.into() || self.flag("no-survey") {
+        if poll.confirmed.len() >= needed.into() || self.flag("no-survey") {
             poll.unchecked.pop();
             poll.confirmed.clear();
         } else if confirms.is_none() && self.chance(0.3) {
@@ -346,8 +357,9 @@ impl World<'_> {
             return false;
         };
         let is_usable = |(version, _)| accepts_revoked || !theirs.tenants[&T].is_fenced(version);
+        let group = self.chunks[n].group_in(&theirs);
         self.has(node, n)
             && self.entry(node, n).is_some_and(is_usable)
-            && self.chunks[n].group_in(&theirs).witnesses().any(|witness| witness == node)
+            && (group.witnesses().any(|witness| witness == node) || group.has_deputy_on(node))
     }
 }

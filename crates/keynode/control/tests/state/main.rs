@@ -11,6 +11,7 @@ mod disk_history;
 mod disks;
 mod early_surveys;
 mod events;
+mod excuses;
 mod finish_line;
 mod growth;
 mod growth_model;

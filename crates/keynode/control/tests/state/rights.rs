@@ -136,7 +136,8 @@ fn a_tenants_reader_gets_every_blocker_but_nothing_of_another_tenant() {
         assert!(!format!("{for_tenant:?}").contains("rival"), "{for_tenant:?}");
         assert_eq!(for_operator.len(), for_tenant.len());
     };
-    world.plan();
+    // The first plan appoints deputies.
+    (0..2).for_each(|_| _ = world.plan());
     let filler = world.state.view.groups.values().find_map(|group| group.moving).unwrap().to.0;
     world.stand(filler, Standing { fill_failure: Some("rival.seg".into()), ..Standing::default() });
     check(&world);

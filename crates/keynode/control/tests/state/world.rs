@@ -37,6 +37,8 @@ pub struct World {
     pub standings: BTreeMap<u32, Standing>,
     /// Of a storage node's disk, on which each group takes one byte.
     pub disk_bytes: u64,
+    /// What each deputy says with its load.
+    pub shares: BTreeMap<NodeId, keyfall_proto::control::ShareReport>,
     zones: u32,
     /// Kept by deltas alone, and compared after every command.
     pub copy: ClusterView,
@@ -71,6 +73,7 @@ impl World {
             waited,
             standings,
             disk_bytes: 1 << 20,
+            shares: BTreeMap::new(),
             zones,
             copy,
         };
@@ -234,15 +237,21 @@ impl World {
         self.renew_with(id, |renewal| (renewal.clean, renewal.keys) = (clean, keys))
     }
 
-    /// The node has stored the present view, unless `change` says otherwise.
-    pub fn renew_with(&mut self, id: u32, change: impl FnOnce(&mut Renewal)) -> bool {
+    /// The node has stored the present view.
+    pub fn renewal(&mut self, id: u32) -> (NodeId, Renewal) {
         let disk = self.disks.get_mut(&id).unwrap();
         disk.counter = disk.counter.next();
         let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);
         let standing = Some(self.standings.get(&id).cloned().unwrap_or_default());
         let (fenced, stored_view) = (self.state.view.revision, self.state.view.revision);
-        let mut renewal =
-            Renewal { start, counter, standing, fenced, stored_view, ..Renewal::default() };
+        (
+            NodeId(id),
+            Renewal { start, counter, standing, fenced, stored_view, ..Renewal::default() },
+        )
+    }
+
+    pub fn renew_with(&mut self, id: u32, change: impl FnOnce(&mut Renewal)) -> bool {
+        let (_, mut renewal) = self.renewal(id);
         change(&mut renewal);
         let outcome = self.apply(Command::Renew(vec![(NodeId(id), renewal)]));
         matches!(outcome, Ok(Outcome::Renewed { granted, .. }) if granted == [true])
@@ -338,13 +347,17 @@ impl World {
         nodes.iter().for_each(|id| assert!(self.renew(*id, vec![self.clean_report()], None)));
     }
 
-    pub fn report_keys(&mut self, nodes: &[u32]) {
-        let report = KeyReport {
+    pub fn key_report(&self) -> KeyReport {
+        KeyReport {
             held: self.state.view.revision,
             erased: self.state.view.revision,
             audit_level_with: self.state.view.key_voters().collect(),
             ..KeyReport::default()
-        };
+        }
+    }
+
+    pub fn report_keys(&mut self, nodes: &[u32]) {
+        let report = self.key_report();
         nodes.iter().for_each(|id| assert!(self.renew(*id, Vec::new(), Some(report.clone()))));
     }
 
@@ -373,12 +386,13 @@ impl World {
         ))
     }
 
-    fn loads(&self) -> planner::Loads {
+    pub fn loads(&self) -> planner::Loads {
         let load = |(id, _)| {
             let held = self.state.groups_kept_on(id).filter(|(_, group)| group.has_member(id));
             let stored_bytes = held.count() as u64;
             let free_bytes = self.disk_bytes.saturating_sub(stored_bytes);
-            (id, NodeLoad { stored_bytes, free_bytes, ..NodeLoad::default() }.into())
+            let shares = self.shares.get(&id).cloned().unwrap_or_default();
+            (id, NodeLoad { stored_bytes, free_bytes, shares, ..NodeLoad::default() }.into())
         };
         self.state.storage_members().map(load).collect()
     }

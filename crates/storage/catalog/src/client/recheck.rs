@@ -22,7 +22,7 @@ impl Client {
         // A job's survey begins only once no member has a copy under its keys. Before that, a copy
         // under a revoked key is as good as any other, and a later survey will see it.
         let (span, copies_needed) = (Span::everything(), Code::Copies.safe() as u8);
-        let survey = Survey { span, groups: None, copies_needed, accepts_revoked: true };
+        let survey = Survey::new(span, copies_needed, true);
         let mut backoff = Backoff::between(Duration::from_millis(10), Duration::from_secs(1));
         let give_up_at = Instant::now() + DEADLINE;
         while Instant::now() < give_up_at {

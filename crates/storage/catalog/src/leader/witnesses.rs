@@ -73,7 +73,10 @@ impl Poll<'_> {
     }
 
     fn missing(&self, index: usize) -> u8 {
-        let needed = self.survey.seats_needed(self.code(index));
+        let group = || self.view.group_of(&self.chunks[index]);
+        let group = (!self.survey.excused.is_empty()).then(group).flatten();
+        let usual = self.survey.seats_needed(self.code(index));
+        let needed = group.map_or(usual, |group| self.survey.copies_needed_in(group));
         needed.saturating_sub(self.tallies[index].good_copies())
     }
 
@@ -139,9 +142,9 @@ impl Poll<'_> {
             return Vec::new();
         };
         let is_up = |node: &NodeId| self.view.is_up(*node);
-        let members = group.members.iter().enumerate().map(|(seat, member)| (member, 1 << seat));
-        let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
-        let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
+        let seats = self.survey.witnesses_in(group).enumerate();
+        let mut order: Vec<_> =
+            seats.filter_map(|(seat, node)| Some((node.filter(is_up)?, 1 << seat))).collect();
         let net = self.net;
         order.sort_by_cached_key(|(node, _)| (net.score(*node), *node != net.me()));
         order

@@ -63,7 +63,7 @@ async fn a_learner_whose_node_begins_to_leave_gets_no_vote() {
 async fn control_hears_of_a_vote_on_a_leaving_node_before_its_survey_is_answered() {
     let mut cluster = moved_unheard().await;
     let (span, groups) = (Span::everything(), Some(Default::default()));
-    let survey = Survey { span, groups, copies_needed: 2, accepts_revoked: true };
+    let survey = Survey { groups, ..Survey::new(span, 2, true) };
     cluster.change_view(|view| {
         view.nodes[&NEWCOMER].membership = Membership::Leaving;
         view.surveys.insert(SurveyId(1), Arc::new(survey));

@@ -12,7 +12,7 @@ use crate::traffic::{TENANT, delete, put_command, put_command_in, put_many};
 
 fn survey_of(tenant: TenantId) -> Arc<Survey> {
     let span = Span::of_tenant(tenant);
-    Arc::new(Survey { span, groups: None, copies_needed: 2, accepts_revoked: false })
+    Arc::new(Survey::new(span, 2, false))
 }
 
 /// The findings of survey 1, once they cover the tenant without overlap.

@@ -72,6 +72,7 @@ pub struct Cluster {
     pub notes: Notes,
     pub scans: Scans,
     pub excuses: Excuses,
+    pub absences: crate::oracle::Absences,
     /// The nodes whose disk was lost, and that Keyfall has not called settled since.
     pub losses: Mutex<BTreeSet<NodeId>>,
     /// Every loss so far.
@@ -141,6 +142,7 @@ impl Cluster {
             notes: Notes::default(),
             scans,
             excuses: Excuses::default(),
+            absences: Default::default(),
             losses,
             swaps: Mutex::default(),
             rolled_back: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use keyfall_disk::MemoryDisk;
 use keyfall_keys::live_keys;
+use keyfall_proto::view::KeyState;
 use keyfall_store::{SegmentId, SegmentName};
 use keyfall_types::{ChunkId, GroupId};
 
@@ -27,7 +28,14 @@ pub fn check_start(
     }
     // A copy that is damaged is still not absent. Only a damaged head leaves no trace.
     let (live, copies) = (super::live_pieces(cluster), super::Copies::of(cluster));
-    for segment in files.shared_files().keys().filter_map(|name| SegmentName::parse(name)) {
+    // What a disk has under a destroyed key is no copy, and a start must forget it.
+    let view = storage.member.view();
+    let opens = |it: &SegmentName| {
+        view.key_state(it.key.tenant, it.key.version) != Some(KeyState::Destroyed)
+    };
+    for segment in
+        files.shared_files().keys().filter_map(|name| SegmentName::parse(name)).filter(opens)
+    {
         for chunk in records_in(files, segment).into_iter().map(|(_, header)| header.chunk) {
             let is_live =
                 || live.iter().any(|(_, piece)| Some(*piece) == copies.piece_in(chunk.id));

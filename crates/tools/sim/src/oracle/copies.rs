@@ -242,7 +242,8 @@ impl Copies {
 }
 
 pub(super) fn shard_of_seat(group: &Group, node: NodeId) -> Option<ShardId> {
-    group.code().shard_at(group.nodes().position(|member| member == node)?)
+    let member = group.deputies.iter().find(|it| it.node == node).map_or(node, |it| it.member);
+    group.code().shard_at(group.nodes().position(|it| it == member)?)
 }
 
 /// The keys of the node's segments, with those that were set aside or that a power cut might bring back.

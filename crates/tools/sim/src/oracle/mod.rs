@@ -1,5 +1,6 @@
 //! What the disks must hold. It reads their files itself, with keys from the key nodes' files.
 
+mod absent;
 mod audit;
 mod claims;
 mod copies;
@@ -17,6 +18,7 @@ use keyfall_proto::view::{ClusterView, KeyState, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
+pub use self::absent::Absences;
 pub use self::audit::{Note, Notes};
 pub use self::claims::{check_key_node, check_start};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
@@ -126,6 +128,8 @@ pub fn live_pieces(cluster: &Cluster) -> Vec<(TenantId, Piece)> {
 
 /// At the moment when control's view changes.
 pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
+    cluster.absences.note(cluster, old, new);
+    absent::check_new_witnesses(cluster, old, new);
     for (id, tenant) in changes(&old.tenants, &new.tenants) {
         let (tenant, mut destroyed) = (tenant.expect("no tenant is deleted"), Vec::new());
         for version in (1..=tenant.active.0).map(KeyVersion) {
@@ -199,23 +203,30 @@ fn check_destruction(
     versions: &[KeyVersion],
 ) {
     cluster.trace.note("destroyed", (tenant, versions));
+    let (copies, mut absent) = (Copies::of(cluster), Vec::new());
     for node in cluster.storage_nodes() {
         if view.nodes.contains_key(&node.id) && !view.is_evicted(node.id) && !node.hides_a_loss() {
             let mut left = keys_on_disk(&node);
             left.retain(|key| key.tenant == tenant && versions.contains(&key.version));
-            assert!(left.is_empty(), "P4: node {} still has segments under {left:?}", node.id);
+            if let Some(key) = left.first() {
+                absent::check_absent_disk(cluster, view, &copies, node.id, *key);
+                absent.push(node.id);
+            }
         }
     }
-    let copies = Copies::of(cluster);
     let is_safe = |chunk: &ChunkRef| {
         let group = view.group_of(chunk).unwrap();
         let has_own = |node: &NodeId| {
             copies.shards_on(*node, chunk).any(|it| Some(it) == copies::shard_of_seat(group, *node))
         };
-        let good = group.nodes().filter(has_own).count();
+        let by_deputy = |node| group.deputy_for(node).is_some_and(|it| has_own(&it.node));
+        let good = group.nodes().filter(|node| has_own(node) || by_deputy(*node)).count();
+        // The destruction itself unfills an absent disk, which has lost nothing that was counted.
+        let was_unfilled = group.members.iter().any(|m| !m.filled && !absent.contains(&m.node));
         // A fault may take one copy after the survey has counted it.
         let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)
-            || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
+            || was_unfilled
+            || group.nodes().any(|node| may_lack_copies(cluster, node));
         good + usize::from(may_have_lost_one) >= group.code().safe()
     };
     let written_off = view.written_off_chunks().into_iter();

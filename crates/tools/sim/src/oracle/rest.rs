@@ -88,7 +88,8 @@ fn unfinished_work(cluster: &Cluster) -> Option<String> {
         }
     }
     for (id, group) in &view.groups {
-        if group.moving.is_some() || group.members.iter().any(|member| !member.filled) {
+        let is_busy = group.moving.is_some() || !group.deputies.is_empty();
+        if is_busy || group.members.iter().any(|member| !member.filled) {
             return Some(format!("group {id} is not at rest: {group:?}"));
         }
     }

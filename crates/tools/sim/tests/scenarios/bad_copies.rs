@@ -362,7 +362,7 @@ fn a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart() {
 #[should_panic = "open bug: forged-copy-spreads"]
 fn a_forged_copy_that_names_an_open_write_holds_up_no_move() {
     // A fill hears two members, and may choose the two that have the true copy.
-    for forger in 0..3 {
+    for forger in (0..3).cycle().take(24) {
         simulate(async move {
             let scene = Scene::of(4).await;
             let (chunk, _open) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;

@@ -237,7 +237,7 @@ fn an_evicted_node_that_returns_erases_its_disk_and_takes_groups_again() {
         node.crash(&scene.cluster, Crash::PowerLoss);
         scene.reprotect().await;
         eventually("the destruction", || scene.is_destroyed()).await;
-        assert_eq!(scene.cluster.control.view().nodes[&node.id].membership, Membership::Evicted);
+        eventually("the eviction", || scene.cluster.control.view().is_evicted(node.id)).await;
 
         node.start(&scene.cluster);
         let is_witness = || {
@@ -386,7 +386,7 @@ fn a_lost_node_beside_an_old_disk_holds_up_no_job_if_the_third_member_has_every_
         rolled_back.start(cluster);
         scene.reprotect().await;
         eventually("the destruction", || scene.is_destroyed()).await;
-        assert!(cluster.control.view().is_evicted(lost.id));
+        eventually("the eviction", || cluster.control.view().is_evicted(lost.id)).await;
         assert_eq!(scene.placement(chunk.group).0.iter().filter(|it| has(it, &chunk)).count(), 3);
         lost.start(cluster);
         scene.come_to_rest().await;

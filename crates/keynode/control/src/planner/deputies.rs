@@ -1,0 +1,122 @@
+//! Which members need deputies, and when a job may go on without a dead disk.
+//!
+//! What deputies report only says when a survey is worth starting. The survey is the proof.
+
+use keyfall_proto::view::{Deputy, Excuse, Group};
+use keyfall_types::{NodeId, TenantId};
+
+use super::{Loads, Outages};
+use crate::state::{Excuses, Stage, State, Step};
+
+/// A step for each of thousands of jobs would make one large entry in the log.
+const SURVEYS_PER_PLAN: usize = 256;
+
+/// How far a tenant's share of one member's groups is. The greatest counts for the member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Share {
+    Fetched,
+    /// No node has space for it.
+    DoesNotFit,
+    Fetching,
+}
+
+pub fn may_await_deputies(state: &State) -> bool {
+    let is_leaving = |(id, _)| state.nodes[&id].departure.is_some();
+    !state.jobs.is_empty() && state.storage_members().any(is_leaving)
+}
+
+pub fn has_work_for_deputies(state: &State) -> bool {
+    may_await_deputies(state) || state.view.groups.values().any(|group| !group.deputies.is_empty())
+}
+
+/// Whether a job waits for the disk, or rests on its deputies.
+fn is_awaited(state: &State, id: NodeId) -> bool {
+    let incarnation = state.view.nodes[&id].incarnation;
+    state.jobs.values().any(|job| !job.has_report(id, incarnation))
+}
+
+/// The leaving disks that will not sweep. A drain waits out a restart.
+pub(super) fn needing_deputies(state: &State, outages: &Outages) -> Vec<NodeId> {
+    let cannot_sweep = |id: &NodeId| match state.view.condition(*id).draining {
+        true => outages.outlasts_a_restart(*id),
+        false => state.nodes[id].departure.is_some(),
+    };
+    let members = state.storage_members().map(|(id, _)| id).filter(cannot_sweep);
+    members.filter(|id| state.may_appoint_deputies() && is_awaited(state, *id)).collect()
+}
+
+pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
+    state.view.has_space(id) && !state.view.condition(id).catalog_only
+}
+
+pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) -> Share {
+    let revoked_at = state.jobs[&tenant].revoked_revision;
+    let in_group = |group: &Group| {
+        let Some(deputy) = group.deputy_for(member) else {
+            let mut nodes = state.staying_disks().map(|(id, _)| id);
+            let step = |to| keyfall_proto::view::Move { from: member, to };
+            let has_taker =
+                nodes.any(|id| may_deputize(state, id) && group.has_place_for(step(id)));
+            return if has_taker { Share::Fetching } else { Share::DoesNotFit };
+        };
+        let report = loads.get(&deputy.node).map(|load| &load.shares);
+        match report.filter(|report| report.as_of >= deputy.since.max(revoked_at)) {
+            Some(report) if report.too_large.contains_key(&tenant) => Share::DoesNotFit,
+            Some(report) if !report.unfetched.contains(&tenant) => Share::Fetched,
+            _ => Share::Fetching,
+        }
+    };
+    let groups = state.view.groups.values().filter(|group| group.has_member(member));
+    groups.map(in_group).max().unwrap_or(Share::Fetched)
+}
+
+/// For the jobs that wait only for dead disks, and need them no more.
+pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
+    let mut dead = needing_deputies(state, outages);
+    dead.retain(|id| state.may_be_excused(*id));
+    let jobs = state.jobs.iter().filter(|(_, job)| {
+        !dead.is_empty()
+            && job.stage == Stage::Sweeping
+            && !state.awaits_fence(job)
+            && state.unreported(job).all(|id| dead.contains(&id))
+    });
+    let steps = jobs.filter_map(|(&tenant, job)| {
+        let excuse = |id| match share_of(state, loads, tenant, id) {
+            Share::Fetched => Some((id, Excuse::AllCopies)),
+            Share::DoesNotFit => Some((id, Excuse::SafeCopies)),
+            Share::Fetching => None,
+        };
+        let excuses: Excuses = state.unreported(job).map(excuse).collect::<Option<_>>()?;
+        (!excuses.is_empty() && state.are_valid(&excuses))
+            .then_some(Step::SurveyWithout((tenant, excuses)))
+    });
+    steps.take(SURVEYS_PER_PLAN).collect()
+}
+
+/// A deputy keeps its copies until its member has them again, or a move has filled the seat.
+pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
+    let view = &state.view;
+    let is_lost = |deputy: &Deputy| {
+        state.nodes[&deputy.node].departure.is_some()
+            || view.is_evicted(deputy.node)
+            || view.condition(deputy.node).catalog_only
+            || outages.outlasts_a_restart(deputy.node)
+    };
+    let steps = view.groups.iter().flat_map(|(&id, group)| {
+        let is_needless = move |&Deputy { member, .. }: &Deputy| {
+            let (record, condition) = (&state.nodes[&member], view.condition(member));
+            let has_compared = record.standing.as_ref().is_some_and(|it| it.groups_uncompared == 0);
+            group.deputy_for(member).is_none()
+                || record.departure.is_none()
+                    && group.moving.is_none()
+                    && group.witnesses().any(|node| node == member)
+                    && view.is_fit(member)
+                    && has_compared
+                    && !condition.groups_short.contains(&id)
+                    && !condition.behind
+        };
+        let ended = group.deputies.iter().filter(move |it| is_lost(it) || is_needless(it));
+        ended.map(move |deputy| Step::ReleaseDeputy((id, group.epoch, deputy.member)))
+    });
+    steps.collect()
+}

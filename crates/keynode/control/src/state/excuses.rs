@@ -1,0 +1,87 @@
+//! A job may do without the walk of a dead disk that is leaving, and without nothing else (rule 4).
+//!
+//! The excuse is part of one survey. It ends with that survey, or when the disk gets a lease again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyfall_proto::view::{Excuse, Group};
+use keyfall_types::{NodeId, TenantId};
+
+use super::{Stage, State};
+
+pub type Excuses = BTreeMap<NodeId, Excuse>;
+
+impl State {
+    /// Whether the disk is leaving, and its lease has run out.
+    pub fn may_be_excused(&self, id: NodeId) -> bool {
+        self.may_appoint_deputies() && self.nodes[&id].departure.is_some() && !self.is_up(id)
+    }
+
+    /// A destruction leaves these disks no witnesses, so the others must still cover every write.
+    pub fn are_valid(&self, excuses: &Excuses) -> bool {
+        let is_valid = |(id, excuse): (&NodeId, &Excuse)| {
+            self.view.is_evicted(*id)
+                || self.may_be_excused(*id)
+                    && (*excuse == Excuse::AllCopies || self.view.is_abandoned(*id))
+        };
+        let keeps_majority = |group: &Group| {
+            let others = group.witnesses().filter(|node| !excuses.contains_key(node));
+            group.nodes().all(|node| !excuses.contains_key(&node))
+                || others.count() >= group.code().majority()
+        };
+        excuses.is_empty()
+            || excuses.iter().all(is_valid) && self.view.groups.values().all(keeps_majority)
+    }
+
+    pub(super) fn survey_without(&mut self, tenant: TenantId, excuses: Excuses) {
+        let Some(job) = self.jobs.get(&tenant) else { return };
+        if job.stage == Stage::Sweeping
+            && !self.awaits_fence(job)
+            && self.unreported(job).eq(excuses.keys().copied())
+            && self.are_valid(&excuses)
+        {
+            self.jobs[&tenant].excused = excuses;
+            self.verify(tenant);
+        }
+    }
+
+    pub(super) fn void_proofs_without(&mut self, disk: NodeId) {
+        self.void_proofs_with(|excuses| excuses.contains_key(&disk));
+    }
+
+    /// After each command that has changed a node or a group.
+    pub(super) fn end_lapsed_excuses(&mut self) {
+        // Thousands of jobs may have the same.
+        let all = BTreeSet::from_iter(self.jobs.values().map(|job| &job.excused));
+        let lapsed = Vec::from_iter(all.into_iter().filter(|it| !self.are_valid(it)).cloned());
+        if !lapsed.is_empty() {
+            self.void_proofs_with(|excuses| lapsed.contains(excuses));
+        }
+    }
+
+    fn void_proofs_with(&mut self, picks: impl Fn(&Excuses) -> bool) {
+        let jobs = self.jobs.iter().filter(|(_, job)| picks(&job.excused));
+        for tenant in Vec::from_iter(jobs.map(|(tenant, _)| *tenant)) {
+            self.void_catalog_proof(tenant);
+        }
+    }
+
+    /// The job's excuses, but for the disks that have been evicted since.
+    pub(super) fn excused_members(&self, tenant: TenantId) -> Excuses {
+        let mut excuses = self.jobs[&tenant].excused.clone();
+        excuses.retain(|id, _| !self.view.is_evicted(*id));
+        excuses
+    }
+
+    /// The disk has copies under a key that is being destroyed, and a summary would not tell them
+    /// from good ones. So it must start again, which removes them, and then refill (rule 11).
+    pub(super) fn bar_excused_disk(&mut self, id: NodeId) {
+        let record = &mut self.nodes[&id];
+        let has_not_started_since = record.closed && record.missed_destruction;
+        (record.closed, record.missed_destruction) = (true, true);
+        let is_witness = |group: &Group| group.witnesses().any(|node| node == id);
+        if !has_not_started_since || self.view.groups.values().any(is_witness) {
+            self.unfill_seats(id);
+        }
+    }
+}

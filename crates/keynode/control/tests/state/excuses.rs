@@ -1,0 +1,300 @@
+//! A job that does without a dead disk. No move ends here unless a test ends it.
+
+use std::time::Duration;
+
+use keyfall_control::report;
+use keyfall_control::state::{Command, Stage, Step};
+use keyfall_proto::control::{GroupFilled, ShareReport};
+use keyfall_proto::operator::{Destruction, NodeChange};
+use keyfall_proto::view::Membership::{Leaving, Member};
+use keyfall_proto::view::{Deputy, Excuse, Group, KeyState};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
+
+use crate::outages::abandon;
+use crate::world::{KEY_NODES, TENANT, World};
+
+const DEAD: u32 = 11;
+
+fn deputies(world: &World) -> Vec<(GroupId, Deputy)> {
+    let groups = world.state.view.groups.iter();
+    groups.flat_map(|(id, group)| group.deputies.iter().map(|it| (*id, *it))).collect()
+}
+
+fn settle_plans(world: &mut World) {
+    assert!((0..10).any(|_| world.plan() == 0), "the planner does not come to rest");
+}
+
+/// Every deputy says this of the tenant's share.
+fn report_shares(world: &mut World, report: ShareReport) {
+    let report = ShareReport { as_of: world.state.view.revision, ..report };
+    world.shares = deputies(world).iter().map(|(_, it)| (it.node, report.clone())).collect();
+    settle_plans(world);
+}
+
+/// A node has been silent for `evict_after`, and the job has every other disk's report.
+fn awaiting_shares(mut world: World) -> World {
+    world.kill(DEAD);
+    world.pass(Duration::from_mins(10));
+    world.reprotect();
+    settle_plans(&mut world);
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&world.live_storage());
+    settle_plans(&mut world);
+    world
+}
+
+fn surveying() -> World {
+    let mut world = awaiting_shares(World::in_zones(9, 3));
+    assert_eq!(stage(&world), Stage::Sweeping);
+    report_shares(&mut world, ShareReport::default());
+    assert!(matches!(stage(&world), Stage::Verifying(_)));
+    world
+}
+
+fn stage(world: &World) -> Stage {
+    world.state.jobs[&TENANT].stage
+}
+
+fn is_destroyed(world: &World) -> bool {
+    world.key_states()[0] == KeyState::Destroyed
+}
+
+fn is_witness(world: &World, id: u32) -> bool {
+    world.state.view.groups.values().flat_map(Group::witnesses).any(|it| it == NodeId(id))
+}
+
+fn survey_without(world: &mut World, nodes: &[u32], excuse: Excuse) -> bool {
+    let excuses = nodes.iter().map(|id| (NodeId(*id), excuse)).collect();
+    world.apply(Command::Plan(vec![Step::SurveyWithout((TENANT, excuses))])).unwrap();
+    stage(world) != Stage::Sweeping
+}
+
+/// Of the newest certificate.
+fn outstanding(world: &mut World) -> Vec<(String, String)> {
+    world.report_keys(&KEY_NODES);
+    let serial = *world.state.uncertified.get_max().unwrap();
+    world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+    let disks = report::certificate(&world.state, serial).unwrap().disks_outstanding;
+    disks.into_iter().map(|disk| (disk.node, disk.reason)).collect()
+}
+
+#[test]
+fn rule_4_a_job_ends_while_a_dead_nodes_groups_move_and_its_certificate_lists_the_disk() {
+    let mut world = surveying();
+    assert_eq!(deputies(&world).len(), world.state.groups_kept_on(NodeId(DEAD)).count());
+    for (id, deputy) in deputies(&world) {
+        assert!(world.state.view.groups[&id].moving.is_none_or(|step| step.to == deputy.node));
+    }
+    world.pass_surveys();
+    assert!(is_destroyed(&world) && world.membership(DEAD) == Leaving);
+    let [(node, reason)] = &outstanding(&mut world)[..] else { panic!() };
+    assert!(node == "node-11" && reason.contains("made again elsewhere"), "{reason}");
+
+    let moves = world.state.groups_kept_on(NodeId(DEAD)).count();
+    assert_eq!(world.finish_group_moves(), moves, "a deputy takes the seat");
+    assert_eq!(deputies(&world), []);
+}
+
+#[test]
+fn rule_4_only_a_leaving_disk_whose_lease_has_run_out_is_excused() {
+    let mut world = World::new(6);
+    world.reprotect();
+    world.report_clean(&[12, 13, 14, 15, 16]);
+    world.kill(DEAD);
+    assert!(!survey_without(&mut world, &[DEAD], Excuse::AllCopies), "it is not leaving");
+    world.change_node(DEAD, NodeChange::Evict).unwrap();
+    assert!(!survey_without(&mut world, &[DEAD], Excuse::SafeCopies), "it is not abandoned");
+    world.start(DEAD);
+    assert!(!survey_without(&mut world, &[DEAD], Excuse::AllCopies), "it has a lease");
+    world.kill(DEAD);
+    assert!(survey_without(&mut world, &[DEAD], Excuse::AllCopies));
+}
+
+#[test]
+fn rule_4_no_other_disks_walk_is_excused_with_a_dead_ones() {
+    let mut world = World::new(6);
+    world.reprotect();
+    world.report_clean(&[12, 13, 14, 15]);
+    world.kill(DEAD);
+    world.change_node(DEAD, NodeChange::Evict).unwrap();
+    assert!(!survey_without(&mut world, &[DEAD], Excuse::AllCopies));
+}
+
+#[test]
+fn rule_4_an_excuse_leaves_each_group_a_majority_of_witnesses() {
+    let mut world = World::new(6);
+    let group = world.state.view.groups.get_min().unwrap().1.clone();
+    let mut dead = Vec::from_iter(group.nodes().take(2).map(|id| id.0));
+    dead.sort_unstable();
+    world.reprotect();
+    dead.iter().for_each(|id| world.kill(*id));
+    abandon(&mut world, &dead);
+    world.report_clean(&world.live_storage());
+    assert!(!survey_without(&mut world, &dead, Excuse::SafeCopies));
+}
+
+#[test]
+fn rule_4_a_proof_without_a_disk_ends_when_that_disk_gets_a_lease() {
+    for is_proven in [false, true] {
+        let mut world = surveying();
+        world.destroy(Destruction::Cancel).unwrap();
+        if is_proven {
+            world.pass_surveys();
+        }
+        assert!(world.renew(DEAD, Vec::new(), None));
+        world.kill(DEAD);
+        assert_eq!(stage(&world), Stage::Sweeping);
+        assert!(world.destroy(Destruction::Now).is_err() && is_witness(&world, DEAD));
+    }
+}
+
+#[test]
+fn rule_4_the_renewal_that_brings_a_disk_back_does_not_complete_a_proof_without_it() {
+    let mut world = World::new(6);
+    world.kill(DEAD);
+    world.change_node(DEAD, NodeChange::Evict).unwrap();
+    world.reprotect();
+    world.report_clean(&world.live_storage());
+    assert!(survey_without(&mut world, &[DEAD], Excuse::AllCopies));
+    world.pass_surveys();
+    assert!(!is_destroyed(&world), "no voter has said that it holds the new key");
+    let mut batch = Vec::from_iter(KEY_NODES.map(|id| world.renewal(id)));
+    batch.iter_mut().for_each(|(_, it)| it.keys = Some(world.key_report()));
+    batch.push(world.renewal(DEAD));
+    world.apply(Command::Renew(batch)).unwrap();
+    assert!(!is_destroyed(&world));
+}
+
+#[test]
+fn rule_4_a_proof_ends_with_any_deputys_term_but_not_with_an_aborted_move() {
+    let mut world = surveying();
+    let (before, survey) = (deputies(&world), stage(&world));
+    let groups = world.state.view.groups.iter().filter(|(_, it)| it.moving.is_some());
+    let aborts = Vec::from_iter(groups.map(|(id, it)| Step::AbortMove(*id, it.epoch)));
+    assert!(!aborts.is_empty());
+    world.apply(Command::Plan(aborts)).unwrap();
+    assert_eq!((deputies(&world), stage(&world)), (before.clone(), survey));
+
+    let (id, deputy) = before[0];
+    let epoch = world.state.view.groups[&id].epoch;
+    world.apply(Command::Plan(vec![Step::ReleaseDeputy((id, epoch, deputy.member))])).unwrap();
+    assert_eq!(stage(&world), Stage::Sweeping);
+}
+
+#[test]
+fn a_deputy_that_dies_or_is_drained_is_replaced() {
+    for is_drained in [false, true] {
+        let mut world = surveying();
+        let (count, gone) = (deputies(&world).len(), deputies(&world)[0].1.node);
+        if is_drained {
+            world.change_node(gone.0, NodeChange::Drain).unwrap();
+        } else {
+            world.kill(gone.0);
+            world.pass(Duration::from_mins(1));
+        }
+        settle_plans(&mut world);
+        assert_eq!(stage(&world), Stage::Sweeping);
+        let nodes = Vec::from_iter(deputies(&world).into_iter().map(|(_, it)| it.node));
+        assert!(nodes.len() == count && !nodes.contains(&gone));
+    }
+}
+
+#[test]
+fn rule_4_a_disk_that_missed_a_destruction_starts_again_and_refills_before_it_is_a_witness() {
+    let mut world = surveying();
+    let groups = world.state.groups_kept_on(NodeId(DEAD));
+    let before = Vec::from_iter(groups.map(|(id, group)| (id, group.epoch)));
+    world.pass_surveys();
+    assert!(is_destroyed(&world) && !is_witness(&world, DEAD));
+    assert!(!world.renew(DEAD, Vec::new(), None), "its index has the destroyed copies");
+    let (incarnation, in_doubt) = (world.disks[&DEAD].incarnation, false);
+    for &(group, epoch) in &before {
+        let late = GroupFilled { group, epoch, incarnation, in_doubt };
+        assert!(world.apply(Command::GroupFilled(NodeId(DEAD), late)).is_err());
+    }
+
+    assert_eq!(world.start(DEAD).disk.incarnation, incarnation);
+    assert_eq!(world.membership(DEAD), Member);
+    world.pass(Duration::from_hours(1));
+    assert_eq!(world.finish_group_moves(), 0, "it keeps its groups, however long it refills");
+    assert_eq!(deputies(&world).len(), before.len());
+    world.refill(DEAD);
+    settle_plans(&mut world);
+    assert_eq!(deputies(&world), []);
+}
+
+#[test]
+fn a_share_moves_where_no_group_fits_and_the_groups_stay_open() {
+    let mut world = World::in_zones(9, 3);
+    world.disk_bytes = 31;
+    [14, 17].into_iter().for_each(|id| world.kill(id));
+    let mut world = awaiting_shares(world);
+    assert_eq!(deputies(&world).len(), 90);
+    report_shares(&mut world, ShareReport::default());
+    world.pass_surveys();
+    assert!(is_destroyed(&world) && world.state.view.groups.values().all(|it| it.moving.is_none()));
+    assert_eq!(outstanding(&mut world).len(), 3);
+}
+
+#[test]
+fn a_share_that_fits_nowhere_is_named_and_one_order_ends_the_job() {
+    let mut world = World::in_zones(9, 3);
+    world.disk_bytes = 31;
+    let mut world = awaiting_shares(world);
+    let too_large = [(TENANT, 1000)].into();
+    report_shares(
+        &mut world,
+        ShareReport { unfetched: [TENANT].into(), too_large, ..Default::default() },
+    );
+    let reporter = report::Reporter { loads: world.loads(), ..world.reporter() };
+    let [blocker] = &reporter.destruction_blockers(TENANT)[..] else { panic!() };
+    assert!(blocker.kind == "no-space-for-share" && blocker.advice.contains("abandon node-11`"));
+    assert_eq!(stage(&world), Stage::Sweeping);
+
+    abandon(&mut world, &[DEAD]);
+    settle_plans(&mut world);
+    world.pass_surveys();
+    assert!(outstanding(&mut world)[0].1.contains("no node had space"));
+}
+
+#[test]
+fn an_abandoned_disks_share_is_copied_in_full_where_it_fits() {
+    let mut world = awaiting_shares(World::in_zones(9, 3));
+    abandon(&mut world, &[DEAD]);
+    report_shares(&mut world, ShareReport { unfetched: [TENANT].into(), ..Default::default() });
+    assert_eq!(stage(&world), Stage::Sweeping);
+    report_shares(&mut world, ShareReport::default());
+    assert_eq!(world.state.jobs[&TENANT].excused[&NodeId(DEAD)], Excuse::AllCopies);
+}
+
+#[test]
+fn a_deputy_without_space_gives_way_to_a_node_that_has_it() {
+    let mut world = awaiting_shares(World::in_zones(9, 3));
+    let (full, too_large) = (deputies(&world)[0].1.node, [(TENANT, 1000)].into());
+    let as_of = world.state.view.revision;
+    world.shares.insert(full, ShareReport { as_of, unfetched: [TENANT].into(), too_large });
+    assert!((0..100).any(|_| world.plan() == 0));
+    assert!(deputies(&world).iter().all(|(_, deputy)| deputy.node != full));
+}
+
+#[test]
+fn a_node_that_dies_in_a_drain_holds_up_a_job_only_for_as_long_as_a_restart_takes() {
+    let mut world = World::new(6);
+    world.change_node(DEAD, NodeChange::Drain).unwrap();
+    world.reprotect();
+    world.kill(DEAD);
+    settle_plans(&mut world);
+    assert_eq!(deputies(&world), []);
+    world.pass(Duration::from_mins(1));
+    settle_plans(&mut world);
+    world.prove();
+    report_shares(&mut world, ShareReport::default());
+    world.pass_surveys();
+    assert!(is_destroyed(&world));
+}
+
+#[test]
+fn format_6_has_no_deputies() {
+    let world = awaiting_shares(World::in_format(9, 3, FormatVersion::V6));
+    assert_eq!((deputies(&world), stage(&world)), (Vec::new(), Stage::Sweeping));
+}
