@@ -59,6 +59,7 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     if !args.allow_copy_on_write {
         keyfall_node::refuse_copy_on_write(&config)?;
     }
+    keyfall_crypto::check_known_answers()?;
     let held = args.pid_file.as_deref().map(pid_file::claim).transpose()?.flatten();
     let log = start_logging()?;
     let exit = runtime.block_on(keyfall_node::run(config, stop));

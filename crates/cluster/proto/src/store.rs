@@ -50,7 +50,8 @@ pub struct PutCopy {
     pub data_key: Option<DataKey>,
 }
 
-/// Opens this node's copy, through the custodian if its key is revoked. The reply is plaintext.
+/// Opens this node's copy, through the custodian if its key is revoked. The reply is plaintext:
+/// the chunk, or in a coded group a shard and the hashes of all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadChunk {
     pub tenant: TenantId,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use keyfall_crypto::check_shard;
 use keyfall_disk::Queue;
 use keyfall_key_client::{CustodianKeys, KeyClient};
@@ -108,25 +107,14 @@ impl Opener {
             member.update_load(|load| free_bytes = load.free_bytes);
             std::future::ready(crate::sweep::holdings(&store, tenant, free_bytes))
         });
-        let (opener, own_net) = (self.clone(), net.clone());
+        let opener = self.clone();
         net.handle(move |caller, ReadChunk { tenant, chunk, fenced_versions }| {
-            let (opener, net) = (opener.clone(), own_net.clone());
+            let opener = opener.clone();
             async move {
                 opener.check_caller(caller.node)?;
                 opener.learn_fences(tenant, fenced_versions).await?;
                 let has_unread_segments = opener.store.has_unread_segments();
-                let read = match opener.read(tenant, &chunk).await {
-                    Err(lack @ (StoreError::NotHere | StoreError::Damaged))
-                        if caller.node == net.me() =>
-                    {
-                        let view = opener.member.view();
-                        let members = view.group_of(&chunk).into_iter().flat_map(|it| it.nodes());
-                        let read = opener.read_from_barred(&net, members.collect(), tenant, &chunk);
-                        Box::pin(read).await?.ok_or(lack)
-                    }
-                    read => read,
-                };
-                match read {
+                match opener.read(tenant, &chunk).await {
                     // The copy may be in one of them, so this must not count towards calling it lost.
                     Err(StoreError::NotHere) if has_unread_segments => {
                         Err(StoreError::Io("some segments cannot be read yet".into()))
@@ -141,7 +129,7 @@ impl Opener {
             async move {
                 opener.check_caller(caller.node)?;
                 opener.learn_fences(read.tenant, read.fenced_versions).await?;
-                let opened = opener.read_from_barred(&net, vec![holder], read.tenant, &read.chunk);
+                let opened = opener.read_from_barred(&net, holder, read.tenant, &read.chunk);
                 opened.await?.ok_or_else(|| StoreError::Io(format!("node {holder} gave no copy")))
             }
         });
@@ -171,39 +159,34 @@ impl Opener {
         view.await.map(drop).map_err(|error| StoreError::Key(error.to_string()))
     }
 
-    /// Opens the copy of a holder that is being evicted. `None` if no such holder gives a sound one.
+    /// Opens the copy of a holder that is being evicted. `None` if it gives no sound one.
     async fn read_from_barred(
         &self,
         net: &Net,
-        holders: Vec<NodeId>,
+        holder: NodeId,
         tenant: TenantId,
         chunk: &ChunkRef,
     ) -> Result<Option<Bytes>, StoreError> {
         let view = self.member.view();
-        let barred =
-            holders.into_iter().filter(|node| view.is_up(*node) && view.is_denied_keys(*node));
-        let mut records: FuturesUnordered<_> =
-            barred.map(|node| net.call(node, ReadSealed(*chunk), SEALED_READ_TIMEOUT)).collect();
-        while let Some(reply) = records.next().await {
-            let Ok(Ok(record)) = reply else { continue };
-            let envelope = envelope_of(&record.header);
-            if envelope.tenant != tenant || record.header.chunk != *chunk {
-                continue;
-            }
-            let key = match self.keys.unwrap(envelope).await {
-                Err(KeyError::Revoked) => self.custodian_keys.unwrap_for_read(envelope).await,
-                other => other,
-            };
-            match key.map(|key| open_to_digest(&key, &record)) {
-                Ok(Some(plaintext)) => return Ok(Some(plaintext)),
-                Err(KeyError::Lost(())) => return Err(StoreError::KeyLost(())),
-                Err(error @ KeyError::Unavailable(_)) => {
-                    return Err(StoreError::Key(error.to_string()));
-                }
-                _ => {}
-            }
+        if !view.is_up(holder) || !view.is_denied_keys(holder) {
+            return Ok(None);
         }
-        Ok(None)
+        let reply = net.call(holder, ReadSealed(*chunk), SEALED_READ_TIMEOUT).await;
+        let Ok(Ok(record)) = reply else { return Ok(None) };
+        let envelope = envelope_of(&record.header);
+        if envelope.tenant != tenant || record.header.chunk != *chunk {
+            return Ok(None);
+        }
+        let key = match self.keys.unwrap(envelope).await {
+            Err(KeyError::Revoked) => self.custodian_keys.unwrap_for_read(envelope).await,
+            other => other,
+        };
+        match key {
+            Ok(key) => Ok(open_to_digest(&key, &record)),
+            Err(KeyError::Lost(())) => Err(StoreError::KeyLost(())),
+            Err(error @ KeyError::Unavailable(_)) => Err(StoreError::Key(error.to_string())),
+            Err(_) => Ok(None),
+        }
     }
 
     /// The plaintext of this node's copy or shard. The caller checks it against the digest.

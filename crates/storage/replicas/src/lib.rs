@@ -1,11 +1,13 @@
-//! A gateway's side of the chunk store: seal and write to a group, or read from any holder.
+//! A gateway's side of the chunk store: seal and write to a group, or read from enough of its holders.
 
 mod cache;
+mod gather;
 mod locality;
 mod placement;
 mod read;
 mod relay;
 mod search;
+mod tries;
 mod write;
 
 use std::sync::Arc;
@@ -48,7 +50,7 @@ struct Inner {
     cache: cache::ChunkCache,
     locality: locality::Locality,
     square: SquareCache,
-    /// One permit for each byte of third copies that are still on their way after the write returned.
+    /// One permit for each byte of last copies and shards that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
 }

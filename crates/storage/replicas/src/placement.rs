@@ -10,6 +10,8 @@ use crate::relay::COSTLY_BYTES;
 /// How many groups are looked at for one with only good members, before a lesser one will do.
 const CANDIDATES: usize = 16;
 const PREFERRED_CANDIDATES: usize = 4;
+/// While a zone is down no coded group will do, and every write would otherwise look at them all.
+const MOST_CODED_CANDIDATES: usize = 128;
 
 /// Draws at random, so that each tenant's bytes spread evenly: first from `preferred`, then from all
 /// the groups of `code`.
@@ -29,7 +31,11 @@ pub fn choose_group<'a>(
         count @ 1.. if nth < PREFERRED_CANDIDATES => preferred[draw() as usize % count],
         _ => GroupId(first + draw() % (last - first + 1)),
     };
-    let candidates = (0..CANDIDATES).map(draw_one).chain((first..=last).map(GroupId));
+    let (draws, most) = match code {
+        Code::Copies => (CANDIDATES, usize::MAX),
+        _ => (MOST_CODED_CANDIDATES / 2, MOST_CODED_CANDIDATES),
+    };
+    let candidates = (0..draws).map(draw_one).chain((first..=last).map(GroupId)).take(most);
     let candidates = candidates.filter_map(|id| view.group_containing(id.narrowed_to(chunk)));
     let mut best = None;
     for (looked_at, (id, group)) in candidates.enumerate() {
@@ -45,16 +51,18 @@ pub fn choose_group<'a>(
         let mounted = group.members.iter().zip(scores.iter().copied());
         let mounted =
             mounted.filter(|(one, _)| counts(one) && !view.condition(one.node).is_unmounted());
-        let Some(best_mounted) = mounted.map(|(_, score)| score).min() else { continue };
+        let mut mounted = Vec::from_iter(mounted.map(|(_, score)| score));
+        mounted.sort();
+        let Some(&best_mounted) = mounted.get(code.needed() - 1) else { continue };
         scores.sort();
         // First the member that completes the majority, then the last.
         let rank = (scores[group.code().safe() - 1].max(best_mounted), scores[scores.len() - 1]);
         if best.is_none_or(|(best, _, _)| rank < best) {
             best = Some((rank, id, group));
         }
-        let will_do = |(majority, all)| {
-            all == Score::Good || (looked_at >= CANDIDATES && majority != Score::Silent)
-        };
+        let worst = if code == Code::Copies { Score::Limping } else { Score::Slow };
+        let will_do =
+            |(majority, all)| all == Score::Good || (looked_at >= CANDIDATES && majority <= worst);
         if best.is_some_and(|(best, _, _)| will_do(best)) {
             break;
         }
@@ -62,7 +70,7 @@ pub fn choose_group<'a>(
     best.map(|(_, id, group)| (id, group))
 }
 
-/// Witnesses by their ranks. Among equals the chunk's id decides,
+/// Witnesses by their ranks, with data shards before parity of the same score. Among equals the chunk's id decides,
 /// so that gateways ask the same holder, which then has the data key and the pages at hand.
 /// But all three share the readers of a chunk that is costly to send.
 pub fn read_order(
@@ -76,7 +84,8 @@ pub fn read_order(
     members.rotate_left((usize::from(chunk.id.0[1]) + reader) % group.members.len());
     members.sort_by_cached_key(|&GroupMember { node, filled }| {
         let rank = rank(node);
-        (rank.score == Score::Silent, !filled, rank)
+        let is_parity = group.shard_of(node).is_some_and(|shard| !shard.is_data());
+        (rank.score == Score::Silent, !filled, rank.score, is_parity, rank)
     });
     members.iter().map(|member| member.node).collect()
 }

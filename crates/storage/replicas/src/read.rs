@@ -1,20 +1,20 @@
-//! Reads a chunk from any holder, with hedging, and checks it against the catalog's digest.
+//! Reads a chunk from as many holders as its code needs, with hedging, and checks it against the catalog's digest.
 
 use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use keyfall_crypto::check_shard;
 use keyfall_net::{Ask, Lane, Miss, RpcError, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::FindHolders;
 use keyfall_proto::store::{OpenSealed, ReadChunk, StoreError};
-use keyfall_proto::view::ShardId;
+use keyfall_proto::view::Code;
 use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::gather::Gather;
 use crate::placement::read_order;
 use crate::search::Search;
 use crate::{
@@ -30,6 +30,10 @@ const READ: Ask = Ask {
     retries: true,
     limit: GIVE_UP_AFTER,
 };
+/// It takes longer than a read of one copy, so it learns by itself when to hedge.
+const CODED_READ: Ask = Ask { name: "coded chunk read", ..READ };
+/// About as long as decoding would take.
+const WAIT_FOR_DATA_SHARDS: Duration = Duration::from_millis(1);
 const FIND_HOLDERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Replicas {
@@ -66,6 +70,7 @@ impl Inner {
     async fn ask_holders(&self, read: &ReadChunk) -> Result<Bytes, ReplicaError> {
         let chunk = &read.chunk;
         let search = Mutex::new(Search::new(Instant::now()));
+        let gather = Mutex::new(Gather::new(chunk));
         let holders = || {
             let view = self.member.view();
             let Some(group) = view.group_of(chunk) else {
@@ -80,20 +85,23 @@ impl Inner {
             let me = self.net.me();
             let mut holders = read_order(group, chunk, me, |node| self.rank(&view, node));
             holders.extend(search.former_members().filter(|node| view.is_up(*node)));
-            // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
-            if !holders.contains(&me) && group.nodes().any(|node| view.is_denied_keys(node)) {
-                holders.push(me);
-            }
             holders
         };
         let ask = async |node, left: Duration| {
             let asked_in = search.lock().ask(node);
             let is_former = search.lock().former_members().any(|former| former == node);
-            match self.read_at(node, is_former, read, left.min(CALL_TIMEOUT)).await {
-                Ok(Ok(content)) if check_shard(chunk, ShardId::WHOLE, &content).is_ok() => {
-                    return Ok(content);
+            gather.lock().note_asked(node, self.member.view().group_of(chunk));
+            let answer = self.read_at(node, is_former, read, left.min(CALL_TIMEOUT)).await;
+            gather.lock().note_answered(node);
+            match answer.map(|answer| answer.map(|body| gather.lock().add(body))) {
+                Ok(Ok(Ok(()))) => {
+                    search.lock().note_given(node);
+                    if gather.lock().awaits_data() {
+                        sleep(WAIT_FOR_DATA_SHARDS).await;
+                    }
+                    return Ok(());
                 }
-                Ok(Ok(_)) => {
+                Ok(Ok(Err(_))) => {
                     tracing::error!(%node, chunk = %chunk.id, "a copy opened, but to the wrong content");
                 }
                 Ok(Err(StoreError::NotHere | StoreError::Damaged)) => {}
@@ -108,8 +116,21 @@ impl Inner {
             Box::pin(self.find_former_members(chunk, &search)).await;
             Err(Miss::Elsewhere(too_late()))
         };
-        let outcome = self.net.ask(&READ, holders, ask).await;
-        outcome.map_err(|cause| search.lock().verdict().or(cause).unwrap_or_else(too_late))
+        let calls_wanted = |_: &[()]| gather.lock().calls_wanted(self.live_members(chunk));
+        let kind = if Code::of_group(chunk.group) == Code::Copies { &READ } else { &CODED_READ };
+        let cause = self.net.ask_until(kind, calls_wanted, holders, ask).await.err().flatten();
+        let mut gather = gather.into_inner();
+        gather.take_content().ok_or_else(|| match gather.has_enough() {
+            // No holder is at fault, and the chunk is not missing.
+            true => unavailable(keyfall_crypto::DecodeError::Mismatch),
+            false => search.lock().verdict().or(cause).unwrap_or_else(too_late),
+        })
+    }
+
+    fn live_members(&self, chunk: &ChunkRef) -> usize {
+        let view = self.member.view();
+        let members = view.group_of(chunk).into_iter().flat_map(|group| group.witnesses());
+        members.filter(|node| self.score(&view, *node) <= Score::Slow).count()
     }
 
     async fn read_at(
@@ -119,11 +140,16 @@ impl Inner {
         read: &ReadChunk,
         limit: Duration,
     ) -> Result<Result<Bytes, StoreError>, RpcError> {
-        if is_former && self.member.view().is_denied_keys(node) {
-            Box::pin(self.net.call(self.net.me(), OpenSealed(node, read.clone()), limit)).await
-        } else {
-            self.net.call(node, read.clone(), limit).await
+        // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
+        if self.member.view().is_denied_keys(node) {
+            let open = OpenSealed(node, read.clone());
+            let opened = Box::pin(self.net.call(self.net.me(), open, limit)).await;
+            // If that gave nothing, a member can still say that it lacks the chunk.
+            if is_former || !matches!(opened, Ok(Err(StoreError::Io(_)))) {
+                return opened;
+            }
         }
+        self.net.call(node, read.clone(), limit).await
     }
 
     /// A group may have moved on without the chunk (rule 10), and only control knows from where.

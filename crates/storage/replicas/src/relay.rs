@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyfall_crypto::check_shard;
+use keyfall_crypto::Encoded;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
-use keyfall_proto::view::ShardId;
+use keyfall_proto::view::Code;
 use keyfall_types::NodeId;
 
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
@@ -85,7 +85,11 @@ impl Inner {
             }
             let request = RelayChunk(read.clone());
             let content = self.net.call(relay, request, CALL_TIMEOUT).await.ok().flatten();
-            let content = content.filter(|it| check_shard(chunk, ShardId::WHOLE, it).is_ok());
+            // A coded chunk's digest covers its parity, so only encoding it again checks it.
+            let code = Code::of_group(chunk.group);
+            let content = content.filter(|it| {
+                it.len() == chunk.len as usize && Encoded::new(code, it).digest() == chunk.digest
+            });
             content.map(Ok).ok_or(Miss::Elsewhere(()))
         };
         let row = self.square.get(&self.member.view(), self.net.me()).map_or(1, |it| it.rows());

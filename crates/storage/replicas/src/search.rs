@@ -20,6 +20,8 @@ pub struct Search {
     /// When the chunk may last have been on its way to the members.
     since: Instant,
     lacking: Vec<NodeId>,
+    /// These have given a sound shard, and so have nothing more to give in any epoch.
+    givers: Vec<NodeId>,
     /// These have a copy, but its key is lost.
     keyless: Vec<NodeId>,
     /// The former members that have not said that they lack it. `None` until control has named them.
@@ -30,8 +32,8 @@ pub struct Search {
 
 impl Search {
     pub fn new(now: Instant) -> Self {
-        let (epoch, lacking, keyless, former, looked_up_at, verdict) = Default::default();
-        Self { epoch, since: now, lacking, keyless, former, looked_up_at, verdict }
+        let (epoch, lacking, givers, keyless, former, looked_up_at, verdict) = Default::default();
+        Self { epoch, since: now, lacking, givers, keyless, former, looked_up_at, verdict }
     }
 
     /// Returns the epoch in which the answer will count.
@@ -52,6 +54,11 @@ impl Search {
         }
     }
 
+    pub fn note_given(&mut self, node: NodeId) {
+        self.givers.push(node);
+        self.former.iter_mut().for_each(|former| former.retain(|other| *other != node));
+    }
+
     pub fn note_lost_key(&mut self, node: NodeId) {
         self.keyless.push(node);
     }
@@ -60,7 +67,7 @@ impl Search {
     pub fn begin_lookup(&mut self, group: &Group, now: Instant) -> bool {
         let has_waited = now >= self.looked_up_at.unwrap_or(self.since) + BETWEEN_LOOKUPS;
         let is_due = self.former.is_none()
-            && (has_waited || self.looked_up_at.is_none() && self.all_lack_it(group));
+            && (has_waited || self.looked_up_at.is_none() && self.all_have_answered(group));
         if is_due {
             self.looked_up_at = Some(now);
         }
@@ -69,7 +76,7 @@ impl Search {
 
     pub fn note_holders(&mut self, group: &Group, mut holders: Vec<NodeId>) {
         if self.epoch == Some(group.epoch) {
-            holders.retain(|node| !group.has_member(*node));
+            holders.retain(|node| !group.has_member(*node) && !self.givers.contains(node));
             self.former.get_or_insert(holders);
         }
     }
@@ -88,17 +95,18 @@ impl Search {
         is_up: impl Fn(NodeId) -> bool,
     ) -> bool {
         if self.epoch != Some(group.epoch) {
-            *self = Self { epoch: Some(group.epoch), ..Self::new(now) };
+            let givers = std::mem::take(&mut self.givers);
+            *self = Self { epoch: Some(group.epoch), givers, ..Self::new(now) };
         }
         let is_exhausted = now >= self.since + MISSING_FOR_SURE
-            && self.all_lack_it(group)
+            && self.all_have_answered(group)
             && !self.former_members().any(is_up);
         self.verdict = self.former.as_ref().filter(|_| is_exhausted).map(|down| {
             let awaited = |node| unavailable(format!("node {node} may have a copy, and is down"));
             down.first().map_or(ReplicaError::Missing, awaited)
         });
         let is_done =
-            |node| self.lacking.contains(&node) || self.keyless.contains(&node) || is_silent(node);
+            |node| self.has_answered(node) || self.keyless.contains(&node) || is_silent(node);
         self.verdict.is_some() || !self.keyless.is_empty() && group.nodes().all(is_done)
     }
 
@@ -107,7 +115,11 @@ impl Search {
         if self.keyless.is_empty() { self.verdict.clone() } else { Some(ReplicaError::KeyLost) }
     }
 
-    fn all_lack_it(&self, group: &Group) -> bool {
-        group.nodes().all(|node| self.lacking.contains(&node))
+    fn all_have_answered(&self, group: &Group) -> bool {
+        group.nodes().all(|node| self.has_answered(node))
+    }
+
+    fn has_answered(&self, node: NodeId) -> bool {
+        self.lacking.contains(&node) || self.givers.contains(&node)
     }
 }

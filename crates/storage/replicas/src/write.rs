@@ -1,5 +1,6 @@
-//! Seals a chunk, sends it to a group, and waits for a majority of witnesses to sync it.
+//! Seals a chunk, sends it to a group, and waits until so many witnesses have synced it that it is safe.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -7,16 +8,17 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use keyfall_net::{Ask, Lane, Miss, Score};
+use keyfall_crypto::{Encoded, body_len, seal_shards};
+use keyfall_net::{Ask, Lane, Miss};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::store::{PutCopy, StoreError};
-use keyfall_proto::view::{ClusterView, Code, Group};
+use keyfall_proto::view::{ClusterView, Code, Group, ShardId};
 use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::placement::choose_group;
+use crate::tries::{Tries, code_for};
 use crate::{CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable};
 
 pub const MAX_TRAILING_BYTES: usize = 64 << 20;
@@ -32,16 +34,30 @@ const WRITE: Ask = Ask {
     limit: GIVE_UP_AFTER,
 };
 const GROUPS_PER_ROUND: usize = 3;
+/// A code needs more members than a majority. They get this long after the majority, or twice what
+/// that took, and then the chunk goes elsewhere.
+const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 const LONGEST_WAIT_FOR_LAST_COPY: Duration = Duration::from_millis(200);
 /// Disks in so many groups were full that others are unlikely to have space.
 const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
 /// The scrub finds the rest.
 const MAX_UNUSED: usize = 16_384;
 
-#[derive(Default)]
-struct Tried {
-    nodes: Vec<NodeId>,
-    chunks: Vec<ChunkRef>,
+/// What the tries of one chunk share.
+struct Write<'a> {
+    owner: &'a Owner,
+    content: &'a [u8],
+    /// For copies, and for the one other code that the chunk may get.
+    encoded: [OnceLock<Encoded<'a>>; 2],
+    tries: Mutex<Tries>,
+    sent: Mutex<Vec<ChunkRef>>,
+}
+
+impl Write<'_> {
+    fn encoded(&self, code: Code) -> &Encoded<'_> {
+        self.encoded[usize::from(code != Code::Copies)]
+            .get_or_init(|| Encoded::new(code, self.content))
+    }
 }
 
 impl Replicas {
@@ -61,12 +77,15 @@ impl Replicas {
         owner: &Owner,
         content: Bytes,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
-        let (tried, full_groups) = (Mutex::<Tried>::default(), AtomicU32::new(0));
+        let code = code_for(&self.0.member.view(), content.len());
+        let (tries, (encoded, sent)) = (Mutex::new(Tries::new(code)), Default::default());
+        let write = Write { owner, content: &content, encoded, tries, sent };
+        let full_groups = AtomicU32::new(0);
         let tries = || match full_groups.load(Relaxed) {
             FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
             _ => (0..GROUPS_PER_ROUND).collect(),
         };
-        let attempt = async |_: usize, _| match self.0.try_write(owner, &content, &tried).await {
+        let attempt = async |_: usize, _| match self.0.try_write(&write).await {
             answer @ (Ok(_) | Err(ReplicaError::KeyLost)) => Ok(answer),
             Err(error) => {
                 full_groups.fetch_add((error == ReplicaError::DiskFull).into(), Relaxed);
@@ -75,7 +94,13 @@ impl Replicas {
         };
         let written = self.0.net.ask(&WRITE, tries, attempt).await;
         let written = written.unwrap_or_else(|cause| Err(cause.unwrap_or_else(too_late)));
-        let mut unused = tried.into_inner().chunks;
+        if let Some((chunk, _)) = written.as_ref().ok().filter(|_| code != Code::Copies) {
+            self.0.member.update_load(|load| match Code::of_group(chunk.group) {
+                Code::Copies => load.chunks_fell_back += 1,
+                _ => load.chunks_coded += 1,
+            });
+        }
+        let mut unused = write.sent.into_inner();
         unused.retain(|chunk| !written.as_ref().is_ok_and(|(used, _)| used == chunk));
         if !unused.is_empty() {
             let mut to_drop = self.0.unused.lock();
@@ -92,64 +117,75 @@ impl Replicas {
 }
 
 impl Inner {
-    /// Avoids the nodes that were `tried` if it can, and adds its own.
-    async fn try_write(
-        &self,
-        owner: &Owner,
-        content: &[u8],
-        tried: &Mutex<Tried>,
-    ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
-        let key = self.keys.take(owner.object.tenant).await.map_err(|error| match error {
+    async fn try_write(&self, write: &Write<'_>) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
+        let tenant = write.owner.object.tenant;
+        let key = self.keys.take(tenant).await.map_err(|error| match error {
             KeyError::Lost(()) => ReplicaError::KeyLost,
             other => unavailable(other),
         })?;
         let view = self.member.view();
-        let score = |node| match self.score(&view, node) {
-            score if tried.lock().nodes.contains(&node) => score.max(Score::Slow),
-            score => score,
+        let preferred = self.locality.preferred_groups(&view, tenant);
+        let score = |node| self.score(&view, node);
+        let chosen =
+            write.tries.lock().next_group(&view, key.chunk, &preferred, score, rand::random);
+        let (id, group) = chosen.ok_or_else(|| unavailable("no placement group is open"))?;
+        let records =
+            seal_shards(&key, id.origin(), write.owner.clone(), write.encoded(group.code()));
+        let stored = (records[0].header.chunk, key.version);
+        write.sent.lock().push(stored.0);
+        let put = |shard: ShardId| PutCopy {
+            record: records[shard.number()].clone(),
+            epoch: group.epoch,
+            revision: view.revision,
+            data_key: Some(key.key.clone()),
         };
-        let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
-        let (id, group) =
-            choose_group(&view, Code::Copies, key.chunk, &preferred, score, rand::random)
-                .ok_or_else(|| unavailable("no placement group is open"))?;
-        tried.lock().nodes.extend(group.nodes());
-        let record = keyfall_crypto::seal(&key, id.origin(), owner.clone(), content);
-        let stored = (record.header.chunk, record.header.key_version);
-        tried.lock().chunks.push(record.header.chunk);
-        let data_key = Some(key.key);
-        let put = PutCopy { record, epoch: group.epoch, revision: view.revision, data_key };
-        self.replicate(&view, group, &put).await.map(|()| stored)
+        self.replicate(&view, group, write, put).await.map(|()| stored)
     }
 
     async fn replicate(
         &self,
         view: &ClusterView,
         group: &Group,
-        put: &PutCopy,
+        write: &Write<'_>,
+        put: impl Fn(ShardId) -> PutCopy,
     ) -> Result<(), ReplicaError> {
         // A node that is being evicted gets neither the record nor its key.
         let takers = group.members.into_iter().filter(|one| !view.is_denied_keys(one.node));
-        let witnesses = takers.clone().filter(|one| one.filled);
+        let mut awaited =
+            Vec::from_iter(takers.clone().filter(|one| one.filled).map(|one| one.node));
         let mut calls: FuturesUnordered<_> = takers
             .map(|member| {
-                let (net, put) = (self.net.clone(), put.clone());
+                let put = put(group.shard_of(member.node).expect("each member has a seat"));
+                let net = self.net.clone();
                 async move { (member, net.call(member.node, put, CALL_TIMEOUT).await) }
             })
             .collect();
-        let safe = group.code().safe();
-        let (mut synced, mut failures_allowed) = (0, witnesses.clone().count() - safe);
-        // A mended mount hides what was written beneath it, so one copy must be elsewhere.
-        let is_mounted = |node| !view.condition(node).is_unmounted();
-        let mut mounted_left = witnesses.filter(|one| is_mounted(one.node)).count();
-        let mut has_mounted_copy = false;
-        while synced < safe || !has_mounted_copy {
-            let (member, outcome) = calls.next().await.expect("enough witnesses are left");
+        let (code, began) = (group.code(), Instant::now());
+        // A mended mount hides what was written beneath it, so enough to read must be elsewhere.
+        let is_enough = |nodes: &[NodeId]| {
+            let mounted = nodes.iter().filter(|node| !view.condition(**node).is_unmounted());
+            nodes.len() >= code.safe() && mounted.count() >= code.needed()
+        };
+        let (mut synced, mut late_at) = (Vec::new(), None);
+        while !is_enough(&synced) {
+            let next = match late_at.filter(|_| synced.len() < code.safe()) {
+                Some(late_at) => timeout_at(late_at, calls.next()).await,
+                None => Ok(calls.next().await),
+            };
+            let Ok(next) = next else {
+                write.tries.lock().shun(awaited);
+                return Err(too_late());
+            };
+            let (member, outcome) = next.expect("enough witnesses are left");
+            awaited.retain(|node| *node != member.node);
             let error = match outcome {
                 // Rule 11: a disk that is being refilled counts toward no majority.
                 _ if !member.filled => continue,
                 Ok(Ok(())) => {
-                    synced += 1;
-                    has_mounted_copy |= is_mounted(member.node);
+                    synced.push(member.node);
+                    if synced.len() == code.majority() {
+                        late_at = Some(Instant::now() + LEAST_PATIENCE.max(began.elapsed() * 2));
+                    }
                     continue;
                 }
                 Ok(Err(error @ (StoreError::Fenced(newer) | StoreError::GroupChanged(newer)))) => {
@@ -161,12 +197,14 @@ impl Inner {
                 Err(error) => unavailable(error),
             };
             self.net.note_refusal(member.node);
-            mounted_left -= usize::from(is_mounted(member.node));
-            failures_allowed =
-                failures_allowed.checked_sub(1).filter(|_| mounted_left > 0).ok_or(error)?;
+            write.tries.lock().shun([member.node]);
+            if !is_enough(&[&synced[..], &awaited].concat()) {
+                return Err(error);
+            }
         }
         if !calls.is_empty() {
-            self.let_trail(group, put.record.header.chunk.len, calls.count()).await;
+            let len = body_len(code, write.content.len() as u32) * calls.len();
+            self.let_trail(group, len as u32, calls.count()).await;
         }
         Ok(())
     }
