@@ -12,6 +12,7 @@ mod opener;
 mod plan;
 mod prefetch;
 mod progress;
+mod rebuild;
 mod rekey;
 mod rewriter;
 mod sorted;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::StreamExt;
 use futures::future::join_all;
 use keyfall_crypto::check_shard;
 use keyfall_disk::Queue;
@@ -72,7 +71,7 @@ pub struct Opener {
     pub(crate) misses: Arc<Misses>,
 }
 
-fn envelope_of(header: &RecordHeader) -> Envelope {
+pub(crate) fn envelope_of(header: &RecordHeader) -> Envelope {
     let SegmentKey { tenant, version } = SegmentKey::of(header);
     Envelope { tenant, version, chunk: header.chunk.id, wrapped: header.wrapped_key }
 }
@@ -85,7 +84,7 @@ fn open(key: &DataKey, Record { header, ciphertext }: Record) -> Option<Bytes> {
 }
 
 /// The plaintext, if it has the record's digest.
-fn open_to_digest(key: &DataKey, record: &Record) -> Option<Bytes> {
+pub(crate) fn open_to_digest(key: &DataKey, record: &Record) -> Option<Bytes> {
     let plaintext = keyfall_crypto::open(key, record).ok()?;
     check_shard(&record.header.chunk, record.header.shard, &plaintext).is_ok().then_some(plaintext)
 }
@@ -372,7 +371,7 @@ impl Opener {
 
     /// `None` for each that no key node answers for. One such key fails a whole call, so each
     /// tenant key's envelopes, which must be adjacent, are then sent by themselves.
-    async fn unwrap_those_at_hand(
+    pub(crate) async fn unwrap_those_at_hand(
         &self,
         envelopes: &[Envelope],
     ) -> Result<Vec<Option<Result<DataKey, KeyError>>>, KeyError> {

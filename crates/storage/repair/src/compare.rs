@@ -1,9 +1,10 @@
 //! Finds the copies that a peer has and this node lacks, and takes them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
+use keyfall_proto::view::ShardId;
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId};
 
@@ -61,10 +62,14 @@ impl Repair {
     ) -> Result<Vec<ChunkId>, RepairError> {
         let listed = self.net.call(peer, ListCopies { group, slices }, SLOW_CALL).await?;
         let (mut lacking, mut rivals) = (Vec::new(), Vec::new());
-        for ListedCopy { content, is_damaged } in listed {
+        for ListedCopy { content, is_damaged, .. } in listed {
             match self.sound_content(group, content.chunk) {
                 None => lacking.push(content),
                 Some(mine) if mine != content && !is_damaged => rivals.push(content),
+                // What this node has is another seat's shard.
+                Some(mine) if mine == content && !self.store.has(group, mine.chunk) => {
+                    lacking.push(content)
+                }
                 Some(_) => {}
             }
         }
@@ -94,12 +99,12 @@ impl Repair {
         peer: NodeId,
         group: GroupId,
         slices: &[u8],
-    ) -> Result<BTreeSet<Content>, RepairError> {
-        let mut sound = BTreeSet::new();
+    ) -> Result<BTreeMap<Content, ShardId>, RepairError> {
+        let mut sound = BTreeMap::new();
         for slices in slices.chunks(SLICES_PER_LIST) {
             let list = ListCopies { group, slices: slices.to_vec() };
             let listed = self.net.call(peer, list, SLOW_CALL).await?.into_iter();
-            sound.extend(listed.filter(|copy| !copy.is_damaged).map(|copy| copy.content));
+            sound.extend(listed.filter(|copy| !copy.is_damaged).map(|it| (it.content, it.shard)));
         }
         Ok(sound)
     }

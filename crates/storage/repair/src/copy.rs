@@ -1,9 +1,8 @@
-//! Fetches records from a peer and passes them through this node's door.
+//! Fetches records from a peer, in batches of a size that it can deliver in time.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use keyfall_custodian::Copies;
 use keyfall_net::RpcError;
 use keyfall_proto::chunk::Record;
@@ -12,6 +11,7 @@ use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 use tokio::time::Instant;
 
+use crate::obtain::Obtainer;
 use crate::wire::{Content, FetchCopies};
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -41,8 +41,9 @@ impl FetchSize {
 }
 
 impl Repair {
-    /// On success this node has each of `wanted` that `peer` has, except those that are returned:
-    /// the peer's copies of them are damaged, or have another digest.
+    /// On success this node has its own shard of each of `wanted` that `peer` has, except those that
+    /// are returned: the peer's copies of them are damaged or have another digest, or too few other
+    /// shards were to be had.
     ///
     /// A record that a revocation overtakes is refused at the door (rule 1). That is an error
     /// here, and the next try gets it sealed again by the peer's custodian.
@@ -55,48 +56,40 @@ impl Repair {
     ) -> Result<Vec<ChunkId>, RepairError> {
         let (mut rest, mut withheld) = (wanted, Vec::new());
         while !rest.is_empty() {
-            let _turn = self.fetches.acquire().await;
-            let (asked, began) = (rest.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
-            let chunks = rest[..asked].iter().map(|wanted| wanted.chunk).collect();
-            let records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await;
-            if matches!(records, Ok(_) | Err(RpcError::Timeout)) {
-                self.fetch_size.note(asked, began.elapsed());
+            let (_turn, view) = (self.fetches.acquire().await, self.member.view());
+            let obtainer = Obtainer::new(self, &view, group, admission)?;
+            if obtainer.is_hopeless(peer) {
+                withheld.extend(rest.iter().map(|wanted| wanted.chunk));
+                break;
             }
-            let mut copies = records?;
-            if self.member.view().is_denied_keys(peer) {
-                copies = self.opener.reseal_revoked(copies.records).await;
-            }
-            let Copies { records, unopened } = copies;
-            self.unopened.note(group, &unopened);
+            let records = self.fetch(peer, group, rest).await?;
             let answered = records.len().max(1);
-            let admissions = (rest.iter().zip(records))
-                .map(|(wanted, record)| self.admit_fetched(group, *wanted, record, admission));
-            withheld.extend(try_join_all(admissions).await?.into_iter().flatten());
+            let answers = rest.iter().copied().zip(records);
+            withheld.extend(Box::pin(obtainer.obtain(peer, answers)).await?);
             rest = rest.get(answered..).unwrap_or_default();
         }
         Ok(withheld)
     }
 
-    /// Returns the chunk if the peer has withheld it.
-    async fn admit_fetched(
+    /// What `peer` has of the first of `wanted`, as many as fit in one reply.
+    pub(crate) async fn fetch(
         &self,
+        peer: NodeId,
         group: GroupId,
-        wanted: Content,
-        record: Result<Record, StoreError>,
-        admission: Admission,
-    ) -> Result<Option<ChunkId>, StoreError> {
-        match record {
-            Ok(record) if Content::from(record.header.chunk) != wanted => Ok(Some(wanted.chunk)),
-            // A sound copy has come meanwhile, and only its range's word may remove that.
-            Ok(_) if self.store.has(group, wanted.chunk) => Ok(None),
-            Ok(record) => {
-                self.store.admit(record, admission).await?;
-                self.note_fetched(group);
-                Ok(None)
-            }
-            Err(StoreError::NotHere) => Ok(None),
-            Err(StoreError::Damaged) => Ok(Some(wanted.chunk)),
-            Err(error) => Err(error),
+        wanted: &[Content],
+    ) -> Result<Vec<Result<Record, StoreError>>, RpcError> {
+        let (asked, began) = (wanted.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
+        let chunks = wanted[..asked].iter().map(|wanted| wanted.chunk).collect();
+        let records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await;
+        if matches!(records, Ok(_) | Err(RpcError::Timeout)) {
+            self.fetch_size.note(asked, began.elapsed());
         }
+        let mut copies = records?;
+        if self.member.view().is_denied_keys(peer) {
+            copies = self.opener.reseal_revoked(copies.records).await;
+        }
+        let Copies { records, unopened } = copies;
+        self.unopened.note(group, &unopened);
+        Ok(records)
     }
 }

@@ -14,6 +14,11 @@ use crate::{Repair, SLOW_CALL};
 
 const CHUNKS_PER_INSPECTION: usize = 256;
 
+fn is_readable(group: &Group, answers: &[Vec<Condition>], at: usize) -> bool {
+    let sound = answers.iter().filter(|answer| answer.get(at) == Some(&Condition::Sound));
+    sound.count() >= group.code().needed()
+}
+
 impl Repair {
     pub(crate) fn damaged_in(&self, group: GroupId) -> Vec<ChunkId> {
         let is_its = |(origin, chunk): &(GroupId, _)| group.contains(origin.narrowed_to(*chunk));
@@ -24,7 +29,11 @@ impl Repair {
         let has_unread_segments = self.store.has_unread_segments();
         // The index knows no damage that it has not met since this start.
         if self.store.check(group, chunk).await.is_ok() {
-            return Condition::Sound;
+            return if self.store.has(group, chunk) {
+                Condition::Sound
+            } else {
+                Condition::Damaged
+            };
         }
         match self.store.header(group, chunk).await {
             _ if has_unread_segments => Condition::Damaged,
@@ -44,24 +53,23 @@ impl Repair {
         answers.into_iter().flatten().collect()
     }
 
-    pub(crate) async fn held_by_no_witness(
+    /// Those that the witnesses cannot give back just now.
+    pub(crate) async fn unreadable_on_witnesses(
         &self,
         id: GroupId,
         group: &Group,
         chunks: Vec<ChunkId>,
     ) -> BTreeSet<ChunkId> {
-        let mut unheld = BTreeSet::from_iter(chunks.iter().copied());
+        let mut unheld = BTreeSet::new();
         for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
-            for answer in self.inspect(id, group, batch).await {
-                let held =
-                    batch.iter().zip(answer).filter(|(_, theirs)| *theirs == Condition::Sound);
-                held.for_each(|(chunk, _)| _ = unheld.remove(chunk));
-            }
+            let answers = self.inspect(id, group, batch).await;
+            let short = (0..batch.len()).filter(|at| !is_readable(group, &answers, *at));
+            unheld.extend(short.map(|at| batch[at]));
         }
         unheld
     }
 
-    /// Those of which every other witness says that it has no sound copy. One that is down may have one.
+    /// Those of which the other witnesses have too few sound shards. One that is down may have more.
     pub(crate) async fn lost_among(&self, id: GroupId, chunks: &[ChunkId]) -> Vec<ChunkId> {
         let (view, mut lost) = (self.member.view(), Vec::new());
         let Some(group) = view.groups.get(&id) else { return lost };
@@ -69,8 +77,8 @@ impl Repair {
         for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
             let answers = self.inspect(id, group, batch).await;
             let is_lost = |at: &usize| {
-                let theirs = answers.iter().filter_map(|answer| answer.get(*at));
-                theirs.filter(|theirs| **theirs != Condition::Sound).count() == others
+                answers.iter().filter_map(|answer| answer.get(*at)).count() == others
+                    && !is_readable(group, &answers, *at)
             };
             lost.extend((0..batch.len()).filter(is_lost).map(|at| batch[at]));
         }

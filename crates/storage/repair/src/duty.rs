@@ -1,9 +1,9 @@
 //! What a node owes a placement group. Decisions only: no sockets and no clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_proto::view::{ClusterView, Group};
-use keyfall_types::NodeId;
+use keyfall_proto::view::{ClusterView, Code, Group, ShardId};
+use keyfall_types::{ChunkId, NodeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +33,8 @@ pub fn duty(me: NodeId, group: &Group) -> Duty {
 
 /// Whether `nodes` include a witness of every acknowledged write (rule 10).
 ///
-/// Each such write is on a majority of the members, so any two witnesses cover them all. Where
-/// fewer are left, nothing better is to be had than all of those.
+/// Each such write is on `safe` members, so any majority has the shards that it needs. Where fewer
+/// witnesses are left, nothing better is to be had than all of those.
 pub fn covers_every_write(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
     let needed = group.witnesses().count().min(group.code().majority());
     group.witnesses().filter(|node| nodes.contains(node)).count() >= needed
@@ -50,6 +50,21 @@ pub fn covers_a_rollback(
 ) -> bool {
     covers_every_write(group, &(nodes - restarted))
         || group.witnesses().all(|node| nodes.contains(&node))
+}
+
+/// The chunks that `needed` of the peers list. If those are a majority, no other was ever
+/// acknowledged, and none can be decoded: a write that fails leaves such shards.
+pub fn may_be_acknowledged<'a>(
+    code: Code,
+    lists: impl IntoIterator<Item = &'a Vec<ChunkId>>,
+) -> BTreeSet<ChunkId> {
+    let mut counts = BTreeMap::<ChunkId, usize>::new();
+    lists.into_iter().flatten().for_each(|chunk| *counts.entry(*chunk).or_default() += 1);
+    counts
+        .into_iter()
+        .filter(|(_, count)| *count >= code.needed())
+        .map(|(chunk, _)| chunk)
+        .collect()
 }
 
 /// Whom a fill has heard from.
@@ -128,7 +143,7 @@ pub fn awaits_unread_segments(me: NodeId, group: &Group) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Absent,
-    /// It was read just now.
+    /// It was read just now, and is the shard of this node's seat.
     Sound,
     /// Its head can be read, or may be once the disk's errors have passed. Or the node has unread
     /// segments, and so cannot say that it lacks the chunk.
@@ -150,6 +165,14 @@ pub fn may_give_up(mine: Condition, others: &[Condition]) -> bool {
 /// Whether a former member may drop copies that `takers` have confirmed they hold too.
 pub fn may_drop(group: &Group, takers: &BTreeSet<NodeId>) -> bool {
     group.witnesses().filter(|node| takers.contains(node)).count() >= group.code().safe()
+}
+
+/// Whether a node may give up `old`, the shard of a seat that it once had, for `new`. The witnesses
+/// have those in `elsewhere`. As with any drop, the chunk must stay safe, or else be no worse off.
+pub fn may_displace(old: ShardId, new: ShardId, elsewhere: &BTreeSet<ShardId>) -> bool {
+    let [before, after] =
+        [old, new].map(|it| elsewhere.len() + usize::from(!elsewhere.contains(&it)));
+    after >= before.clamp(new.code().needed(), new.code().safe())
 }
 
 #[cfg(test)]

@@ -16,7 +16,8 @@ use tokio::time::{Instant, interval, sleep};
 use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
-    Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill, may_drop,
+    Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill,
+    may_be_acknowledged, may_drop,
 };
 use crate::last_copies::{LastCopies, is_sought, last_copies};
 use crate::wire::OfferCopies;
@@ -213,7 +214,7 @@ impl Repair {
         id
     }
 
-    async fn fill(
+    pub(crate) async fn fill(
         &self,
         id: GroupId,
         group: &Group,
@@ -233,7 +234,8 @@ impl Repair {
         }
         let view = self.member.view();
         let may_hang = |peer| view.condition(peer).sick || view.condition(peer).limp.is_some();
-        peers.sort_by_key(|peer| may_hang(*peer));
+        let own_shard = group.shard_of(self.net.me());
+        peers.sort_by_key(|peer| (may_hang(*peer), group.shard_of(*peer) != own_shard));
         for peer in peers {
             // Each group would otherwise wait out a timeout for a member that has nothing to add.
             if may_hang(peer) && judge_fill(group, &sources) == Fill::Complete {
@@ -258,9 +260,10 @@ impl Repair {
                 Ok(()) => drop(sources.copied.insert(peer)),
                 Err(error) => failure = error,
             }
-            let given = withheld
-                .iter()
-                .filter(|(_, chunks)| chunks.iter().all(|it| self.store.has(id, *it)));
+            let mut lacking = may_be_acknowledged(group.code(), withheld.values());
+            lacking.retain(|chunk| !self.store.has(id, *chunk));
+            let given =
+                withheld.iter().filter(|(_, chunks)| !chunks.iter().any(|it| lacking.contains(it)));
             sources.exhausted = given.map(|(peer, _)| *peer).collect();
         }
         sources.is_overdue = stuck_since.is_some_and(|since| since.elapsed() >= Move::PATIENCE);
@@ -284,16 +287,24 @@ impl Repair {
         peers: &[NodeId],
     ) -> Vec<(NodeId, RepairError)> {
         let (view, bulk) = (self.member.view(), &BulkCopy::new(self, id));
-        let quick = peers.iter().copied().filter(|peer| view.is_quick_source(*peer));
-        let copies =
-            quick.map(|peer| async move { Some((peer, bulk.take_from(peer, epoch).await.err()?)) });
+        let mut quick =
+            Vec::from_iter(peers.iter().copied().filter(|peer| view.is_quick_source(*peer)));
+        // A shard that need not be decoded costs a third of the reads, or a quarter.
+        let shard_of = |node| view.groups.get(&id)?.shard_of(node);
+        let has_mine = |peer: &NodeId| shard_of(*peer) == shard_of(self.net.me());
+        if quick.iter().any(has_mine) {
+            quick.retain(has_mine);
+        }
+        let copies = quick
+            .into_iter()
+            .map(|peer| async move { Some((peer, bulk.take_from(peer, epoch).await.err()?)) });
         join_all(copies).await.into_iter().flatten().collect()
     }
 
     /// Returns whether this node is known to have every acknowledged write.
-    async fn catch_up(&self, id: GroupId, group: &Group) -> Result<bool, RepairError> {
+    pub(crate) async fn catch_up(&self, id: GroupId, group: &Group) -> Result<bool, RepairError> {
         let (began, mut outcome) = (Instant::now(), Ok(()));
-        let (mut heard, mut missing) = (BTreeSet::from([self.net.me()]), BTreeSet::new());
+        let (mut heard, mut withheld) = (BTreeSet::from([self.net.me()]), Vec::new());
         for peer in self.peers_among(group.nodes()) {
             // A peer is no witness of what its unread segments hold.
             let mut is_whole = false;
@@ -312,18 +323,19 @@ impl Repair {
                     Err(error) => {
                         outcome = Err(error);
                         let theirs = self.list_sound(peer, id, &lasting).await?;
-                        Ok(theirs.into_iter().map(|copy| copy.chunk).collect())
+                        Ok(theirs.into_keys().map(|copy| copy.chunk).collect())
                     }
                 }
             };
             match compared.await {
                 Ok(chunks) => {
                     heard.extend(is_whole.then_some(peer));
-                    missing.extend(chunks);
+                    withheld.push(chunks);
                 }
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }
+        let mut missing = may_be_acknowledged(group.code(), &withheld);
         missing.extend(self.damaged_in(id));
         missing.retain(|chunk| !self.store.has(id, *chunk));
         let restarted = BTreeSet::from_iter((!self.has_recovered(id)).then(|| self.net.me()));
@@ -339,7 +351,7 @@ impl Repair {
         outcome.map(|()| is_known && missing.is_empty())
     }
 
-    async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+    pub(crate) async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.drain_writes(id, group.epoch).await?;
         let revived = self.store.revived_copies();
         let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
@@ -412,8 +424,8 @@ impl Repair {
         if may_drop(group, &takers) { Ok(takers) } else { Err(RepairError::TooFewWitnesses) }
     }
 
-    /// A copy is safe if most members list it. A damaged one cannot add to them for now, so it is
-    /// enough that a witness has just read its own.
+    /// A copy is safe if `safe` members list their own shards. A damaged one cannot add to them for
+    /// now, so it is enough that `needed` witnesses have just read theirs.
     async fn not_safe_elsewhere(
         &self,
         id: GroupId,
@@ -432,8 +444,10 @@ impl Repair {
             lists.push((peer, sound));
         }
         for copy in copies {
-            let holders = lists.iter().filter(|(_, sound)| match sound {
-                Some(sound) => sound.contains(&(*copy).into()),
+            let holders = lists.iter().filter(|(peer, sound)| match sound {
+                Some(sound) => {
+                    sound.get(&(*copy).into()).is_some_and(|it| group.shard_of(*peer) == Some(*it))
+                }
                 None => self.store.has(id, copy.chunk),
             });
             if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
@@ -444,7 +458,7 @@ impl Repair {
         let (sound, damaged): (Vec<_>, Vec<_>) = (unlisted.into_iter())
             .filter(|chunk| self.store.entry(id, *chunk).is_some())
             .partition(|chunk| self.store.has(id, *chunk));
-        let mut kept = self.held_by_no_witness(id, group, damaged).await;
+        let mut kept = self.unreadable_on_witnesses(id, group, damaged).await;
         kept.extend(sound);
         Ok(kept)
     }
@@ -464,7 +478,7 @@ impl Repair {
             // An evicted node drops its sound copies on this word alone, and one whose key is lost
             // for now could not be sealed again here.
             let sound = self.list_sound(from, id, &slices).await?;
-            let sound = BTreeSet::from_iter(sound.into_iter().map(|copy| copy.chunk));
+            let sound = BTreeSet::from_iter(sound.into_keys().map(|copy| copy.chunk));
             let is_left = |chunk: &ChunkId| sound.contains(chunk) && !self.store.has(id, *chunk);
             Ok::<_, RepairError>(!withheld.iter().any(is_left))
         };

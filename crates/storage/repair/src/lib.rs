@@ -1,8 +1,9 @@
 //! Keeps every chunk's copies complete, sound and in the right place.
 //!
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
-//! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
-//! disks and anti-entropy, and `bulk` speeds up the first two. `shares` fetches for a deputy.
+//! (`copy`), makes its own seat's shard of it (`obtain`), and passes that through its store's door.
+//! `groups` decides when, for moves, new disks and anti-entropy, and `bulk` speeds up the first two.
+//! `shares` fetches for a deputy.
 //! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
 //! while its key could not be had.
@@ -19,6 +20,7 @@ mod fills;
 mod groups;
 mod last_copies;
 mod mend;
+mod obtain;
 mod scrub;
 mod serve;
 mod shares;

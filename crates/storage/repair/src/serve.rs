@@ -24,7 +24,13 @@ impl Repair {
         });
         self.answer(|this, _, ListCopies { group, slices }| async move {
             let entries = slices.into_iter().flat_map(|slice| this.store.entries(group, slice));
-            entries.map(|e| ListedCopy { content: e.into(), is_damaged: e.is_damaged() }).collect()
+            entries
+                .map(|e| ListedCopy {
+                    content: e.into(),
+                    is_damaged: e.is_damaged(),
+                    shard: e.shard(),
+                })
+                .collect()
         });
         self.answer(|this, _, request: LocateCopies| async move { this.locate(request) });
         self.answer(|this, _, MeasureShares { group, tenants }| async move {

@@ -6,6 +6,7 @@ use keyfall_custodian::Copies;
 use keyfall_net::requests;
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::ShardId;
 use keyfall_store::Place;
 use keyfall_store::format::footer::{Entry, ShortDigest};
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, Start, TenantId};
@@ -59,6 +60,7 @@ pub struct Comparison {
 pub struct ListedCopy {
     pub content: Content,
     pub is_damaged: bool,
+    pub shard: ShardId,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -81,6 +81,11 @@ impl Store {
         self.summarise(group, None)
     }
 
+    /// Whether any sound shard here is another seat's.
+    pub fn has_other_shards(&self, group: GroupId) -> bool {
+        self.summary(group) != self.summary_of_all_shards(group)
+    }
+
     fn summarise(&self, group: GroupId, only: Option<ShardId>) -> [u64; 256] {
         std::array::from_fn(|slice| {
             self.0.inventory.lock().index().summary(group, group.slice(slice as u8), only)

@@ -12,7 +12,7 @@ use keyfall_net::memory::Network;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::{GroupMember, Node, NodeKind};
+use keyfall_proto::view::{GroupMember, Node, NodeKind, ShardId};
 use keyfall_store::{Admission, Place, SegmentId, Store};
 use keyfall_types::{KeyVersion, Start, TenantId};
 
@@ -132,7 +132,7 @@ async fn an_evicted_nodes_offer_is_not_taken_while_a_sound_copy_stays_behind() {
         let chunk =
             ChunkRef { id: ChunkId([1; 16]), group: GROUP, digest: Default::default(), len: 1 };
         source.handle(move |_, _: ListCopies| async move {
-            vec![ListedCopy { content: chunk.into(), is_damaged }]
+            vec![ListedCopy { content: chunk.into(), is_damaged, shard: ShardId::WHOLE }]
         });
         source.handle(|_, _: DescribeCopies| async { Vec::new() });
         // This is also what becomes of a copy whose key is lost.

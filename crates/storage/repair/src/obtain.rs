@@ -1,0 +1,205 @@
+//! Obtains the shard of this node's seat: as it is from whoever has it, or else from other shards.
+//!
+//! Under copies every record is that shard, so the first peer's is always enough.
+
+use std::collections::BTreeSet;
+
+use futures::future::{join_all, try_join_all};
+use keyfall_proto::chunk::{ChunkRef, Record};
+use keyfall_proto::store::{ConfirmCopies, StoreError};
+use keyfall_proto::view::{ClusterView, Group, ShardId};
+use keyfall_store::Admission;
+use keyfall_types::{ChunkId, GroupId, NodeId};
+
+use crate::duty::may_displace;
+use crate::wire::Content;
+use crate::{QUICK_CALL, Repair, RepairError};
+
+/// The records so far of a chunk that this node wants.
+struct Gathered {
+    wanted: Content,
+    records: Vec<Record>,
+}
+
+/// Obtains one fetch's chunks.
+pub struct Obtainer<'a> {
+    repair: &'a Repair,
+    view: &'a ClusterView,
+    id: GroupId,
+    group: &'a Group,
+    shard: ShardId,
+    admission: Admission,
+}
+
+impl<'a> Obtainer<'a> {
+    pub fn new(
+        repair: &'a Repair,
+        view: &'a ClusterView,
+        id: GroupId,
+        admission: Admission,
+    ) -> Result<Self, StoreError> {
+        let group = view.group_containing(id).map(|(_, group)| group);
+        let seat = group.and_then(|group| Some((group, group.shard_of(repair.net.me())?)));
+        let (group, shard) = seat.ok_or(StoreError::GroupChanged(view.revision))?;
+        Ok(Self { repair, view, id, group, shard, admission })
+    }
+
+    /// Whether it is in vain to read `peer`'s shards, since too few nodes are up to decode them.
+    pub fn is_hopeless(&self, peer: NodeId) -> bool {
+        let is_other = |node| self.group.shard_of(node).is_some_and(|it| it != self.shard);
+        let up = self.repair.peers_among(self.group.nodes());
+        // This node may have another seat's shard itself.
+        let most = up.len() + usize::from(self.repair.store.has_other_shards(self.id));
+        is_other(peer) && most < self.shard.code().needed() && up.into_iter().all(is_other)
+    }
+
+    /// Begins with what `peer` has answered for each chunk. Returns those that it lists in vain.
+    pub async fn obtain(
+        &self,
+        peer: NodeId,
+        answers: impl Iterator<Item = (Content, Result<Record, StoreError>)>,
+    ) -> Result<Vec<ChunkId>, RepairError> {
+        let (mut pending, mut withheld) = (Vec::new(), Vec::new());
+        for (wanted, answer) in answers {
+            match answer {
+                Ok(record) if self.is_of(wanted, &record) => {
+                    pending.push(Gathered { wanted, records: vec![record] });
+                }
+                Ok(_) | Err(StoreError::Damaged) => withheld.push(wanted.chunk),
+                Err(StoreError::NotHere) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let mut ready = self.take_ready(&mut pending).await?;
+        let mut helpers = self.helpers(peer, &pending);
+        while !pending.is_empty() && !helpers.is_empty() {
+            let lacking = pending.iter().map(|chunk| self.lacking(chunk)).max().unwrap_or(0);
+            let has_mine = self.group.shard_of(helpers[0]) == Some(self.shard);
+            let count = if has_mine { 1 } else { lacking.clamp(1, helpers.len()) };
+            self.gather(helpers.drain(..count).collect(), &mut pending).await;
+            ready.extend(self.take_ready(&mut pending).await?);
+        }
+        withheld.extend(pending.iter().map(|chunk| chunk.wanted.chunk));
+        withheld.extend(self.admit(ready).await?);
+        Ok(withheld)
+    }
+
+    fn is_of(&self, wanted: Content, Record { header, .. }: &Record) -> bool {
+        Content::from(header.chunk) == wanted
+            && header.chunk.group == self.id.origin()
+            && header.shard.code() == self.shard.code()
+    }
+
+    fn lacking(&self, chunk: &Gathered) -> usize {
+        let shards = BTreeSet::from_iter(chunk.records.iter().map(|record| record.header.shard));
+        self.shard.code().needed().saturating_sub(shards.len())
+    }
+
+    /// The nodes to ask for further shards, the best first. A member with this very shard saves the
+    /// most, and one that may hang comes last.
+    fn helpers(&self, peer: NodeId, pending: &[Gathered]) -> Vec<NodeId> {
+        let net = &self.repair.net;
+        let Some(first) = pending.first() else { return Vec::new() };
+        let mut helpers = self.repair.peers_among(self.group.nodes().filter(|node| *node != peer));
+        let spread = usize::from(first.wanted.chunk.0[15]) % helpers.len().max(1);
+        helpers.rotate_left(spread);
+        helpers.sort_by_cached_key(|&node| {
+            let is_slow = net.is_silent(node) || !self.view.is_quick_source(node);
+            let is_filling = !self.group.witnesses().any(|witness| witness == node);
+            (is_filling, is_slow, self.group.shard_of(node) != Some(self.shard))
+        });
+        let has_one = |chunk: &Gathered| self.other_shard_here(chunk.wanted.chunk).is_some();
+        helpers.extend(pending.iter().any(has_one).then(|| net.me()));
+        helpers
+    }
+
+    /// A helper that fails only leaves more to the next.
+    async fn gather(&self, helpers: Vec<NodeId>, pending: &mut [Gathered]) {
+        let wanted = &Vec::from_iter(pending.iter().map(|chunk| chunk.wanted));
+        let fetch_all = |helper| async move {
+            let mut answers = Vec::new();
+            while answers.len() < wanted.len() {
+                match self.repair.fetch(helper, self.id, &wanted[answers.len()..]).await {
+                    Ok(more) if !more.is_empty() => answers.extend(more),
+                    _ => break,
+                }
+            }
+            answers
+        };
+        for answers in join_all(helpers.into_iter().map(fetch_all)).await {
+            for (chunk, answer) in pending.iter_mut().zip(answers) {
+                chunk.records.extend(answer.ok().filter(|record| self.is_of(chunk.wanted, record)));
+            }
+        }
+    }
+
+    /// Takes out the chunks whose shard has come or can be computed, and returns those shards.
+    async fn take_ready(&self, pending: &mut Vec<Gathered>) -> Result<Vec<Record>, StoreError> {
+        let (mut ready, mut decodable) = (Vec::new(), Vec::new());
+        for mut chunk in std::mem::take(pending) {
+            match chunk.records.iter().position(|record| record.header.shard == self.shard) {
+                Some(at) => ready.push(chunk.records.swap_remove(at)),
+                None if self.lacking(&chunk) == 0 => decodable.push(chunk),
+                None => pending.push(chunk),
+            }
+        }
+        if !decodable.is_empty() {
+            let sources = Vec::from_iter(decodable.iter().map(|chunk| &chunk.records[..]));
+            let rebuilt = self.repair.opener.rebuild(self.shard, &sources).await?;
+            for (chunk, record) in decodable.into_iter().zip(rebuilt) {
+                match record {
+                    Some(record) => ready.push(record),
+                    None => pending.push(chunk),
+                }
+            }
+        }
+        Ok(ready)
+    }
+
+    fn other_shard_here(&self, chunk: ChunkId) -> Option<(Content, ShardId)> {
+        let entry = self.repair.store.entry(self.id, chunk).filter(|entry| !entry.is_damaged())?;
+        let is_other = entry.shard() != self.shard && entry.shard().code() == self.shard.code();
+        is_other.then(|| (entry.into(), entry.shard()))
+    }
+
+    /// Returns the chunks of which this node must keep another seat's shard for now.
+    async fn admit(&self, records: Vec<Record>) -> Result<Vec<ChunkId>, StoreError> {
+        let store = &self.repair.store;
+        let kept = self.not_displaceable(records.iter().map(|record| record.header.chunk)).await;
+        // A sound copy may have come meanwhile, and only its range's word may remove that.
+        let is_wanted = |chunk| !store.has(self.id, chunk) && !kept.contains(&chunk);
+        let admit = |record| async {
+            store.admit(record, self.admission).await.map(|()| self.repair.note_fetched(self.id))
+        };
+        let wanted = Vec::from_iter(records.into_iter().filter(|it| is_wanted(it.header.chunk.id)));
+        try_join_all(wanted.into_iter().map(admit)).await?;
+        Ok(kept.into_iter().collect())
+    }
+
+    /// A disk has one shard of a chunk, so the new one would take the place of the old.
+    async fn not_displaceable(&self, chunks: impl Iterator<Item = ChunkRef>) -> BTreeSet<ChunkId> {
+        let here =
+            Vec::from_iter(chunks.filter_map(|it| Some((it, self.other_shard_here(it.id)?))));
+        if here.is_empty() {
+            return BTreeSet::new();
+        }
+        let chunks = Vec::from_iter(here.iter().map(|(chunk, _)| *chunk));
+        let call = &ConfirmCopies { chunks, accepts_revoked: true, revision: self.view.revision };
+        let ask = |peer| async move {
+            let held = self.repair.net.call(peer, call.clone(), QUICK_CALL).await.ok()?.ok()?;
+            Some((self.group.shard_of(peer)?, held))
+        };
+        let peers = self.repair.peers_among(self.group.witnesses());
+        let answers =
+            Vec::from_iter(join_all(peers.into_iter().map(ask)).await.into_iter().flatten());
+        let kept = here.into_iter().enumerate().filter(|&(at, (chunk, (content, old)))| {
+            let holders = answers.iter().filter(|(_, held)| held.get(at) == Some(&true));
+            let elsewhere = holders.map(|(shard, _)| *shard).collect();
+            content != chunk.into() || !may_displace(old, self.shard, &elsewhere)
+        });
+        kept.map(|(_, (chunk, _))| chunk.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;
