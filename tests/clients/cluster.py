@@ -78,10 +78,10 @@ class Cluster:
 
     @staticmethod
     @contextmanager
-    def running(directory: Path, *, tls: bool) -> Iterator[Cluster]:
+    def running(directory: Path, *options: str, tls: bool) -> Iterator[Cluster]:
         cluster = Cluster(directory, tls)
         try:
-            cluster.dev("up", "--port", str(free_ports()), *(["--tls"] if tls else []))
+            cluster.dev("up", "--port", str(free_ports()), *options, *(["--tls"] if tls else []))
             yield cluster
         finally:
             cluster.dev("down")

@@ -13,11 +13,12 @@ use aho_corasick::AhoCorasick;
 use bytes::Bytes;
 use common::{Cluster, Node, eventually};
 use futures::{StreamExt, stream};
-use keyfall_crypto::{SealingKey, TenantKey, node_sealing_key, open};
+use keyfall_crypto::{Decoder, SealingKey, TenantKey, node_sealing_key, open};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::{CREDENTIAL_KEY, DataKey, KeyMaterial};
+use keyfall_proto::view::Code;
 use keyfall_s3_client::{Client, Method, Request, Upload};
 use keyfall_store::{all_records, segments_dir};
 use keyfall_testing::{copy_dir, files_under};
@@ -181,6 +182,65 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
     eventually("the old disk's erasure", || {
         (versions_on(&key_node) == [KeyVersion(2)]).then_some(())
     });
+}
+
+/// One data shard is plaintext, and parity gives it away with others, so not one may open.
+async fn the_leaked_key_opens_no_shard_after_the_job(code: Code) {
+    let cluster = Cluster::up_with(&format!("--nodes 7 --set code={code}"));
+    let s3 = cluster.tenant("acme").remove(0);
+    s3.create_bucket("data").await.unwrap();
+    let whole_sets = |records: &[Record]| {
+        let mut by_chunk = BTreeMap::<_, BTreeSet<_>>::new();
+        for header in records.iter().map(|it| &it.header).filter(|it| it.shard.code() == code) {
+            by_chunk.entry(header.owner.object.key.clone()).or_default().insert(header.shard);
+        }
+        by_chunk.retain(|_, shards| shards.len() == code.seats());
+        Vec::from_iter(by_chunk.into_keys())
+    };
+    // A chunk gets copies until the code has its groups, and whenever a member is late.
+    let (mut number, mut coded) = (0, Vec::new());
+    while coded.len() < 3 {
+        number += 1;
+        assert!(number < 200, "too few chunks were coded");
+        s3.put("data", &number.to_string(), secret("coded", 300_000)).await.unwrap();
+        coded = whole_sets(&records_of(&cluster));
+    }
+    s3.delete("data", &coded[0], None).await.unwrap();
+    let loot = Loot::take(&cluster, records_of(&cluster)[0].header.owner.object.tenant);
+    let shards = loot.records.iter().filter(|(it, _)| it.header.shard.code() == code);
+    let (first, _) = shards.clone().find(|(it, _)| it.header.owner.object.key == coded[1]).unwrap();
+    let mut decoder = Decoder::new(first.header.chunk, code);
+    // It has all the parity, and as little data as will do.
+    let is_used = |it: &Record| it.header.shard.number() >= code.seats() - code.needed();
+    for (record, key) in
+        shards.filter(|(it, _)| it.header.chunk.digest == first.header.chunk.digest)
+    {
+        if is_used(record) {
+            decoder.add(record.header.shard, open(key, record).unwrap()).unwrap();
+        }
+    }
+    assert!(decoder.decode().unwrap() == secret("coded", 300_000));
+    assert!(files_with(cluster.dir(), &loot.traces()).len() >= code.seats());
+    assert_eq!(files_with(cluster.dir(), &loot.secrets()), [] as [PathBuf; 0]);
+
+    cluster.run("reprotect acme --yes");
+
+    let traces = [loot.traces(), loot.secrets()].concat();
+    assert_eq!(files_with(cluster.dir(), &traces), [] as [PathBuf; 0]);
+    let records = records_of(&cluster);
+    assert!(whole_sets(&records).contains(&coded[1]));
+    assert!(!records.iter().any(|record| loot.opens(record)));
+    assert!(s3.get("data", &coded[1], None).await.unwrap().body == secret("coded", 300_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leaked_key_opens_no_shard_of_3_plus_3_after_the_job() {
+    the_leaked_key_opens_no_shard_after_the_job(Code::ThreePlusThree).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leaked_key_opens_no_shard_of_4_plus_2_after_the_job() {
+    the_leaked_key_opens_no_shard_after_the_job(Code::FourPlusTwo).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

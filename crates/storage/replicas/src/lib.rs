@@ -1,6 +1,7 @@
 //! A gateway's side of the chunk store: seal and write to a group, or read from enough of its holders.
 
 mod cache;
+mod counts;
 mod gather;
 mod locality;
 mod placement;
@@ -53,6 +54,7 @@ struct Inner {
     /// One permit for each byte of last copies and shards that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
+    counts: counts::Counts,
 }
 
 impl Replicas {
@@ -68,6 +70,7 @@ impl Replicas {
         let inner = Arc::new(Inner {
             locality: locality::Locality::new(net.me()),
             square: SquareCache::default(),
+            counts: counts::Counts::new(member.clone()),
             net,
             member,
             keys,

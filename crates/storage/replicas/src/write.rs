@@ -94,11 +94,8 @@ impl Replicas {
         };
         let written = self.0.net.ask(&WRITE, tries, attempt).await;
         let written = written.unwrap_or_else(|cause| Err(cause.unwrap_or_else(too_late)));
-        if let Some((chunk, _)) = written.as_ref().ok().filter(|_| code != Code::Copies) {
-            self.0.member.update_load(|load| match Code::of_group(chunk.group) {
-                Code::Copies => load.chunks_fell_back += 1,
-                _ => load.chunks_coded += 1,
-            });
+        if let Ok((chunk, _)) = &written {
+            self.0.counts.note_written(code, Code::of_group(chunk.group));
         }
         let mut unused = write.sent.into_inner();
         unused.retain(|chunk| !written.as_ref().is_ok_and(|(used, _)| used == chunk));

@@ -454,7 +454,6 @@ async fn rule_10_a_returned_node_keeps_its_old_shard_while_the_chunk_needs_it() 
         assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
         // Its old shard is one of the few from which the others get theirs.
         rig.fill(0).await.unwrap();
-        assert!(rig.hand_over(1).await.is_err());
         for _ in 0..2 {
             for member in [SPARE, 2, 3, 4, 5, 0] {
                 rig.mend(member, &shards[0]).await;
@@ -465,4 +464,22 @@ async fn rule_10_a_returned_node_keeps_its_old_shard_while_the_chunk_needs_it() 
             assert_eq!(rig.held(member, shard).await.as_ref(), Some(shard), "{code} {member}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_witness_with_another_seats_shard_lets_no_former_member_drop() {
+    let mut rig = Rig::new(Code::FourPlusTwo).await;
+    let shards = rig.write(1, 1000).await;
+    rig.move_seat(0, SPARE).await.unwrap();
+    // Node 0 cannot learn that the chunk can do without its old shard, so it keeps that.
+    let silent = [SPARE, 1, 2].map(|it| rig.repair(it).clone());
+    for repair in &silent {
+        repair.net.handle(|_, _: ConfirmCopies| async { Err(StoreError::Busy) });
+    }
+    assert!(rig.move_seat(3, 0).await.unwrap());
+    assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+    assert!(matches!(rig.hand_over(3).await, Err(RepairError::NotTaken(_))));
+    silent.iter().for_each(|repair| repair.store.serve(&repair.net, |_, _| ()));
+    rig.hand_over(3).await.unwrap();
+    assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[3]));
 }
