@@ -91,5 +91,6 @@ def test_coded_objects_outlast_a_job_a_lost_disk_and_two_dead_nodes(
             os.kill(node["pid"], signal.SIGKILL)
         written |= write_each_kind(clients[0], "second")
         check(clients[3], written)
-        eventually(lambda: coding()["chunks_fell_back"] > 0)
+        # Five nodes are left, which is enough for a write only under 3+3.
+        eventually(lambda: code == "3+3" or coding()["chunks_fell_back"] > 0)
     shutil.rmtree(tmp_path)
