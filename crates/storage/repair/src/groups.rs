@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
-use keyfall_proto::view::{ClusterView, Group, Membership, Move};
+use keyfall_proto::view::{ClusterView, Group, Membership, Move, ShardId};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
@@ -19,7 +19,7 @@ use crate::duty::{
     Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill,
     may_be_acknowledged, may_drop,
 };
-use crate::last_copies::{LastCopies, is_sought, last_copies};
+use crate::last_copies::{LastCopies, is_remnant, is_sought, last_copies};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -371,7 +371,7 @@ impl Repair {
             } else if copies.is_empty() {
                 continue;
             }
-            let (doubtful, mut kept) = self.sort_out(&copies);
+            let (doubtful, mut kept) = self.sort_out(id, group, &copies, &takers);
             if !doubtful.is_empty() {
                 kept.extend(self.not_safe_elsewhere(id, group, slices, &doubtful, &takers).await?);
             }
@@ -384,7 +384,13 @@ impl Repair {
     }
 
     /// Returns the copies that must first be found on the members, and those that stay in any case.
-    fn sort_out(&self, copies: &[Entry]) -> (Vec<Entry>, BTreeSet<ChunkId>) {
+    fn sort_out(
+        &self,
+        id: GroupId,
+        group: &Group,
+        copies: &[Entry],
+        takers: &BTreeSet<NodeId>,
+    ) -> (Vec<Entry>, BTreeSet<ChunkId>) {
         let (view, me, mut by_key) = (self.member.view(), self.net.me(), BTreeMap::new());
         let (mut doubtful, mut kept) = (Vec::new(), BTreeSet::new());
         for copy in copies {
@@ -397,8 +403,12 @@ impl Repair {
                     LastCopies::Any => true,
                 };
             // Until control has ended a write-off, no survey would notice that the chunk is lost again.
-            if key.is_some_and(|key| is_sought(&view, key, copy.chunk)) {
-                kept.insert(copy.chunk);
+            if let Some(key) = key.filter(|key| is_sought(&view, *key, copy.chunk)) {
+                let is_taken = self.store.has(id, copy.chunk)
+                    && takers.iter().any(|taker| group.shard_of(*taker) == Some(copy.shard()));
+                if !(is_remnant(&view, me, key, copy.shard()) && is_taken) {
+                    kept.insert(copy.chunk);
+                }
             } else if !view.is_evicted(me) || key.is_none_or(may_be_last) {
                 doubtful.push(*copy);
             }
@@ -472,14 +482,24 @@ impl Repair {
             }
             let slices = self.compare_with(from, id, epoch).await?.slices;
             let withheld = self.pull(from, id, &slices, Take::Uncondemned).await?;
-            if withheld.is_empty() || !self.member.view().is_denied_keys(from) {
+            if withheld.is_empty() {
                 return Ok(true);
             }
+            let view = self.member.view();
+            let own = view.groups.get(&id).and_then(|group| group.shard_of(self.net.me()));
+            let written_off = view.written_off_chunks();
             // An evicted node drops its sound copies on this word alone, and one whose key is lost
-            // for now could not be sealed again here.
-            let sound = self.list_sound(from, id, &slices).await?;
-            let sound = BTreeSet::from_iter(sound.into_keys().map(|copy| copy.chunk));
-            let is_left = |chunk: &ChunkId| sound.contains(chunk) && !self.store.has(id, *chunk);
+            // for now could not be sealed again here. A remnant goes on the word of its own seat.
+            let is_due = |chunk: ChunkId, shard: ShardId| match shard != ShardId::WHOLE
+                && written_off.contains(&chunk)
+            {
+                true => Some(shard) == own,
+                false => view.is_denied_keys(from),
+            };
+            let sound = self.list_sound(from, id, &slices).await?.into_iter();
+            let due = sound.filter(|(copy, shard)| is_due(copy.chunk, *shard));
+            let due = BTreeSet::from_iter(due.map(|(copy, _)| copy.chunk));
+            let is_left = |chunk: &ChunkId| due.contains(chunk) && !self.store.has(id, *chunk);
             Ok::<_, RepairError>(!withheld.iter().any(is_left))
         };
         // A node that has left the group may be dropping the very copies that it vouches for.

@@ -1,7 +1,7 @@
 //! Which copies of a former member may be the last. Decisions only: no sockets and no clock.
 
 use keyfall_proto::catalog::Span;
-use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_proto::view::{ClusterView, KeyState, ShardId};
 use keyfall_store::SegmentKey;
 use keyfall_types::{ChunkId, NodeId};
 
@@ -41,6 +41,13 @@ pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopie
     } else {
         LastCopies::None
     }
+}
+
+/// Whether a sound shard is one of the few that were left when its chunk was written off. The search
+/// has counted it, so it cannot bring the chunk back, and no other seat can get its own from it.
+pub fn is_remnant(view: &ClusterView, me: NodeId, key: SegmentKey, shard: ShardId) -> bool {
+    shard != ShardId::WHOLE
+        && view.tenants.get(&key.tenant).is_some_and(|it| !it.is_written_off_without(me))
 }
 
 /// Whether the chunk is written off, though a copy under `key` could still bring it back.

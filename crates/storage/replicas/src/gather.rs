@@ -7,7 +7,6 @@ use keyfall_proto::view::{Code, Group};
 use keyfall_types::NodeId;
 
 pub struct Gather {
-    code: Code,
     decoder: Decoder,
     /// The holders of data shards that have been asked, and have yet to answer.
     awaited_data: Vec<NodeId>,
@@ -16,8 +15,11 @@ pub struct Gather {
 
 impl Gather {
     pub fn new(chunk: &ChunkRef) -> Self {
-        let code = Code::of_group(chunk.group);
-        Self { code, decoder: Decoder::new(*chunk, code), awaited_data: Vec::new(), content: None }
+        Self {
+            decoder: Decoder::new(*chunk, Code::of_group(chunk.group)),
+            awaited_data: Vec::new(),
+            content: None,
+        }
     }
 
     pub fn note_asked(&mut self, node: NodeId, group: Option<&Group>) {
@@ -44,11 +46,8 @@ impl Gather {
     }
 
     /// How many calls to keep under way. Zero once it has the content.
-    ///
-    /// A read of shards waits for the slowest of several holders, so it asks one more than it needs.
-    pub fn calls_wanted(&mut self, live_members: usize) -> usize {
+    pub fn calls_wanted(&mut self, has_spare: bool) -> usize {
         self.content = self.decoder.decode().ok();
-        let has_spare = self.code != Code::Copies && live_members > self.code.needed();
         match self.content {
             Some(_) => 0,
             None => self.decoder.lacking().max(1) + usize::from(has_spare),

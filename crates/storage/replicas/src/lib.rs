@@ -55,6 +55,8 @@ struct Inner {
     trailing_bytes: Arc<Semaphore>,
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
     counts: counts::Counts,
+    /// One permit for each byte of the shards that reads are asking for beyond their needs.
+    spare_bytes: Semaphore,
 }
 
 impl Replicas {
@@ -70,6 +72,7 @@ impl Replicas {
         let inner = Arc::new(Inner {
             locality: locality::Locality::new(net.me()),
             square: SquareCache::default(),
+            spare_bytes: Semaphore::new(read::MAX_SPARE_BYTES),
             counts: counts::Counts::new(member.clone()),
             net,
             member,

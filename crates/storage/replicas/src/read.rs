@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use keyfall_crypto::{DecodeError, body_len};
 use keyfall_net::{Ask, Lane, Miss, RpcError, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::FindHolders;
@@ -12,6 +13,7 @@ use keyfall_proto::store::{OpenSealed, ReadChunk, StoreError};
 use keyfall_proto::view::Code;
 use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gather::Gather;
@@ -32,8 +34,12 @@ const READ: Ask = Ask {
 };
 /// It takes longer than a read of one copy, so it learns by itself when to hedge.
 const CODED_READ: Ask = Ask { name: "coded chunk read", ..READ };
-/// About as long as decoding would take.
+/// A read waits so long for its last data shards, and as long again for each half of a full chunk.
+/// That is about twice what decoding would take.
 const WAIT_FOR_DATA_SHARDS: Duration = Duration::from_millis(1);
+/// One shard of a full chunk, and several small ones. So a long download, or a crowd of reads, costs
+/// the network little more than its content.
+pub const MAX_SPARE_BYTES: usize = 512 << 10;
 const FIND_HOLDERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Replicas {
@@ -97,7 +103,7 @@ impl Inner {
                 Ok(Ok(Ok(()))) => {
                     search.lock().note_given(node);
                     if gather.lock().awaits_data() {
-                        sleep(WAIT_FOR_DATA_SHARDS).await;
+                        sleep(WAIT_FOR_DATA_SHARDS * (1 + chunk.len / (512 << 10))).await;
                     }
                     return Ok(());
                 }
@@ -116,21 +122,26 @@ impl Inner {
             Box::pin(self.find_former_members(chunk, &search)).await;
             Err(Miss::Elsewhere(too_late()))
         };
-        let calls_wanted = |_: &[()]| gather.lock().calls_wanted(self.live_members(chunk));
+        let spare = self.allow_spare(chunk);
+        let calls_wanted = |_: &[()]| gather.lock().calls_wanted(spare.is_some());
         let kind = if Code::of_group(chunk.group) == Code::Copies { &READ } else { &CODED_READ };
         let cause = self.net.ask_until(kind, calls_wanted, holders, ask).await.err().flatten();
         let mut gather = gather.into_inner();
         gather.take_content().ok_or_else(|| match gather.has_enough() {
             // No holder is at fault, and the chunk is not missing.
-            true => unavailable(keyfall_crypto::DecodeError::Mismatch),
+            true => unavailable(DecodeError::Mismatch),
             false => search.lock().verdict().or(cause).unwrap_or_else(too_late),
         })
     }
 
-    fn live_members(&self, chunk: &ChunkRef) -> usize {
+    /// A read of shards waits for the slowest of several holders, so it asks one more than it needs.
+    fn allow_spare(&self, chunk: &ChunkRef) -> Option<SemaphorePermit<'_>> {
+        let code = Some(Code::of_group(chunk.group)).filter(|code| *code != Code::Copies)?;
         let view = self.member.view();
-        let members = view.group_of(chunk).into_iter().flat_map(|group| group.witnesses());
-        members.filter(|node| self.score(&view, *node) <= Score::Slow).count()
+        let prompt =
+            view.group_of(chunk)?.witnesses().filter(|it| self.score(&view, *it) <= Score::Slow);
+        let bytes = (prompt.count() > code.needed()).then(|| body_len(code, chunk.len))?;
+        self.spare_bytes.try_acquire_many(bytes as u32).ok()
     }
 
     async fn read_at(

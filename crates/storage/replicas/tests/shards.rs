@@ -14,7 +14,7 @@ use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::FindHolders;
-use keyfall_proto::store::{PutCopy, ReadChunk, StoreError};
+use keyfall_proto::store::{PutCopy, ReadChunk, RelayChunk, StoreError};
 use keyfall_proto::view::{ClusterView, Code, Group, GroupMember, Node, NodeKind, Seats};
 use keyfall_replicas::{Demand, ReplicaError, Replicas};
 use keyfall_types::{ChunkId, GroupId, NodeId, Start, TenantId};
@@ -48,7 +48,8 @@ struct Rig {
     member: Member,
     control: FakeHandle,
     holders: Vec<Arc<Mutex<Holder>>>,
-    _nets: Vec<Net>,
+    network: Network,
+    nets: Vec<Net>,
 }
 
 fn node(holder: u32) -> NodeId {
@@ -114,7 +115,7 @@ impl Rig {
         nets.push(key_net);
         let keys = KeyClient::new(net.clone(), member.clone());
         let replicas = Replicas::new(net, member.clone(), keys, watch::channel(0).1);
-        Self { replicas, member, control, holders, _nets: nets }
+        Self { replicas, member, control, holders, network, nets }
     }
 
     /// With a chunk of which each seat has its shard.
@@ -304,5 +305,66 @@ async fn a_chunk_is_not_missing_while_a_member_has_not_answered_and_a_former_one
         let bodies = std::mem::take(&mut *rig.holder(0)).bodies;
         rig.holder(SPARE).bodies = bodies;
         assert!(rig.read(&chunk).await == Ok(content(LARGE)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_a_long_downloads_chunks_only_one_at_a_time_has_a_spare_shard() {
+    let rig = Rig::new(Code::ThreePlusThree);
+    let mut chunks = Vec::new();
+    for _ in 0..4 {
+        chunks.push(rig.write(content(1 << 20)).await);
+    }
+    (0..6).for_each(|seat| rig.holder(seat).delay = Duration::from_millis(1));
+    let reads = futures::future::join_all(chunks.iter().map(|chunk| rig.read(chunk))).await;
+    assert!(reads.into_iter().all(|read| read == Ok(content(1 << 20))));
+    assert_eq!((0..6).map(|seat| rig.holder(seat).reads).sum::<u32>(), 4 * 3 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn parity_that_its_writer_got_wrong_costs_a_further_shard_and_is_never_called_missing() {
+    let (rig, mut chunk) = Rig::with_chunk(Code::ThreePlusThree, content(LARGE)).await;
+    let mut shards = Vec::from_iter((0..6).map(|seat| rig.holder(seat).bodies[&chunk.id].to_vec()));
+    shards.iter_mut().for_each(|shard| shard.truncate(shard.len() - 192));
+    shards[3][0] ^= 1;
+    let list = Vec::from_iter(shards.iter().flat_map(|shard| keyfall_crypto::digest(shard).0));
+    let hashed = [&[3, 3][..], &chunk.len.to_le_bytes(), &list].concat();
+    chunk.digest.0 = blake3::derive_key("keyfall 2027-01 shard list", &hashed);
+    for (seat, shard) in (0..).zip(shards) {
+        rig.holder(seat).bodies.insert(chunk.id, [shard, list.clone()].concat().into());
+    }
+    [0, 4].into_iter().for_each(|seat| rig.holder(seat).bodies.clear());
+    rig.holder(5).delay = Duration::from_millis(50);
+    assert!(rig.read(&chunk).await == Ok(content(LARGE)));
+    rig.holder(5).bodies.clear();
+    assert!(matches!(rig.read(&chunk).await, Err(ReplicaError::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relays_answer_for_a_coded_chunk_is_taken_only_if_it_is_right() {
+    const LEN: usize = 256 << 10;
+    for (code, is_right) in CODED.into_iter().flat_map(|code| [(code, true), (code, false)]) {
+        let rig = Rig::new(code);
+        let others = || (21..120).map(NodeId);
+        let storage = rig.member.view().nodes[&GATEWAY].clone();
+        rig.change_view(|view| view.nodes.extend(others().map(|id| (id, storage.clone()))));
+        let others = Vec::from_iter(others().map(|id| rig.network.join(id, Role::Storage)));
+        let relayed = Arc::new(Mutex::new(0));
+        for net in others.iter().chain(&rig.nets) {
+            let relayed = relayed.clone();
+            net.handle(move |_, _: RelayChunk| {
+                *relayed.lock() += 1;
+                let mut content = content(LEN).to_vec();
+                content[LEN - 1] ^= u8::from(!is_right);
+                async { Some(content.into()) }
+            });
+        }
+        // For some chunks this gateway is its row's relay itself.
+        while *relayed.lock() == 0 {
+            let chunk = rig.write(content(LEN)).await;
+            rig.holder(0).reads = 0;
+            assert!(rig.replicas.read(TENANT, &chunk, Demand::Repeated).await == Ok(content(LEN)));
+        }
+        assert_eq!(rig.holder(0).reads, u32::from(!is_right));
     }
 }

@@ -17,6 +17,7 @@ use keyfall_proto::chunk::{Owner, WriteId};
 use keyfall_proto::control::GroupFilled;
 use keyfall_proto::keys::{DataKey, Purpose};
 use keyfall_proto::view::{Code, GroupMember, Membership, Move, Node, NodeKind, Seats};
+use keyfall_proto::write_off::{Unsearched, WrittenOff};
 use keyfall_store::Store;
 use keyfall_types::{KeyVersion, Start, TenantId};
 use parking_lot::Mutex;
@@ -482,4 +483,54 @@ async fn rule_10_a_witness_with_another_seats_shard_lets_no_former_member_drop()
     silent.iter().for_each(|repair| repair.store.serve(&repair.net, |_, _| ()));
     rig.hand_over(3).await.unwrap();
     assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_left_of_a_written_off_chunk_moves_to_its_seat_and_holds_up_no_departure() {
+    for (is_evicted, was_searched) in [(false, true), (true, true), (true, false)] {
+        let mut rig = Rig::new(Code::ThreePlusThree).await;
+        let shards = rig.shards(1, 1000, 1);
+        rig.put(&shards[..2]).await;
+        rig.move_seat(0, SPARE).await.unwrap();
+        rig.lose(SPARE, &shards[0]).await;
+        let unsearched = Vec::from_iter((!was_searched).then_some((node(0), Unsearched::Evicted)));
+        let chunks = [shards[0].header.chunk.id].into();
+        let order = WrittenOff { chunks, ordered: Default::default(), unsearched };
+        rig.change_view(|view| {
+            Arc::make_mut(&mut view.tenants[&TENANT]).written_off.push(order);
+            if is_evicted {
+                view.nodes[&node(0)].membership = Membership::Evicted;
+            }
+        })
+        .await;
+        rig.set_up(&[SPARE], false).await;
+        assert!(rig.hand_over(0).await.is_err());
+        rig.set_up(&[SPARE], true).await;
+        assert_eq!(rig.hand_over(0).await.is_ok(), was_searched);
+        assert_eq!(rig.held(0, &shards[0]).await.is_none(), was_searched);
+        assert_eq!(rig.held(SPARE, &shards[0]).await.as_ref(), Some(&shards[0]));
+    }
+}
+
+/// As in SeaweedFS 9490.
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_power_cut_at_any_step_of_a_hand_over_finds_the_shard_kept_or_synced() {
+    let mut rig = Rig::new(Code::FourPlusTwo).await;
+    let shards = rig.write(1, 1000).await;
+    let member = GroupMember { node: node(SPARE), filled: true };
+    rig.change_group(|group| group.members[0] = member).await;
+    let disk = rig.nodes[&node(SPARE)].disk.clone();
+    disk.hold_jobs();
+    let (repair, id, group) = (rig.repair(0).clone(), rig.id, rig.group().clone());
+    let handing = tokio::spawn(async move { repair.hand_over(id, &group).await.unwrap() });
+    let is_kept = || rig.repair(0).store.has(id, shards[0].header.chunk.id);
+    while !handing.is_finished() {
+        disk.run_held_jobs();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        for seed in 0..10 {
+            let left = keyfall_store::all_records(&disk.image().power_loss(seed), None).unwrap();
+            assert!(is_kept() || left.iter().any(|it| it.ciphertext == shards[0].ciphertext));
+        }
+    }
+    assert!(!is_kept());
 }

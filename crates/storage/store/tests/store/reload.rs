@@ -2,14 +2,19 @@
 
 use keyfall_disk::MemoryDisk;
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::ClusterView;
 use keyfall_store::{Admission, SegmentKey};
 
 use crate::fixture::*;
 
 /// Starts on `disk`, whose reads fail from after the log of drops until the start has ended.
 async fn start_with_all_unread(disk: MemoryDisk) -> Node {
+    start_unread_in(disk, view(1)).await
+}
+
+pub async fn start_unread_in(disk: MemoryDisk, view: ClusterView) -> Node {
     disk.hold_jobs();
-    let start = tokio::spawn(Node::start(disk.clone(), view(1)));
+    let start = tokio::spawn(Node::start(disk.clone(), view));
     // One job reads the fences, and the next the drops.
     for _ in 0..2 {
         let_others_run().await;
@@ -23,7 +28,7 @@ async fn start_with_all_unread(disk: MemoryDisk) -> Node {
     node
 }
 
-async fn reload_all(node: &Node) {
+pub async fn reload_all(node: &Node) {
     for segment in node.store.unread_segments() {
         node.store.reload(segment).await.unwrap();
     }

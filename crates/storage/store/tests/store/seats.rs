@@ -9,6 +9,7 @@ use keyfall_store::Admission;
 use keyfall_types::NodeId;
 
 use crate::fixture::*;
+use crate::reload::{reload_all, start_unread_in};
 
 const CODE: Code = Code::FourPlusTwo;
 
@@ -95,5 +96,18 @@ async fn of_two_shards_of_a_chunk_a_start_keeps_that_of_its_seat() {
         // The crash comes before the log of drops has the older record.
         let node = Node::start(node.disk.crash(), seated_at(seat)).await;
         node.assert_holds(&[shard(0, seat)]).await;
+    }
+}
+
+/// As in SeaweedFS 9941, where a start deleted the only shards.
+#[tokio::test(start_paused = true)]
+async fn a_start_that_cannot_read_or_has_no_seat_deletes_no_shard_and_denies_none() {
+    for seat in [2, 3, 6] {
+        let node = start(2).await;
+        node.put(&shard(0, 2)).await.unwrap();
+        let node = start_unread_in(node.disk.crash(), seated_at(seat)).await;
+        assert_eq!(node.store.search_for(&[id(0)]).await, [Found::Unreadable]);
+        reload_all(&node).await;
+        node.assert_holds(&[shard(0, 2)]).await;
     }
 }
