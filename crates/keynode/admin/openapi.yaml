@@ -429,6 +429,42 @@ paths:
                   objects: { type: integer }
                   quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: integer, x-absent-if-unset: true }, bytes_per_s: { type: integer, x-absent-if-unset: true } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/usage:
+    get:
+      summary: A page of the hourly figures to bill by, the running hour included
+      parameters:
+        - { name: tenant, in: query, description: "Without it, every tenant that the token may see", schema: { type: string } }
+        - { name: since, in: query, required: true, description: The first hour is the one that this is in, schema: { $ref: "#/components/schemas/Time" } }
+        - { name: until, in: query, description: The last hour begins before this, schema: { $ref: "#/components/schemas/Time" } }
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: { type: [string, "null"], description: The `since` of the next page }
+                  tenants:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        tenant: { type: string }
+                        hours:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              start: { $ref: "#/components/schemas/Time" }
+                              byte_hours: { type: integer, description: "What was stored as the hour ended, times the part of the hour that has passed" }
+                              bytes_in: { type: integer, description: Of objects and parts }
+                              bytes_out: { type: integer }
+                              requests: { type: integer, description: Those whose signature held }
+                              requests_by_class: { type: object, properties: { read: { type: integer }, write: { type: integer }, list: { type: integer }, delete: { type: integer }, refused: { type: integer, description: Answered with 403 or a 5xx } } }
+                              complete: { type: boolean, description: False if a failure may have left the figures too low }
+                              closed: { type: boolean, description: "The hour has been summed up, so its figures are final" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/quota:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:

@@ -19,6 +19,7 @@ pub mod quota;
 pub mod settings;
 pub mod standing;
 pub mod store;
+pub mod usage;
 pub mod view;
 pub mod waits;
 pub mod write_off;

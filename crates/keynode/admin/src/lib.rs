@@ -3,7 +3,7 @@
 //! Every node serves `/healthz`, `/readyz` and `/metrics`. A key node also serves the status page
 //! and, to holders of an admin token, the API under `/v1`, which `openapi.yaml` describes. The API
 //! decides nothing: it passes each request to control's leader, the key service or the audit.
-//! The voter that leads control also sends its events to the webhook.
+//! The voter that leads control also sends its events to the webhook, and sums up each hour's usage.
 
 #[cfg(test)]
 extern crate keyfall_replay; // Seeds the tests' randomness.
@@ -17,6 +17,7 @@ pub mod printable;
 mod probes;
 mod root_keys;
 mod tokens;
+mod usage;
 mod webhook;
 
 use std::io;
@@ -76,6 +77,7 @@ pub struct Admin {
     _serving: AbortOnDropHandle<()>,
     keeping_tokens: OnceLock<AbortOnDropHandle<()>>,
     delivering_events: OnceLock<AbortOnDropHandle<()>>,
+    closing_hours: OnceLock<AbortOnDropHandle<()>>,
 }
 
 impl Admin {
@@ -109,6 +111,7 @@ impl Admin {
             _serving: AbortOnDropHandle::new(serving),
             keeping_tokens: OnceLock::new(),
             delivering_events: OnceLock::new(),
+            closing_hours: OnceLock::new(),
         })
     }
 
@@ -142,6 +145,9 @@ impl Admin {
         if member.is_key_voter() {
             let delivering = webhook::keep_delivering(self.node.net.clone(), member.clone());
             self.delivering_events.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(delivering)));
+            let (net, name) = (self.node.net.clone(), self.node.name.clone());
+            let closing = usage::keep_closing_hours(net, member.clone(), name);
+            self.closing_hours.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(closing)));
         }
         self.node.member.get_or_init(|| member);
     }

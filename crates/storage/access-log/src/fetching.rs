@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_member::Member;
 use keyfall_net::{Net, Peer};
+use keyfall_proto::usage::SHEETS;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::{NodeId, Revision};
 use parking_lot::Mutex;
@@ -102,7 +103,7 @@ pub async fn keep_whole(net: Net, member: Member) {
         let Ok(view) = views.wait_for(is_ready).await.map(|it| it.clone()) else { return };
         let gateways = || view.gateways().map(|(id, _)| *id);
         let due = BTreeSet::from_iter(
-            gateways().filter(|id| holders(&view, *id, |_| true).contains(&me)),
+            gateways().chain([SHEETS]).filter(|id| holders(&view, *id, |_| true).contains(&me)),
         );
         if !due.is_subset(&held) {
             (awaited, since) = (gateways().filter(|id| *id != me).collect(), view.revision);

@@ -12,6 +12,7 @@ use keyfall_proto::access_log::{
     AccessFilter, AccessRecord, DISPLACED, Extent, ListLogSegments, LogSegmentId, NO_TENANT,
     ReadLogSegment, TOO_MUCH,
 };
+use keyfall_proto::usage::{SHEETS, SHEETS_KEPT};
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 
@@ -38,8 +39,17 @@ struct Index {
     damaged: BTreeSet<LogSegmentId>,
     /// A segment that ends no later would be removed at once.
     kept_after: Timestamp,
+    /// The same for a sheet of usage.
+    sheets_kept_after: Timestamp,
     /// Until then the folder may have files that are not among the entries.
     is_loaded: bool,
+}
+
+impl Index {
+    fn keeps(&self, extent: &Extent) -> bool {
+        extent.to
+            > if extent.id.gateway == SHEETS { self.sheets_kept_after } else { self.kept_after }
+    }
 }
 
 impl Holder {
@@ -65,17 +75,10 @@ impl Holder {
         net.handle(move |_, asked: ListLogSegments| std::future::ready(holder.list(&asked)));
         let holder = self.clone();
         net.handle(move |_, ReadLogSegment(id, filter)| {
-            let (first, again, same) = (holder.clone(), holder.clone(), filter.clone());
-            let found =
-                holder.data_dir.run(Queue::BulkReads, move || first.search(id, &filter, false));
+            let most_bytes = filter.most_bytes.unwrap_or(u64::MAX);
+            let found = holder.reading(move |holder, in_turn| holder.search(id, &filter, in_turn));
             async move {
-                let most_bytes = same.most_bytes.unwrap_or(u64::MAX);
-                let (extent, records) = match found.await {
-                    // The file may have been replaced meanwhile.
-                    Err(_) => again.in_turn(move |holder| holder.search(id, &same, true)).await,
-                    found => found,
-                }
-                .map_err(|error| error.to_string())?;
+                let (extent, records) = found.await?;
                 if records.len() as u64 > most_bytes {
                     Err(TOO_MUCH.into())
                 } else {
@@ -83,6 +86,27 @@ impl Holder {
                 }
             }
         });
+    }
+
+    /// Runs `job` where it may block. If it fails, it runs again in turn, and is told so, since its file
+    /// may have been replaced meanwhile.
+    pub fn reading<T, F>(
+        self: &Arc<Self>,
+        job: F,
+    ) -> impl Future<Output = Result<T, String>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: Fn(&Self, bool) -> io::Result<T> + Clone + Send + 'static,
+    {
+        let (first, holder, again) = (self.clone(), self.clone(), job.clone());
+        let found = self.data_dir.run(Queue::BulkReads, move || job(&first, false));
+        async move {
+            match found.await {
+                Err(_) => holder.in_turn(move |holder| again(holder, true)).await,
+                found => found,
+            }
+            .map_err(|error| error.to_string())
+        }
     }
 
     /// Runs `job` where it may block, while no other changes a file.
@@ -103,9 +127,10 @@ impl Holder {
     }
 
     /// Oldest first. Open files count towards no limit, since their gateways would only send them again.
+    /// Nor do the sheets of usage, which a full log must not displace.
     pub fn closed_by_age(&self) -> Vec<Entry> {
         let mut closed = self.entries();
-        closed.retain(|entry| !entry.is_open);
+        closed.retain(|entry| !entry.is_open && entry.extent.id.gateway != SHEETS);
         closed.sort_by_key(|entry| entry.extent.to);
         closed
     }
@@ -127,10 +152,9 @@ impl Holder {
     }
 
     fn wanted_of(&self, offered: &[Extent]) -> Vec<LogSegmentId> {
-        let kept_after = self.index.lock().kept_after;
         let is_wanted = |offered: &&Extent| {
             let own = self.sound_entry(offered.id).map(|entry| entry.extent.batches);
-            offered.to > kept_after && own < Some(offered.batches)
+            self.index.lock().keeps(offered) && own < Some(offered.batches)
         };
         offered.iter().filter(is_wanted).map(|extent| extent.id).collect()
     }
@@ -143,8 +167,9 @@ impl Holder {
             Some(it.rank(in_sequence)) > after
                 && (window.overlaps(it.from, it.to) || it.is_last || it.id.number == 0 || goes_back)
         };
+        let extents = self.entries().into_iter().map(|it| it.extent);
         let mut extents =
-            Vec::from_iter(self.entries().iter().map(|it| it.extent).filter(is_listed));
+            Vec::from_iter(extents.filter(|it| it.id.gateway != SHEETS).filter(is_listed));
         extents.sort_by_key(|it| it.rank(in_sequence));
         extents.truncate(limit as usize);
         extents
@@ -208,7 +233,7 @@ impl Holder {
             .map_or(Ok(()), |old| self.folder()?.remove(&old))
     }
 
-    fn store(
+    pub fn store(
         &self,
         StoreBatches { extent, first_batch, sections }: StoreBatches,
     ) -> io::Result<Stored> {
@@ -219,7 +244,7 @@ impl Holder {
         self.data_dir.admit(Class::Metadata, 0)?;
         match self.sound_entry(extent.id) {
             Some(own) if own.extent.batches >= extent.batches => {}
-            _ if first_batch == 0 => self.write(extent, sections, true)?,
+            _ if first_batch == 0 => self.write(extent, sections, extent.id.gateway != SHEETS)?,
             Some(own) if own.is_open && own.extent.batches == first_batch => {
                 let appended = self.append(own, extent, sections);
                 // After a failed sync, the file may lack more than this frame.
@@ -358,11 +383,15 @@ impl Holder {
             });
         let too_old = now.minus(self.member.view().settings.access_log_keep.0);
         let kept_after = first_too_many.map_or(too_old, |(_, it)| it.extent.to.max(too_old));
-        let entries = self.entries();
-        let expired = Vec::from_iter(entries.iter().filter(|it| it.extent.to <= kept_after));
-        let newest = expired.iter().map(|entry| entry.extent.to).max();
+        let mut expired = self.entries();
+        let limits =
+            Index { kept_after, sheets_kept_after: now.minus(SHEETS_KEPT), ..Index::default() };
+        expired.retain(|it| !limits.keeps(&it.extent));
+        let segments = expired.iter().filter(|it| it.extent.id.gateway != SHEETS);
+        let newest = segments.map(|entry| entry.extent.to).max();
         let mut index = self.index.lock();
         index.kept_after = index.kept_after.max(newest.unwrap_or_default());
+        index.sheets_kept_after = limits.sheets_kept_after;
         drop(index);
         expired.iter().try_for_each(|entry| self.remove(entry.extent.id))
     }

@@ -5,7 +5,8 @@
 //! - `holder` keeps this node's copies of any gateway's segments, in the files that `file` describes;
 //! - `upkeep` closes, expires and mends those copies, as `placement` says;
 //! - `shares` decides whose records go when the log is too large;
-//! - `fetching` keeps the node from settling until it has its copies.
+//! - `fetching` keeps the node from settling until it has its copies;
+//! - `usage` serves the figures to bill by, which the same files carry.
 //!
 //! Key nodes read the log, through the calls in `keyfall_proto::access_log`.
 
@@ -22,6 +23,7 @@ mod shares;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod usage;
 mod wire;
 
 use std::sync::Arc;
@@ -53,6 +55,7 @@ impl AccessLog {
         let most_bytes = space.map_or(u64::MAX, |it| it.total_bytes / holder::VOLUME_SHARE);
         let holder = holder::Holder::open(data_dir, member.clone()).await;
         holder.serve(&net);
+        usage::serve(&holder, &net, member.clone());
         let recorder = Recorder::new(net.clone(), member.clone(), most_bytes);
         let askers = Arc::new(fetching::Askers::default());
         askers.serve(&net, member.clone());

@@ -13,6 +13,7 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::{
     AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
 };
+use keyfall_proto::usage::{Hour, Traffic};
 use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -67,12 +68,20 @@ struct Pending {
     omitted: BTreeMap<(TenantId, bool), (Timestamp, Timestamp)>,
     /// The last record of each download that still runs.
     downloads: BTreeMap<u64, (TenantId, AccessRecord)>,
+    usage: BTreeMap<(Hour, TenantId), Traffic>,
 }
 
 /// The log shows a download as running until this is dropped.
 pub struct Download {
     recorder: Arc<Recorder>,
+    tenant: TenantId,
     number: u64,
+}
+
+impl Download {
+    pub fn count_sent(&self, bytes: usize) {
+        self.recorder.count(self.tenant, Traffic { bytes_out: bytes as u64, ..Traffic::NONE });
+    }
 }
 
 impl Drop for Download {
@@ -196,6 +205,13 @@ impl Recorder {
         self.running.fetch_add(1, SeqCst);
     }
 
+    /// Adds to the tenant's figures to bill by. Call this before the request is recorded.
+    pub fn count(&self, tenant: TenantId, traffic: Traffic) {
+        let mut pending = self.pending.lock();
+        let hour = Hour::of(pending.date(self.member.common_clock()));
+        *pending.usage.entry((hour, tenant)).or_default() += traffic;
+    }
+
     /// Sets the record's time.
     pub fn record(&self, tenant: TenantId, mut record: AccessRecord) {
         self.end_request(&mut self.pending.lock(), tenant, &mut record);
@@ -234,7 +250,7 @@ impl Recorder {
         self.end_request(pending, tenant, &mut record);
         let number = pending.downloads.last_key_value().map_or(0, |(last, _)| last + 1);
         pending.downloads.insert(number, (tenant, record));
-        Download { recorder: self.clone(), number }
+        Download { recorder: self.clone(), tenant, number }
     }
 
     fn end_request(&self, pending: &mut Pending, tenant: TenantId, record: &mut AccessRecord) {
@@ -299,6 +315,8 @@ impl Recorder {
             let mut pending = self.pending.lock();
             let now = pending.date(self.member.common_clock());
             pending.note_omissions();
+            let usage = std::mem::take(&mut pending.usage);
+            pending.bytes += crate::usage::append(&mut pending.sections, usage);
             let downloads = std::mem::take(&mut pending.downloads);
             let is_idle = self.running.load(SeqCst) == 0 && downloads.is_empty();
             let next = Pending { last_date: now, downloads, ..Pending::default() };
@@ -322,7 +340,7 @@ impl Recorder {
         let is_due = segment.extent.batches == 0 || segment.extended.elapsed() >= HEARTBEAT;
         let first_batch = segment.extent.batches;
         // A batch for each reader would cost three syncs, and slow every later reader.
-        if pending.records > 0 || ends_stream || is_due {
+        if !pending.sections.is_empty() || ends_stream || is_due {
             segment.extend(&pending, now);
             // A request that still runs may yet be answered.
             segment.extent.is_last = ends_stream && is_idle && pending.overflowed_at.is_none();

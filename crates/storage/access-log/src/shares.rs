@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use keyfall_disk::BLOCK_BYTES;
 use keyfall_proto::access_log::{LogSegmentId, NO_TENANT};
+use keyfall_proto::usage::USAGE_SECTION;
 use keyfall_types::TenantId;
 use tokio::time::sleep;
 
@@ -62,7 +63,10 @@ impl Shares {
             let sizes = holder.in_turn(move |holder| holder.section_sizes(id)).await;
             let least = (bytes / PARTS).max(BLOCK_BYTES as u64);
             // Every tenant may need the strangers' records, and their allowances bound them.
-            let is_heavy = |it: &(TenantId, u32)| it.0 != NO_TENANT && u64::from(it.1) >= least;
+            // The counts of usage are every tenant's too.
+            let is_heavy = |it: &(TenantId, u32)| {
+                ![NO_TENANT, USAGE_SECTION].contains(&it.0) && u64::from(it.1) >= least
+            };
             self.0.insert((id, bytes), sizes.into_iter().flatten().filter(is_heavy).collect());
         }
         unknown.len() <= WEIGHED_PER_ROUND

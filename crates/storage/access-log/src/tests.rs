@@ -7,11 +7,13 @@ use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
 use keyfall_proto::access_log::*;
+use keyfall_proto::usage::*;
 use keyfall_proto::view::{ClusterView, Deletion, Membership, Node, NodeKind, Tenant};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use crate::placement::holders;
+use crate::wire::StoreBatches;
 use crate::{AccessLog, Refusal};
 
 const GATEWAY: NodeId = NodeId(1);
@@ -86,6 +88,11 @@ impl Rig {
         change(&mut self.view);
         self.view.revision = self.view.revision.next();
         self.nodes.values().for_each(|(_, handle)| handle.publish(self.view.clone()));
+    }
+
+    fn delete(&mut self, tenant: TenantId) {
+        let deleted = Tenant { deletion: Some(Deletion::Emptied), ..Tenant::default() };
+        self.change(|view| _ = view.tenants.insert(tenant, deleted.into()));
     }
 
     fn record(&self, tenant: TenantId, key: &str) {
@@ -322,7 +329,8 @@ async fn a_damaged_copy_gives_an_error_and_is_replaced() {
     let node = rig.holders()[1];
     let (name, bytes) =
         rig.disks[&node].files().into_iter().find(|it| it.0.contains("/1-")).unwrap();
-    rig.disks[&node].flip_bit(&name, bytes.len() - 20, 0);
+    // The tenant's records come before the section of usage, which takes 21 bytes when it is empty.
+    rig.disks[&node].flip_bit(&name, bytes.len() - 21 - 20, 0);
     assert_eq!(rig.keys(node, ACME).await.len(), 0);
     sleep(Duration::from_mins(11)).await;
     assert_eq!(rig.keys(node, ACME).await, ["kept"]);
@@ -418,8 +426,7 @@ async fn a_deleted_tenants_records_go_and_the_others_stay() {
     let mut rig = Rig::new().await;
     rig.record(GLOBEX, "stays");
     rig.record_and_flush(ACME, "goes").await;
-    let deleted = Tenant { deletion: Some(Deletion::Emptied), ..Tenant::default() };
-    rig.change(|view| _ = view.tenants.insert(ACME, deleted.into()));
+    rig.delete(ACME);
     sleep(LONG).await;
     assert_eq!(rig.nodes_with(ACME, &[]).await.len(), 6);
     rig.record_and_flush(GLOBEX, "later").await;
@@ -577,8 +584,7 @@ async fn a_file_that_a_start_could_not_read_is_later_listed_and_purged() {
     let disk = rig.disks[&node].synced_image();
     disk.fail_reads(true);
     rig.start(node, disk).await;
-    let deleted = Tenant { deletion: Some(Deletion::Emptied), ..Tenant::default() };
-    rig.change(|view| _ = view.tenants.insert(ACME, deleted.into()));
+    rig.delete(ACME);
     sleep(LONG).await;
     assert_eq!(rig.extents(node).await, []);
     rig.disks[&node].end_failures();
@@ -594,4 +600,58 @@ fn a_closed_files_name_has_the_lead_of_its_gateways_clock_only_if_there_is_one()
         assert_eq!((entry.extent.lead.as_millis(), entry.bytes), (lead_ms, 700));
         assert_eq!(entry.name(), name);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_of_usage_outlast_their_tenant_and_a_release_without_them_is_told_apart() {
+    let mut rig = Rig::new().await;
+    let sent = Traffic { bytes_out: 5, ..Traffic::NONE };
+    for tenant in [ACME, ACME, GLOBEX] {
+        rig.nodes[&GATEWAY].0.recorder.count(tenant, sent);
+        rig.reader.call(GATEWAY, FlushAccessLog, LONG).await.unwrap();
+    }
+    let extent = rig.record_and_flush(ACME, "purged").await;
+    rig.delete(ACME);
+    sleep(LONG).await;
+    for node in rig.holders() {
+        assert!(rig.keys(node, ACME).await.is_empty());
+        let sum = rig.reader.call(node, SumLogSegment(extent.id, Some(ACME)), LONG).await;
+        let counts = sum.unwrap().unwrap().1.unwrap();
+        assert_eq!(counts.iter().map(|(_, it)| it.bytes_out).sum::<u64>(), 10);
+    }
+
+    let id = LogSegmentId { gateway: NodeId(2), start: Start(1), number: 0 };
+    let uncounted = StoreBatches::new(Extent { id, ..extent }, 0, [(GLOBEX, vec![])].into());
+    rig.nets[&NodeId(2)].call(GATEWAY, uncounted, LONG).await.unwrap().unwrap();
+    let sum = rig.reader.call(GATEWAY, SumLogSegment(id, None), LONG).await;
+    assert_eq!(sum.unwrap().unwrap().1, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sheet_reaches_its_holders_and_stays_for_13_months_however_full_the_log_is() {
+    let mut rig = Rig::new().await;
+    rig.change(|view| view.settings.access_log_bytes.0 = 1);
+    let sheet = Sheet { has_gap: false, rows: vec![(ACME, Row::default())] };
+    let [expired, kept] = [402, 397].map(|days| {
+        let to = Timestamp::now().minus(Duration::from_hours(days * 24));
+        let (id, from) = (Hour::of(to).sheet_id(), Hour::of(to).start());
+        Extent { id, batches: 1, from, to, is_last: true, lead: Duration::ZERO }
+    });
+    let mut due = holders(&rig.view, SHEETS, |_| true);
+    let other = *rig.nodes.keys().find(|node| !due.contains(node)).unwrap();
+    for extent in [expired, kept] {
+        rig.reader.call(other, StoreSheet(extent, sheet.clone()), LONG).await.unwrap().unwrap();
+    }
+    rig.delete(ACME);
+    sleep(Duration::from_mins(11)).await;
+
+    let mut found = Vec::new();
+    for node in rig.nodes.keys().copied() {
+        let held = rig.reader.call(node, ListSheets, LONG).await.unwrap().unwrap();
+        assert_eq!(held.extents, Vec::from_iter(held.is_holder.then_some(kept)));
+        let read = rig.reader.call(node, ReadSheet(Hour::of(kept.from), None), LONG).await;
+        found.extend((read.unwrap().as_ref() == Ok(&sheet)).then_some(node));
+    }
+    due.sort();
+    assert_eq!(found, due);
 }

@@ -9,6 +9,7 @@ use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, HEARTBEAT, LogSegmentId};
+use keyfall_proto::usage::SHEETS;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::{FormatVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
@@ -271,7 +272,7 @@ impl Upkeep {
         let mut closed = Vec::from_iter(
             self.holder.entries().iter().filter(|it| !it.is_open).map(|it| it.extent),
         );
-        closed.retain(|extent| view.nodes.contains_key(&extent.id.gateway));
+        closed.retain(|it| it.id.gateway == SHEETS || view.nodes.contains_key(&it.id.gateway));
         self.level.retain(|_, (at, _)| at.elapsed() < OFFER_EVERY);
         let streams = Vec::from_iter(closed.chunk_by(|a, b| a.id.gateway == b.id.gateway));
         for extents in streams {

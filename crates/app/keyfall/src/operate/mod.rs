@@ -29,6 +29,7 @@ mod successors;
 pub mod sweep;
 pub mod tenant;
 mod tenants_arg;
+mod usage;
 pub mod webhook;
 mod write_off;
 

@@ -7,7 +7,7 @@ use keyfall_admin::bodies::{
     Done, MaxRetention, NewAccessKey, NewTenants, SomeTenants, TenantCredentials,
 };
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
-use keyfall_proto::quota::{Quota, TenantUsage};
+use keyfall_proto::quota::Quota;
 use keyfall_proto::view::Deletion;
 use keyfall_proto::view::{Action, KeyTerms, Resource};
 
@@ -23,12 +23,8 @@ pub enum Command {
         #[arg(value_name = "TENANT", required = true)]
         names: Vec<String>,
     },
-    /// Count the bytes and object versions of tenants
-    Usage {
-        /// [default: every tenant]
-        #[arg(value_name = "TENANT")]
-        names: Vec<String>,
-    },
+    /// Count the bytes and object versions of tenants, or show their hourly figures to bill by
+    Usage(super::usage::Args),
     /// Replace a tenant's whole quota. At its bytes or objects it can store nothing more, and above its rates it is slowed
     #[command(group(clap::ArgGroup::new("limit").required(true).multiple(true)))]
     Quota {
@@ -162,32 +158,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             ensure!(has_all, "there is no access key to show for {bare}");
             Ok(())
         }
-        Command::Usage { mut names } => {
-            if names.is_empty() {
-                let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
-                names = tenants.into_iter().map(|tenant| tenant.tenant).collect();
-            }
-            let mut usages: Vec<TenantUsage> = Vec::new();
-            for name in names {
-                usages.push(api.get(&tenant_path(&name, "/usage")).await?);
-            }
-            let row =
-                |TenantUsage { tenant, bytes, record_bytes, objects, quota }: &TenantUsage| {
-                    [
-                        tenant.clone(),
-                        output::bytes(*bytes),
-                        objects.to_string(),
-                        output::bytes(*record_bytes),
-                        describe(*quota),
-                    ]
-                };
-            out.report(&usages, || {
-                output::table(
-                    ["TENANT", "BYTES", "OBJECTS", "RECORDS", "QUOTA"],
-                    usages.iter().map(row),
-                )
-            })
-        }
+        Command::Usage(args) => super::usage::run(args, session).await,
         Command::Quota { tenant, bytes, objects, requests_per_s, bytes_per_s, none: _ } => {
             let quota =
                 Quota { bytes: bytes.map(|size| size.0), objects, requests_per_s, bytes_per_s };
@@ -274,7 +245,7 @@ fn parse_rate(text: &str) -> Result<NonZeroU64, String> {
     NonZeroU64::new(text.parse::<bytesize::ByteSize>()?.0).ok_or("a rate must be above zero".into())
 }
 
-fn describe(quota: Quota) -> String {
+pub(super) fn describe(quota: Quota) -> String {
     let objects = quota.objects.map(|most| format!("{most} objects"));
     let requests = quota.requests_per_s.map(|most| format!("{most} requests/s"));
     let traffic = quota.bytes_per_s.map(|most| format!("{}/s", output::bytes(most.get())));

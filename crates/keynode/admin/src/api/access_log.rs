@@ -1,6 +1,7 @@
 //! Reads a page of the access log from the storage nodes that hold it.
 
 mod cursor;
+mod traffic;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::cursor::{Cursor, Gap};
+pub(crate) use self::traffic::logged_traffic;
 use super::bodies::{AccessLogPage, ApiError, Base64, ErrorCode, LogGap, ReadIds};
 use super::caller::Caller;
 use super::error::Answer;

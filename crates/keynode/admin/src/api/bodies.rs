@@ -481,3 +481,31 @@ pub struct WaiveSteps {
     pub steps: Vec<keyfall_proto::view::TheftStep>,
     pub reason: String,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsagePage {
+    pub tenants: Vec<TenantHours>,
+    /// The `since` of the next page.
+    pub next: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantHours {
+    pub tenant: String,
+    pub hours: Vec<HourOfUsage>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HourOfUsage {
+    pub start: Timestamp,
+    /// What was stored as the hour ended, times the part of the hour that has passed.
+    pub byte_hours: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    pub requests: u64,
+    pub requests_by_class: keyfall_proto::usage::Requests,
+    /// False if a failure may have left the figures too low.
+    pub complete: bool,
+    /// The hour has been summed up, so its figures are final.
+    pub closed: bool,
+}

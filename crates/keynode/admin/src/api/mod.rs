@@ -17,6 +17,7 @@ mod packed;
 mod rights;
 mod successors;
 mod tenants;
+mod usage;
 pub mod webhook;
 mod withdrawals;
 mod write_off;
@@ -28,6 +29,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{delete, get, post};
 use axum::{Router, middleware};
 
+pub(crate) use self::access_log::logged_traffic;
 use crate::Node;
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -50,6 +52,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/access-keys/confirm", post(tenants::confirm_access_keys))
         .route("/tenants/{tenant}/timeline", get(tenants::timeline))
         .route("/tenants/{tenant}/usage", get(tenants::usage))
+        .route("/usage", get(usage::hours))
         .route("/tenants/{tenant}/quota", post(tenants::set_quota))
         .route("/tenants/{tenant}/max-retention", post(tenants::set_max_retention))
         .route("/suspend", post(tenants::suspend))

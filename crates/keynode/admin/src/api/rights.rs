@@ -31,7 +31,7 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
         ("GET", ["audit", "archived"]) => (Viewer, NoTenant),
         // Only `attach` is for viewers.
         ("GET", ["tenants" | "certificates" | "audit"] | ["audit", "newest"] | ["keys", _])
-        | ("GET", ["access-keys", "at-risk" | "overlaps"])
+        | ("GET", ["access-keys", "at-risk" | "overlaps"] | ["usage"])
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
         ("GET", ["tenants", _] | ["tenants", _, "timeline"])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])

@@ -44,6 +44,8 @@ pub(super) struct ExchangeState {
     pub touched: Option<crate::api::Touched>,
     pub body_unread: bool,
     pub received_bytes: u64,
+    /// Those of them that are an object's or a part's.
+    pub object_bytes: u64,
     /// Or for its tenant's rates.
     pub waited_for_client: Duration,
     /// Whether the request's latency counts as the foreground's.
@@ -245,10 +247,12 @@ impl RequestBody {
         self.key_watch.iter_mut().try_for_each(|watch| watch.check(cx))?;
         while let Some(payload) = &mut self.payload {
             if let Some(data) = payload.next(&mut self.undecoded)? {
-                match &mut self.exchange.lock().document {
-                    Some(document) => document.push(&data)?,
-                    None => return Poll::Ready(Ok(Some(data))),
-                }
+                let mut state = self.exchange.lock();
+                let Some(document) = &mut state.document else {
+                    state.object_bytes += data.len() as u64;
+                    return Poll::Ready(Ok(Some(data)));
+                };
+                document.push(&data)?;
                 continue;
             }
             if let Some(received) = ready!(self.poll_at_pace(cx))? {

@@ -1,4 +1,4 @@
-//! Makes each request's record for the access log.
+//! Makes each request's record for the access log, and counts it for its tenant's bill.
 
 use std::net::IpAddr;
 use std::pin::Pin;
@@ -11,6 +11,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Frame, SizeHint};
 use keyfall_access_log::{Download, Refusal};
 use keyfall_proto::access_log::{AccessRecord, COPYING, LoggedObject, NO_ANSWER, NO_TENANT};
+use keyfall_proto::usage::Traffic;
 use keyfall_types::TenantId;
 use percent_encoding::percent_decode_str;
 use s3s::dto::CopySource;
@@ -208,7 +209,12 @@ impl LogEntry {
             record.bytes = state.received_bytes;
         }
         let touched = state.touched.take().map(|it| it.take()).unwrap_or_default();
+        // Anyone can name a tenant's access key, so only a request whose signature holds is billed.
+        let (signer, object_bytes) = (state.tenant, state.object_bytes);
         drop(state);
+        if let Some(signer) = signer {
+            self.front.recorder.count(signer, traffic_of(&self.method, &record, object_bytes));
+        }
         (record.objects, record.modified) =
             (touched.objects, touched.version.as_ref().map(|it| it.1));
         if record.objects.is_empty() && tenant.is_some() {
@@ -242,6 +248,19 @@ impl Drop for LogEntry {
     }
 }
 
+fn traffic_of(method: &Method, record: &AccessRecord, bytes_in: u64) -> Traffic {
+    let mut traffic = Traffic { bytes_in, may_change_data: !method.is_safe(), ..Traffic::NONE };
+    let (requests, operation) = (&mut traffic.requests, record.operation.as_deref().unwrap_or(""));
+    *match record.status {
+        403 | 500.. => &mut requests.refused,
+        _ if operation.starts_with("List") => &mut requests.list,
+        _ if method == Method::DELETE || operation == "DeleteObjects" => &mut requests.delete,
+        _ if method.is_safe() => &mut requests.read,
+        _ => &mut requests.write,
+    } = 1;
+    traffic
+}
+
 struct LoggedBody {
     body: Body,
     download: Option<Download>,
@@ -256,6 +275,9 @@ impl hyper::body::Body for LoggedBody {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(cx));
+        if let (Some(download), Some(Ok(frame))) = (&self.download, &frame) {
+            download.count_sent(frame.data_ref().map_or(0, Bytes::len));
+        }
         self.download.take_if(|_| frame.is_none());
         Poll::Ready(frame)
     }

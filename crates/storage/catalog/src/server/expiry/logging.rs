@@ -4,6 +4,7 @@ use keyfall_access_log::Recorder;
 use keyfall_objects::{Changed, Expiring, Reply};
 use keyfall_proto::access_log::{AccessRecord, NO_ANSWER};
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::usage::Traffic;
 use keyfall_types::TenantId;
 
 const DONE: u16 = 204;
@@ -58,6 +59,7 @@ impl<'a> LogEntry<'a> {
 
 impl Drop for LogEntry<'_> {
     fn drop(&mut self) {
+        self.recorder.count(self.tenant, Traffic { may_change_data: true, ..Traffic::NONE });
         self.recorder.record(self.tenant, std::mem::take(&mut self.record));
     }
 }

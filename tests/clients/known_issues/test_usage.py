@@ -1,0 +1,156 @@
+"""The hourly figures to bill by, against what clients really sent."""
+
+from __future__ import annotations
+
+import csv
+import time
+from collections import Counter
+from contextlib import closing
+from datetime import UTC, datetime
+from typing import Any
+
+import pytest
+
+import raw
+from cluster import MIB
+
+from .faults import WallClock
+from .lab import STORAGE, Bucket, Lab
+from .test_rights import add_token
+from .verdicts import require, within
+
+HOUR = 3600
+ALWAYS = ("--since", "2000-01-01T00:00Z")
+FORMULA = '=SUM(1,"a")'
+
+
+def hours(lab: Lab, tenant: str) -> list[Any]:
+    (usage,) = lab.admin("tenant", "usage", tenant, *ALWAYS)
+    return list(usage["hours"])
+
+
+def sums(hours: list[Any]) -> Counter[str]:
+    """A test may run as the hour turns."""
+    total = Counter[str]()
+    for hour in hours:
+        total.update({name: hour[name] for name in ("bytes_in", "bytes_out", "requests")})
+        total.update(hour["requests_by_class"])
+    return +total
+
+
+def work(bucket: Bucket) -> Counter[str]:
+    """Returns what that should cost, with the bucket's creation. It leaves 3 MiB."""
+    for name in STORAGE:
+        through = bucket.through(name)
+        through.must("PUT", name, bytes(MIB))
+        through.must("PUT", "gone", bytes(1000))
+        through.must("GET", name)
+        through.must("GET", name, headers={"Range": "bytes=0-9"})
+        through.must("HEAD", name)
+        through.must("PUT", "gone", headers={"x-amz-copy-source": f"data/{name}"})
+        through.must("DELETE", "gone")
+        through.must("GET")
+        assert through.send("GET", "gone").status == 404
+        assert through.send("GET", name, headers={"x-amz-expected-bucket-owner": "0"}).status == 403
+        forged = raw.sign(through.tenant, "GET", "/data/other")
+        assert raw.send(through.tenant, "GET", f"/data/{name}", forged).status == 403
+    classes = Counter(write=10, read=12, list=3, delete=3, refused=3)
+    return classes + Counter(requests=31, bytes_in=3 * (MIB + 1000), bytes_out=3 * (MIB + 10))
+
+
+def test_the_running_hour_has_each_request_and_says_what_a_crash_may_have_lost(lab: Lab) -> None:
+    lab.found()
+    bucket, _ = lab.bucket("acme"), lab.bucket(FORMULA)
+    expected = work(bucket)
+    assert sums(hours(lab, "acme")) == expected
+    assert sums(hours(lab, FORMULA)) == Counter(requests=1, write=1)
+
+    rows = list(csv.DictReader(lab.order("tenant", "usage", *ALWAYS, "--csv").splitlines()))
+    assert {row["tenant"] for row in rows} == {"acme", f"'{FORMULA}"}
+    for name, total in expected.items():
+        assert sum(int(row[name]) for row in rows if row["tenant"] == "acme") == total
+    assert "BYTE-HOURS" in lab.order("tenant", "usage", "acme", "--since", "1h")
+    for wrong in (["--csv"], ["--since", "soon"], ["--since", "1h", "--until", "2h"]):
+        assert lab.attempt("tenant", "usage", *wrong).returncode == 2
+
+    own = add_token(lab, "own", "--role", "viewer", "--tenant", FORMULA)
+    assert b"acme" not in lab.api("/usage?since=2000-01-01T00:00:00Z", headers=own).body
+    assert lab.api("/usage?since=2000-01-01T00:00:00Z&tenant=acme", headers=own).status == 403
+
+    lab.restart_with("storage-2", {})
+    lab.settle()
+    assert all(hour["complete"] for hour in hours(lab, "acme"))
+    lab.kill("storage-2")
+    lab.start("storage-2")
+    lab.settle()
+    assert not all(hour["complete"] for hour in hours(lab, "acme"))
+    assert sums(hours(lab, "acme")) == expected
+
+
+def test_a_download_that_is_broken_off_costs_what_was_sent(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    bucket.must("PUT", "large", bytes(40 * MIB))
+    with closing(raw.connect(bucket.tenant)) as connection:
+        headers = raw.sign(bucket.tenant, "GET", "/data/large")
+        connection.request("GET", "/data/large", headers=headers)
+        with connection.getresponse() as response:
+            response.read(MIB)
+    assert MIB <= sums(hours(lab, "acme"))["bytes_out"] < 20 * MIB
+
+
+@pytest.mark.time_limit(300)
+def test_a_closed_hour_outlasts_its_tenant_and_a_holder(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan(zones="abcd")
+    lab.up(clock.env)
+    bucket = lab.bucket("acme")
+    expected, worked_at = work(bucket), time.time()
+    lab.dev("down")
+    # To a quarter past, two hours on.
+    clock.shift(int(2 * HOUR + HOUR / 4 - worked_at % HOUR))
+    lab.up(clock.env)
+    assert within(120, lambda: all(hour["closed"] for hour in hours(lab, "acme")[:-1]), every=2)
+    *closed, running = hours(lab, "acme")
+    assert sums(closed) == expected
+    assert [(it["byte_hours"], it["complete"]) for it in closed[-2:]] == [(3 * MIB, True)] * 2
+    start = datetime.fromtimestamp(worked_at - worked_at % HOUR, UTC)
+    assert datetime.fromisoformat(closed[-2]["start"]) == start
+    assert 0.24 < running["byte_hours"] / (3 * MIB) < 0.4
+    period = ("--since", closed[-2]["start"], "--until", closed[-1]["start"])
+    assert lab.admin("tenant", "usage", *period)[0]["hours"] == [closed[-2]]
+
+    def files(name: str, pattern: str) -> int:
+        return len(list((lab.data(name) / "access-log").glob(pattern)))
+
+    lab.order("tenant", "delete", "acme", "--yes")
+    nodes = [*STORAGE, "storage-4"]
+    holder = next(name for name in nodes if files(name, "0-*"))
+    nodes.remove(holder)
+    lab.order("node", "drain", holder)
+    require(within(60, lambda: all(files(it, "0-*") == len(closed) for it in nodes)), "no copies")
+    (usage,) = lab.admin("tenant", "usage", *ALWAYS)
+    assert usage["hours"][: len(closed)] == closed
+
+
+@pytest.mark.time_limit(300)
+def test_an_hour_that_was_closed_while_the_clocks_were_ahead_is_closed_again(lab: Lab) -> None:
+    clock = WallClock(lab)
+
+    def restart(shift: float) -> None:
+        lab.dev("down")
+        clock.shift(int(shift))
+        lab.up(clock.env)
+
+    def close_all_before(hours_on: int) -> None:
+        restart(hours_on * HOUR + HOUR / 4 - time.time() % HOUR)
+        assert within(120, lambda: all(it["closed"] for it in hours(lab, "acme")[:-1]), every=2)
+
+    lab.plan()
+    lab.up(clock.env)
+    bucket = lab.bucket("acme")
+    close_all_before(5)
+    restart(0)
+    expected = work(bucket)
+    close_all_before(2)
+    assert sums(hours(lab, "acme")[:-1]) == expected
