@@ -94,6 +94,9 @@ pub struct S3Config {
     /// The access log believes the `X-Forwarded-For` of these alone.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trusted_proxies: Vec<keyfall_gateway::AddressRange>,
+    /// Each connection from these must begin with a PROXY header, and the access log believes it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxy_protocol_from: Vec<keyfall_gateway::AddressRange>,
 }
 
 impl S3Config {

@@ -138,6 +138,7 @@ impl StorageParts {
             region: s3.region,
             limits: s3.limits,
             trusted_proxies: s3.trusted_proxies,
+            proxy_protocol_from: s3.proxy_protocol_from,
             lifecycle_day: s3.lifecycle_day,
             chunk_bytes: host.chunk_bytes,
         };

@@ -40,6 +40,7 @@ pub struct GatewayConfig {
     pub region: String,
     pub limits: Limits,
     pub trusted_proxies: Vec<AddressRange>,
+    pub proxy_protocol_from: Vec<AddressRange>,
     /// The length of a day in new lifecycle rules.
     pub lifecycle_day: Duration,
     /// Where a body is cut. At most `MAX_CHUNK_BYTES`.

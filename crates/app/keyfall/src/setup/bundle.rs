@@ -242,6 +242,7 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
         },
         s3: node.is_storage().then(|| S3Config {
             trusted_proxies: Vec::new(),
+            proxy_protocol_from: Vec::new(),
             listen: node.listen(node.port),
             tls: inventory.s3_tls,
             certificate: None,

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::logging::Connection;
+use super::proxy_protocol::read_client;
 use super::slow_clients::{WriteTimeout, discard_rest};
 use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
@@ -127,9 +128,9 @@ pub(crate) async fn serve(
 
 impl Server {
     /// A failure is the client's affair, and ends only its connection.
-    async fn connect(self: &Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    async fn connect(self: &Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let peer = stream.peer_addr()?.ip();
+        let peer = self.client_of(&mut stream).await?;
         let server = self.clone();
         let stream = WriteTimeout::new(stream, self.front.limits.client_timeout, move || {
             server.is_crowded()
@@ -145,6 +146,23 @@ impl Server {
             }
             () = self.asked_to_close() => Ok(()),
         }
+    }
+
+    /// A listed balancer must send its header. Otherwise its clients could send one of their own.
+    async fn client_of(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
+        let peer = stream.peer_addr()?.ip().to_canonical();
+        if !self.front.proxy_protocol_from.iter().any(|range| range.contains(peer)) {
+            return Ok(peer);
+        }
+        let client = tokio::select! {
+            client = timeout(self.front.limits.client_timeout, read_client(stream)) => client?,
+            () = self.asked_to_close() => Err(io::ErrorKind::ConnectionAborted.into()),
+        };
+        if client.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            let advice = "have it send one, or take it out of `s3.proxy_protocol_from`";
+            tracing::warn!(%peer, "closed a connection that began with no PROXY header; {advice}");
+        }
+        Ok(client?.unwrap_or(peer))
     }
 
     async fn converse(

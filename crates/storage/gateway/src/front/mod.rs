@@ -12,6 +12,7 @@ mod form_policy;
 mod guards;
 mod key_watch;
 mod logging;
+mod proxy_protocol;
 mod signature;
 mod slow_clients;
 mod unparsed;
@@ -75,6 +76,7 @@ pub(crate) struct Front {
     metrics: Metrics,
     recorder: Arc<Recorder>,
     trusted_proxies: Vec<AddressRange>,
+    proxy_protocol_from: Vec<AddressRange>,
 }
 
 /// Counts the wait of a client that hangs up, since the slowest requests end so.
@@ -130,6 +132,7 @@ impl Front {
             metrics,
             recorder,
             trusted_proxies,
+            proxy_protocol_from: config.proxy_protocol_from.clone(),
         })
     }
 

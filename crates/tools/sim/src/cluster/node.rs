@@ -506,6 +506,7 @@ impl Node {
             admin: AdminConfig { listen, tokens: None },
             s3: Some(S3Config {
                 trusted_proxies: Vec::new(),
+                proxy_protocol_from: Vec::new(),
                 lifecycle_day: S3Config::whole_day(),
                 listen,
                 tls: false,
