@@ -80,6 +80,14 @@ pub async fn run(command: Command, out: Output) -> Result<()> {
             let cluster = DevCluster::up(&at.dir, &shape).await?;
             report(&cluster, cluster.nodes(), out)?;
             let config = cluster.dir.client_config_path();
+            if let Some(node) = cluster.nodes().iter().find(|node| !node.is_storage()) {
+                eprintln!(
+                    "\nThe status page is at https://{}/, under the CA in {}.\nSign in with the token in {}.",
+                    node.admin_address(),
+                    output::quoted_path(&config.with_file_name("ca.pem")),
+                    output::quoted_path(&config)
+                );
+            }
             eprintln!(
                 "\nNext: export KEYFALL_CONFIG={}\n      keyfall tenant create NAME",
                 output::quoted_path(&config)

@@ -220,6 +220,11 @@ macro_rules! operations {
             })
         })*
 
+        /// `None` if Keyfall lacks the operation.
+        pub(crate) fn known_operation(name: &str) -> Option<&'static str> {
+            [$(stringify!($name)),*].into_iter().find(|known| *known == name)
+        }
+
         /// The query parameters that an operation takes. `None` if Keyfall lacks the operation.
         pub(crate) fn parameters_of(operation: &str) -> Option<&'static str> {
             match operation {

@@ -14,13 +14,14 @@ use keyfall_proto::access_log::{AccessRecord, COPYING, LoggedObject, NO_ANSWER, 
 use keyfall_proto::usage::Traffic;
 use keyfall_types::TenantId;
 use percent_encoding::percent_decode_str;
+use prometheus_client::metrics::counter::Counter;
 use s3s::dto::CopySource;
 use s3s::path::{S3Path, parse_virtual_hosted_style};
 use s3s::{Body, HttpResponse, StdError};
 
-use super::body::Exchange;
-use super::{Front, REQUEST_ID, guards};
-use crate::api::number_header;
+use super::body::{Exchange, ExchangeState};
+use super::{Front, REQUEST_ID, form, guards, metrics};
+use crate::api::{self, number_header};
 use crate::config::AddressRange;
 
 /// Of an access key or a version id. Nothing longer is either.
@@ -46,6 +47,13 @@ impl Target {
         let [operation, bucket, key] = [operation, path.get_bucket_name(), path.get_object_key()]
             .map(|it| it.map(String::from));
         Self { operation, bucket, key }
+    }
+}
+
+pub(super) fn label_of(target: Option<&Target>) -> metrics::Operation {
+    match target.and_then(|target| target.operation.as_deref()) {
+        Some(form::OPERATION) => form::OPERATION,
+        name => name.and_then(api::known_operation).unwrap_or("Other"),
     }
 }
 
@@ -83,6 +91,11 @@ impl LogEntry {
             copying: None,
             is_recorded: false,
         }
+    }
+
+    pub fn operation(&self, state: &ExchangeState) -> metrics::Operation {
+        let guessed = state.target.is_none().then(|| self.guess_target()).flatten();
+        label_of(state.target.as_ref().or(guessed.as_ref()))
     }
 
     pub fn note_answer(&mut self, response: &HttpResponse) {
@@ -137,7 +150,8 @@ impl LogEntry {
         }
         let (tenant, record) = self.finish();
         let download = Some(self.front.recorder.record_download(tenant, record));
-        response.map(|body| Body::http_body(LoggedBody { body, download }))
+        let sent_bytes = self.front.metrics.sent_bytes.clone();
+        response.map(|body| Body::http_body(LoggedBody { body, download, sent_bytes }))
     }
 
     fn parameter(&self, name: &str) -> Option<String> {
@@ -213,6 +227,7 @@ impl LogEntry {
         let (signer, object_bytes) = (state.tenant, state.object_bytes);
         drop(state);
         if let Some(signer) = signer {
+            self.front.metrics.received_bytes.inc_by(object_bytes);
             self.front.recorder.count(signer, traffic_of(&self.method, &record, object_bytes));
         }
         (record.objects, record.modified) =
@@ -264,6 +279,7 @@ fn traffic_of(method: &Method, record: &AccessRecord, bytes_in: u64) -> Traffic 
 struct LoggedBody {
     body: Body,
     download: Option<Download>,
+    sent_bytes: Counter,
 }
 
 impl hyper::body::Body for LoggedBody {
@@ -276,7 +292,9 @@ impl hyper::body::Body for LoggedBody {
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(cx));
         if let (Some(download), Some(Ok(frame))) = (&self.download, &frame) {
-            download.count_sent(frame.data_ref().map_or(0, Bytes::len));
+            let bytes = frame.data_ref().map_or(0, Bytes::len);
+            download.count_sent(bytes);
+            self.sent_bytes.inc_by(bytes as u64);
         }
         self.download.take_if(|_| frame.is_none());
         Poll::Ready(frame)

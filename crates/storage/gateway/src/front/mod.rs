@@ -12,6 +12,7 @@ mod form_policy;
 mod guards;
 mod key_watch;
 mod logging;
+mod metrics;
 mod proxy_protocol;
 mod signature;
 mod slow_clients;
@@ -32,8 +33,6 @@ use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_proto::waits::WAIT_OF_A_FAILURE;
 use keyfall_types::{TenantId, Timestamp};
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -46,6 +45,7 @@ pub(crate) use self::connections::{Stop, serve};
 use self::body::{ExchangeState, Payload, RequestBody};
 use self::documents::Document;
 use self::form::Form;
+use self::metrics::Metrics;
 use self::signature::Claim;
 use crate::admission::Gate;
 use crate::api::{self, Late, Operations};
@@ -182,7 +182,7 @@ impl Front {
             let least = if has_failed { WAIT_OF_A_FAILURE } else { Duration::ZERO };
             self.record_wait(&state, &method, started, least);
         }
-        self.metrics.requests.inc();
+        self.metrics.count_answer(entry.operation(&state), status);
         entry.note_answer(&response);
         if let Some(operation) = Late::take_from(&mut response) {
             drop(state);
@@ -212,7 +212,8 @@ impl Front {
                 true => self.member.foreground().record_read(latency.max(least)),
                 false => self.member.foreground().record_write(latency.max(least)),
             }
-            self.metrics.latency.observe(latency.as_secs_f64());
+            self.metrics
+                .observe_latency(logging::label_of(state.target.as_ref()), latency.as_secs_f64());
         }
     }
 
@@ -403,30 +404,4 @@ fn identify(
 
 fn render(error: S3Error) -> HttpResponse {
     error.to_http_response().expect("an error is only text, which can always be written")
-}
-
-struct Metrics {
-    requests: Counter,
-    failures: Counter,
-    latency: Histogram,
-}
-
-impl Metrics {
-    fn register(member: &Member) -> Self {
-        let metrics = Self {
-            requests: Counter::default(),
-            failures: Counter::default(),
-            latency: Histogram::new(exponential_buckets(0.05 / 128.0, 2.0, 15)),
-        };
-        let mut registry = member.metrics().lock();
-        registry.register("s3_requests", "S3 requests answered", metrics.requests.clone());
-        registry.register(
-            "s3_failures",
-            "S3 answers with a 5xx status other than 501",
-            metrics.failures.clone(),
-        );
-        let help = "Time to answer an object read or write of up to 1 MiB";
-        registry.register("s3_latency_seconds", help, metrics.latency.clone());
-        metrics
-    }
 }
