@@ -10,7 +10,7 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
-from urllib.parse import parse_qs, quote, urlsplit
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from botocore.config import Config
@@ -168,7 +168,11 @@ def test_a_form_can_do_only_what_its_access_key_can(tenant: Tenant, s3: S3Client
     assert keys(s3) == ["in/early"]
 
 
-def test_a_form_counts_for_the_quota(tenant: Tenant, s3: S3Client) -> None:
+def test_a_form_obeys_its_tenants_suspension_and_quota(tenant: Tenant, s3: S3Client) -> None:
+    tenant.cluster.admin("tenant", "suspend", tenant.name, "--yes")
+    assert post(tenant, presign(tenant, "a")).status == 403
+    tenant.cluster.admin("tenant", "resume", tenant.name)
+    assert keys(s3) == []
     tenant.cluster.admin("tenant", "quota", tenant.name, "--objects", "1")
     eventually(lambda: post(tenant, presign(tenant, "a")).code == "QuotaExceeded")
 
@@ -197,8 +201,9 @@ def test_a_browser_submits_a_form(tenant: Tenant, s3: S3Client, tmp_path: Path) 
 
         rule: Any = {"AllowedOrigins": [origin], "AllowedMethods": ["POST"]}
         s3.put_bucket_cors(Bucket="data", CORSConfiguration={"CORSRules": [rule]})
-        fields = presign(tenant, "${filename}")
-        url = f"{tenant.url}/data?X-Amz-Credential={quote(fields['x-amz-credential'])}"
+        url, fields = f"{tenant.url}/data", presign(tenant, "${filename}")
         assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields]) == 204
         assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields | {"acl": "private"}]) == 403
+        s3.delete_bucket_cors(Bucket="data")
+        assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields | {"acl": "private"}]) == 0
     assert keys(s3) == ["cat.txt", file.name]

@@ -41,7 +41,7 @@ impl Front {
     ) -> S3Result<Option<HeaderMap>> {
         let Some(wish) = Wish::of(head) else { return Ok(None) };
         let id = form.map_or_else(|| claimed_access_key(head, parameters), Form::access_key);
-        let Some(id) = id else { return Ok(None) };
+        let Some(id) = id else { return Ok(wish.granted_to_any_form(head)) };
         let bucket = self.claimed_bucket(head, id, &*view_for_key(&self.member, id).await?);
         let Some(bucket) = bucket else { return Ok(None) };
         let _pass = self.gate.admit(bucket.tenant).await?;
@@ -86,10 +86,7 @@ pub(super) fn answer_preflight(
             "A CORS preflight needs Origin and Access-Control-Request-Method.",
         ))
     } else if claimed_access_key(head, parameters).is_none() {
-        forbidden(
-            "CORS needs X-Amz-Credential in the URL, as a presigned URL has it, since only that \
-             tells whose bucket is meant.",
-        )
+        forbidden("CORS needs a presigned URL, since only that tells whose bucket is meant.")
     } else {
         forbidden("No CORS rule of the bucket allows this origin, method and headers.")
     }
@@ -115,6 +112,19 @@ impl<'a> Wish<'a> {
         let names = lists.filter_map(|list| list.to_str().ok()).flat_map(|list| list.split(','));
         let headers = names.map(str::trim).filter(|name| !name.is_empty()).collect();
         Some(Self { origin, method: text(head, &ACCESS_CONTROL_REQUEST_METHOD)?, headers })
+    }
+
+    /// A page may post a form to any site unasked, but an uploader's progress bar makes the browser
+    /// ask. Only the form itself tells whose bucket is meant, so its rules judge the form's answer.
+    fn granted_to_any_form(&self, head: &Parts) -> Option<HeaderMap> {
+        let is_idle = |name: &&str| {
+            ["cache-control", "x-requested-with"].iter().any(|it| it.eq_ignore_ascii_case(name))
+        };
+        let rule = CorsRule { methods: vec!["POST".into()], ..CorsRule::default() };
+        (head.method == Method::OPTIONS
+            && self.method == "POST"
+            && self.headers.iter().all(is_idle))
+        .then(|| self.granted_by(&rule))
     }
 
     fn granted_by(&self, rule: &CorsRule) -> HeaderMap {

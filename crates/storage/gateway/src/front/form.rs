@@ -243,13 +243,13 @@ fn asks_something(name: &str) -> bool {
     name.starts_with("x-amz-") || name.starts_with("if-")
 }
 
-/// The policy covers only fields. The URL may name the access key, for a browser's preflight.
+/// The policy covers only fields.
 fn refuse_unsigned_wishes(head: &Parts) -> S3Result {
     let is_wish = |name: &&HeaderName| asks_something(name.as_str()) && *name != "x-amz-user-agent";
     if let Some(name) = head.headers.keys().find(is_wish) {
         return Err(lacking(format_args!("the header {name} with a form; send it as a field")));
     }
-    match guards::parameters(&head.uri).find(|(name, _)| name != "X-Amz-Credential") {
+    match guards::parameters(&head.uri).next() {
         Some((name, _)) => Err(lacking(format_args!("the parameter {name:?} with a form"))),
         None => Ok(()),
     }
