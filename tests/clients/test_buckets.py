@@ -95,6 +95,8 @@ def test_settings_of_privacy_read_back_and_open_nothing(tenant: Tenant, s3: S3Cl
     s3.delete_bucket_ownership_controls(Bucket="data")
     with refused("OwnershipControlsNotFoundError"):
         s3.get_bucket_ownership_controls(Bucket="data")
+    s3.create_bucket(Bucket="owned", ObjectOwnership="BucketOwnerEnforced")
+    assert s3.get_bucket_ownership_controls(Bucket="owned")["OwnershipControls"] == enforced
 
 
 @pytest.mark.parametrize("cluster", ["http"], indirect=True)

@@ -112,6 +112,7 @@ def test_a_form_that_its_policy_does_not_allow_stores_nothing(tenant: Tenant, s3
         ("AccessDenied", good | {"key": "out/a"}),
         ("AccessDenied", good | {"Content-Type": "image/png,text/html"}),
         ("AccessDenied", good | {"x-amz-object-lock-legal-hold": "ON"}),
+        ("AccessDenied", good | {"bucket": "other"}),
         ("AccessDenied", {"key": "in/a"}),
         ("AccessDenied", presign(tenant, "a", seconds=-1)),
         ("SignatureDoesNotMatch", good | {"policy": presign(tenant, "in/${filename}")["policy"]}),

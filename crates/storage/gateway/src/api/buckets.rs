@@ -144,12 +144,16 @@ impl Caller {
             }
             outcome => outcome?,
         }
-        if let Some(tags) = tags {
-            let change = HomeChange::SetTags(tags).by(self.author());
-            self.backend.change_bucket(self.warrant(), &bucket, change).await.map_err(|_| {
+        // The front has refused any ownership but the one that every bucket has.
+        let names_ownership = input.object_ownership.is_some() && self.has_format_7();
+        let ownership = names_ownership.then_some(HomeChange::SetOwnershipControls(true));
+        for setting in tags.map(HomeChange::SetTags).into_iter().chain(ownership) {
+            let set =
+                self.backend.change_bucket(self.warrant(), &bucket, setting.by(self.author()));
+            set.await.map_err(|_| {
                 s3_error!(
                     ServiceUnavailable,
-                    "The bucket exists, but may lack its tags. Try again."
+                    "The bucket exists, but may lack a setting. Try again."
                 )
             })?;
         }

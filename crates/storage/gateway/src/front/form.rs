@@ -151,7 +151,7 @@ impl Form {
 
         if fields.insert("bucket".into(), bucket.to_string()).is_some_and(|named| *named != *bucket)
         {
-            return Err(s3_error!(InvalidArgument, "The form and its URL name different buckets."));
+            return Err(s3_error!(AccessDenied, "The form and its URL name different buckets."));
         }
         let name = file.file_name().and_then(|path| path.rsplit(['/', '\\']).next());
         let key = fields.get("key").map(|key| with_file_name(key, name.unwrap_or_default()));
