@@ -434,7 +434,7 @@ paths:
       summary: A page of the hourly figures to bill by, the running hour included
       parameters:
         - { name: tenant, in: query, description: "Without it, every tenant that the token may see", schema: { type: string } }
-        - { name: since, in: query, required: true, description: The first hour is the one that this is in, schema: { $ref: "#/components/schemas/Time" } }
+        - { name: since, in: query, description: "The first hour is the one that this is in, or else the running one", schema: { $ref: "#/components/schemas/Time" } }
         - { name: until, in: query, description: The last hour begins before this, schema: { $ref: "#/components/schemas/Time" } }
       responses:
         "200":
@@ -1038,6 +1038,7 @@ components:
         access_log_keep: { type: string }
         access_log_bytes: { type: integer }
         code:
+          x-absent-if-unset: true
           type: string
           enum: [copies, 3+3, 4+2]
           description: How new large chunks are stored. An answer leaves `copies` out

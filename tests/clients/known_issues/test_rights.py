@@ -100,7 +100,7 @@ def test_an_eviction_beside_a_dead_node_shows_a_tenant_no_other_tenant(lab: Lab)
 
     # These wait for the tenant's own range, which may have stopped. The next test asks them.
     scans = (f"/tenants/acme/{route}" for route in ("usage", "dry-run", "exposure"))
-    expect_no_route_to_name_a_rival(lab, *scans)
+    expect_no_route_to_name_a_rival(lab, "/usage", *scans)
 
 
 def test_an_eviction_that_meets_damage_shows_a_tenant_no_other_object(lab: Lab) -> None:

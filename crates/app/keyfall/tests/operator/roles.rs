@@ -15,6 +15,7 @@ const FOR_ANY_VIEWER: &[&str] = &[
     "GET /tenants/{tenant}/keys",
     "GET /tenants/{tenant}/timeline",
     "GET /tenants/{tenant}/usage",
+    "GET /usage",
     "GET /tenants/{tenant}/dry-run",
     "GET /tenants/{tenant}/exposure",
     "GET /tenants/{tenant}/certificate",

@@ -26,14 +26,14 @@ const COUNTING_TIME: Duration = Duration::from_mins(5);
 #[serde(deny_unknown_fields)]
 pub struct Period {
     tenant: Option<String>,
-    since: Timestamp,
+    since: Option<Timestamp>,
     until: Option<Timestamp>,
 }
 
 /// Has each hour that begins before `until`, from the one that `since` is in.
 pub async fn hours(caller: Caller, Query(period): Query<Period>) -> Answer<UsagePage> {
     let Period { tenant, since, until } = period;
-    if until.is_some_and(|until| until <= since) {
+    if since.zip(until).is_some_and(|(since, until)| until <= since) {
         return Err(ApiError::new(ErrorCode::Invalid, "`since` must be before `until`"));
     }
     let tenant = match caller.narrow(tenant)? {
@@ -43,7 +43,7 @@ pub async fn hours(caller: Caller, Query(period): Query<Period>) -> Answer<Usage
     let member = caller.member()?;
     let sheets = Sheets::list(&caller.node.net, member).await?;
     let (now, first_open) = (sheets.now, sheets.first_open());
-    let first = Hour::of(since).max(sheets.first());
+    let first = Hour::of(since.unwrap_or(now)).max(sheets.first());
     let last = until.map_or(now, |until| until.minus(Duration::from_millis(1)).min(now));
     let end = Hour::of(last).next();
     let rows_per_hour = if tenant.is_some() { 1 } else { member.view().tenants.len().max(1) };
