@@ -1038,7 +1038,6 @@ components:
         access_log_keep: { type: string }
         access_log_bytes: { type: integer }
         code:
-          x-absent-if-unset: true
           type: string
           enum: [copies, 3+3, 4+2]
           description: How new large chunks are stored. An answer leaves `copies` out
