@@ -55,3 +55,6 @@ Clients' p99 was 303 and 672 ms as the proof began. The cause was not found. By 
 - A write that is open as a survey begins confirms its copies again, in the background lane, which the proof's own calls fill.
 
 A trial yielded after each 1,024 chunks. At a load of over 100, requests failed both with and without it, so it showed nothing and was dropped.
+
+Both the yield and a stagger are now in, by reasoning alone: a node begins its large batches up to 10 ms later for each node of the cluster, and at most 2 s. Neither has been measured at that size.
+A third suspect is that each node then opens its background links to all the others.

@@ -43,6 +43,8 @@ const BATCH_CHUNKS_PER_NODE: usize = 1024;
 const BATCH_CHUNKS: RangeInclusive<usize> = 4096..=131_072;
 /// With more lacking chunks than this, the range is scanned again once these are made up.
 const MAX_SHORTFALLS: usize = 8192;
+const STAGGER_PER_NODE: Duration = Duration::from_millis(10);
+const STAGGERED_NODES: usize = 200;
 const LACKING_REPORTED: usize = 16;
 const BACKOFF: Backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(4));
 
@@ -222,11 +224,15 @@ impl Surveyor<'_> {
         turn.served().await;
         let (mut start, mut batch) = (span.start.clone(), Census::default());
         self.read_into(&mut batch, &mut scanned.list, &reader, span, FIRST_SLICE_CHUNKS).await?;
+        let mut turn = Some(turn);
+        if batch.rest.is_some() && self.survey.copies_needed > 0 {
+            turn.take();
+            sleep(self.stagger()).await;
+        }
         loop {
             if batch.rest.is_some() {
                 // The places bound the batches in memory on this node.
-                turn = large.join(self.rank());
-                turn.served().await;
+                turn.insert(large.join(self.rank())).served().await;
                 self.fill(&mut batch, &mut scanned.list, &reader).await?;
             }
             let Census { chunks, counts, record_bytes, rest } = batch;
@@ -240,6 +246,12 @@ impl Surveyor<'_> {
             let Some(rest) = rest else { return Ok(Some(scanned)) };
             (start, batch) = (rest.start.clone(), Census { rest: Some(rest), ..Census::default() });
         }
+    }
+
+    /// All nodes hear of a survey in the same moment, and would all call each witness together.
+    fn stagger(&self) -> Duration {
+        let nodes = self.server.member_count().clamp(1, STAGGERED_NODES) as u32;
+        STAGGER_PER_NODE * (self.server.member.me().0 % nodes)
     }
 
     async fn fill(

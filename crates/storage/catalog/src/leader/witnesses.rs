@@ -17,6 +17,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
 /// With more, every node calls every other in the same moment, and clients queue behind that.
 const CALLS_AT_ONCE: usize = 8;
+/// A large cluster's batch would keep a thread from its clients for tens of milliseconds.
+const CHUNKS_BETWEEN_YIELDS: usize = 1024;
 
 /// What is known about one chunk. Bit `n` stands for member `n` of its group.
 #[derive(Clone, Copy, Default)]
@@ -99,7 +101,7 @@ impl Poll<'_> {
     /// Asks only as many witnesses as are needed, and the rest only about what those lack.
     async fn confirm(&mut self) {
         loop {
-            let questions = self.next_questions();
+            let questions = self.next_questions().await;
             if questions.is_empty() {
                 return;
             }
@@ -121,10 +123,13 @@ impl Poll<'_> {
         }
     }
 
-    fn next_questions(&self) -> Questions {
+    async fn next_questions(&self) -> Questions {
         let mut questions = Questions::new();
         let mut order_of_groups = BTreeMap::new();
-        for index in self.short() {
+        for (nth, index) in self.short().enumerate() {
+            if nth % CHUNKS_BETWEEN_YIELDS == CHUNKS_BETWEEN_YIELDS - 1 {
+                tokio::task::yield_now().await;
+            }
             let group = self.view.group_containing(self.chunks[index].narrowest_group());
             let (group, tally) = (group.map(|(id, _)| id), self.tallies[index]);
             let order = order_of_groups.entry(group).or_insert_with(|| self.witnesses_of(index));
