@@ -1221,7 +1221,7 @@ components:
         copies_done: { type: integer }
         key_calls: { type: integer }
         bytes_per_s: { type: integer, description: Of all nodes together }
-        seconds_left: { type: [integer, "null"], description: Until the last node has swept its copies or handed them over. The proof follows }
+        seconds_left: { type: [integer, "null"], description: "Until the proof has ended, with the wait for dead nodes and the copying of their shares" }
         routine: { type: boolean, description: The open job answers no leak }
         rekey_after_s: { type: [integer, "null"] }
         suspended: { type: boolean }

@@ -45,10 +45,8 @@ pub async fn run(
 
 fn judge(time: Duration, deadline: Duration) -> String {
     let verdict = match time < deadline {
-        true => {
-            "leaves time for the rewrite. The proof, and any job with an earlier deadline, come on top"
-        }
-        false => "IS AT RISK: the rewrite alone would take that long, or longer",
+        true => "leaves time for the job. Any job with an earlier deadline comes on top",
+        false => "IS AT RISK: the job would take that long, or longer",
     };
     format!("The deadline of {} {verdict}.", output::duration(deadline))
 }

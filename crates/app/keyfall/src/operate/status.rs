@@ -252,7 +252,7 @@ pub fn amount_left(known_bytes: u64, nodes_unknown: u32) -> String {
 
 fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     let to_go = s.seconds_left.map_or("time left unknown".into(), |seconds| {
-        format!("about {} to go before the proof", duration(Duration::from_secs(seconds)))
+        format!("about {} to go", duration(Duration::from_secs(seconds)))
     });
     let deadline = match s.deadline.map(|deadline| deadline.since(Timestamp::now())) {
         None => String::new(),

@@ -1,9 +1,10 @@
-//! What a job would rewrite, and how long its fullest node would take.
+//! What a job would rewrite, and how long it would take.
 
 use keyfall_proto::control::{SurveyCounts, SweepTotals};
 use keyfall_proto::operator::{DryRunReport, Holdings, NodeEstimate};
 use keyfall_types::{NodeId, TenantId};
 
+use super::job_time::MeanShare;
 use super::tenants::rate;
 use super::{Reporter, count};
 
@@ -66,6 +67,16 @@ impl Reporter {
         let (bytes, copies) =
             amounts.clone().fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let longest = amounts.map(|(bytes, copies)| milliseconds(bytes, copies)).max();
+        let sweep_s = longest.unwrap_or(0).div_ceil(1000).max(1);
+        let dead = self.state.storage_members().map(|(id, _)| id);
+        let dead = Vec::from_iter(dead.filter(|id| self.seems_down(*id)));
+        let answered = holdings.len().max(1) as u64;
+        let share = MeanShare {
+            bytes: (bytes - silent * share_bytes) / answered,
+            copies: (copies - silent * share_copies) / answered,
+        };
+        // A wait for an operator is among the blockers.
+        let seconds = [&dead[..], &[]].map(|dead| self.seconds_of_job(id, sweep_s, dead, share));
         let has_garbage = counted_all && copies > data.records();
         let estimate = |(node, holdings): (NodeId, Holdings)| NodeEstimate {
             node: self.name(node).into(),
@@ -78,7 +89,7 @@ impl Reporter {
             data,
             counted_all,
             bytes_to_rewrite: bytes,
-            estimated_seconds: longest.unwrap_or(0).div_ceil(1000).max(1),
+            estimated_seconds: seconds[0].or(seconds[1]).unwrap_or(sweep_s),
             node_bytes_per_s: bytes_per_s,
             rate_measured: measured.is_some(),
             blockers: self.foreseen_blockers(id, bytes > 0 || data.chunks > 0),

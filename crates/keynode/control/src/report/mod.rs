@@ -7,6 +7,7 @@ mod credentials;
 mod dry_run;
 mod evictions;
 mod incidents;
+mod job_time;
 mod lacking;
 mod limping;
 mod lost_keys;

@@ -1,10 +1,10 @@
 //! Tenants, their keys and their jobs.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::control::SweepProgress;
+use keyfall_proto::control::{SweepProgress, SweepTotals};
 use keyfall_proto::operator::Successor;
 use keyfall_proto::operator::{
     AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
@@ -14,6 +14,7 @@ use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
 use super::certificate::{name_to_ask_by, sum_totals};
+use super::job_time::MeanShare;
 use super::{Reporter, count};
 use crate::state::{BackupMaker, DiskReport, Stage, State, Without};
 
@@ -191,7 +192,8 @@ impl Reporter {
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };
-        let seconds_left = self.seconds_left(&nodes).filter(|_| !tenant.pace().paused);
+        let seconds_left = self.seconds_left(id, &nodes, &sweeping, finished);
+        let seconds_left = seconds_left.filter(|_| !tenant.pace().paused);
         let times = nodes.iter().filter_map(|node| seconds_for(node.bytes_left, node.bytes_per_s));
         let end = self.now.plus(Duration::from_secs(times.max().unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
@@ -242,15 +244,44 @@ impl Reporter {
         }
     }
 
+    /// Until the proof has ended.
+    fn seconds_left(
+        &self,
+        id: TenantId,
+        nodes: &[NodeSweep],
+        sweeping: &Sweeps,
+        finished: SweepTotals,
+    ) -> Option<u64> {
+        let Some(job) = self.state.jobs.get(&id) else {
+            return self.seconds_of_sweeps(nodes.iter());
+        };
+        let dead = Vec::from_iter(sweeping.iter().map(|it| it.0).filter(|it| self.seems_down(*it)));
+        let names = BTreeSet::from_iter(dead.iter().map(|disk| self.name(*disk)));
+        let sweep_s =
+            self.seconds_of_sweeps(nodes.iter().filter(|it| !names.contains(&*it.node)))?;
+        let known = || sweeping.iter().flat_map(|(_, progress)| progress);
+        let disks = (job.reports.len() + known().count()).max(1) as u64;
+        let share = MeanShare {
+            bytes: known().fold(finished.bytes, |sum, it| sum + it.bytes_done + it.bytes_left)
+                / disks,
+            copies: known().fold(finished.copies, |sum, it| sum + it.copies_done + it.copies_left)
+                / disks,
+        };
+        self.seconds_of_job(id, sweep_s, &dead, share)
+    }
+
     /// Until the last node has swept its copies or handed them over. `nodes` has the slowest first.
-    fn seconds_left(&self, nodes: &[NodeSweep]) -> Option<u64> {
+    fn seconds_of_sweeps<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeSweep> + Clone,
+    ) -> Option<u64> {
         let reliefs = BTreeMap::from_iter(self.reliefs.iter().filter_map(|(id, left)| {
             Some((&self.state.view.nodes.get(id)?.name, left.as_secs() + 1))
         }));
         let left = |node: &NodeSweep| {
             Some(node.seconds_left?.min(*reliefs.get(&node.node).unwrap_or(&u64::MAX)))
         };
-        nodes.first()?.seconds_left.and(nodes.iter().filter_map(left).max())
+        nodes.clone().next()?.seconds_left.and(nodes.filter_map(left).max())
     }
 
     /// The nodes that have reported a clean disk, and those that have not.

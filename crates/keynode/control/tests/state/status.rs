@@ -6,7 +6,7 @@ use keyfall_control::state::{Command, Destroyed, KeyOrder};
 use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::control::{LackingChunk, NodeLoad, SurveyFinding, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
-use keyfall_proto::operator::{Holdings, Phase, Steer, TenantStatus};
+use keyfall_proto::operator::{Holdings, NodeChange, Phase, Steer, TenantStatus};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 
 use crate::world::{KEY_NODES, TENANT, World, finding, order};
@@ -80,13 +80,14 @@ fn an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copi
         report.estimated_seconds
     };
     let both = |world: &World| [uneven, tiny].map(|held| seconds(world, held));
-    assert_eq!(both(&world), [30, 38]);
+    // The proof of the tiny copies takes 39 s.
+    assert_eq!(both(&world), [30, 38 + 39]);
     begin(&mut world);
     job(&mut world, uneven, Duration::from_secs(20));
-    assert_eq!(both(&world), [60, 38]);
+    assert_eq!(both(&world), [60, 38 + 39]);
     begin(&mut world);
     job(&mut world, tiny, Duration::from_secs(5));
-    assert_eq!(both(&world), [60, 15]);
+    assert_eq!(both(&world), [60, 15 + 39]);
 
     // Another tenant's job began together with this one.
     begin(&mut world);
@@ -95,7 +96,7 @@ fn an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copi
     let (serial, last) = world.state.destructions.get_max().cloned().unwrap();
     let other = Destroyed { tenant: TenantId(99), held_back: true, ..(*last).clone() };
     world.state.destructions.insert(serial + 100, other.into());
-    assert_eq!(both(&world), [60, 15]);
+    assert_eq!(both(&world), [60, 15 + 39]);
 
     let steer = |world: &mut World, steer| {
         world.apply(Command::Steer { order: order(), tenants: vec![TENANT], steer }).unwrap();
@@ -105,7 +106,7 @@ fn an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copi
     assert_eq!(seconds(&world, uneven), 1200);
     steer(&mut world, Steer::Limit(None));
     job(&mut world, uneven, Duration::from_secs(400));
-    assert_eq!(both(&world), [60, 15]);
+    assert_eq!(both(&world), [60, 15 + 39]);
 }
 
 #[test]
@@ -206,4 +207,36 @@ fn status_warns_while_most_key_voters_share_a_zone() {
         let warnings = world.reporter().cluster_status().warnings;
         assert_eq!(warnings.iter().any(|it| it.kind == "voters-share-zone"), is_shared);
     }
+}
+
+#[test]
+fn an_estimate_counts_the_proof_and_the_wait_for_a_dead_node_and_its_share() {
+    let seconds = |world: &World, copies: u64| {
+        let held = Holdings { bytes: 40_000_000_000, copies, ..Holdings::default() };
+        let holdings = world.live_storage().into_iter().map(|id| (NodeId(id), held));
+        let report =
+            reporter(world, vec![]).dry_run(TENANT, Default::default(), holdings.collect());
+        report.estimated_seconds
+    };
+    let mut world = World::new(7);
+    assert_eq!([1000, 760_000].map(|copies| seconds(&world, copies)), [100, 110]);
+    world.kill(17);
+    let waiting = seconds(&world, 1000);
+    world.change_node(17, NodeChange::Evict).unwrap();
+    let copying = seconds(&world, 1000) - 100;
+    assert_eq!(copying, 40_000 / 2 / 128);
+    assert!((580..=600).contains(&(waiting - copying)), "{waiting}");
+
+    world.revoke();
+    world.report_keys(&KEY_NODES);
+    let progress = SweepProgress { bytes_done: 30_000_000_000, ..left(10_000_000_000) };
+    let sweeps = (11..17).map(|id| (id, 1_000_000_000, progress.clone()));
+    assert_eq!(status(&world, sweeps.collect()).seconds_left, Some(10 + copying));
+}
+
+#[test]
+fn a_job_that_waits_for_an_operator_has_no_time_left() {
+    let mut world = sweeping();
+    world.kill(13);
+    assert_eq!(status(&world, vec![(12, 100, left(1000))]).seconds_left, None);
 }
