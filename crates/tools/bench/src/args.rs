@@ -24,7 +24,7 @@ pub enum Command {
     Run(Box<RunArgs>),
     /// Merges the result files of one run's machines
     Report(ReportArgs),
-    /// Times listing, holds, bulk delete, multipart uploads or large objects
+    /// Times listing, holds, bulk delete, multipart uploads, large objects or writes to hot keys
     Time(Box<TimeArgs>),
 }
 
@@ -171,7 +171,7 @@ pub struct ReportArgs {
 #[derive(Debug, clap::Args)]
 pub struct TimeArgs {
     pub what: Timed,
-    /// Objects to use [default: 5,000; for multipart and large, 3]
+    /// Objects to use, or for hot-keys requests in each step [default: 5,000; for multipart and large, 3]
     #[arg(long, value_parser = value_parser!(u64).range(1..=100_000_000))]
     pub objects: Option<u64>,
     /// Their size [default: 1KiB; for multipart and large, 256MiB]
@@ -220,6 +220,7 @@ pub enum Timed {
     BulkDelete,
     Multipart,
     Large,
+    HotKeys,
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

@@ -1,5 +1,7 @@
 //! `bench time`: the calls that the load does not make, each checked, in a bucket that is removed afterwards.
 
+mod hot_keys;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -90,19 +92,22 @@ impl Timer<'_> {
             Timed::Holds => client.create_locked_bucket(&self.bucket).await?,
             _ => client.create_bucket(&self.bucket).await?,
         }
-        let mut steps = vec![match self.args.what {
-            Timed::Multipart => self.each("multipart upload", 1, |key| self.upload(key)).await?,
-            Timed::Large => self.each("put", 1, |key| self.put(key)).await?,
-            Timed::List | Timed::Holds | Timed::BulkDelete => {
-                self.each("put", parallel, |key| self.put(key)).await?
+        let mut steps = match self.args.what {
+            Timed::Multipart => {
+                vec![self.each("multipart upload", 1, |key| self.upload(key)).await?]
             }
-        }];
+            Timed::Large => vec![self.each("put", 1, |key| self.put(key)).await?],
+            Timed::List | Timed::Holds | Timed::BulkDelete => {
+                vec![self.each("put", parallel, |key| self.put(key)).await?]
+            }
+            Timed::HotKeys => self.hot_keys().await?,
+        };
         match self.args.what {
             Timed::List => steps.extend(self.listings(Some(self.objects)).await?),
             Timed::Multipart | Timed::Large => {
                 steps.push(self.each("get", 1, |key| self.get(key)).await?)
             }
-            Timed::BulkDelete => {}
+            Timed::BulkDelete | Timed::HotKeys => {}
             Timed::Holds => steps.extend([
                 self.each("place hold", parallel, |key| self.set_hold(key, true)).await?,
                 self.each("read hold", parallel, |key| self.confirm_hold(key)).await?,
