@@ -435,6 +435,11 @@ impl Net {
         self.score(node) == Score::Silent
     }
 
+    /// How many of this node's foreground calls `node` has answered.
+    pub fn answers_from(&self, node: NodeId) -> u64 {
+        self.host.peers.timed_answers(node)
+    }
+
     /// Has `node` probed when it is next judged, unless it answers a call before that.
     pub fn check_on(&self, node: NodeId) {
         self.host.peers.asked(node);

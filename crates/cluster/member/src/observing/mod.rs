@@ -1,6 +1,7 @@
 //! What a node sees of its peers and of its own disks, from which control tells who limps.
 //!
 //! Real calls would not do: a node that is avoided gets none, and most of them wait for third nodes.
+//! But a peer that answers them needs fewer probes.
 
 mod ring;
 mod waits;
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
-use keyfall_net::RpcError;
+use futures::{FutureExt, StreamExt, stream};
+use keyfall_net::{RpcError, Score};
 use keyfall_proto::limping::{Observations, Probe};
 use keyfall_proto::view::{ClusterView, one_of_each_node};
 use keyfall_types::{NodeId, jittered};
@@ -82,12 +83,22 @@ impl Shared {
                 let ids = ring::watched_by(&view, self.me).into_iter();
                 watched = ids.map(|id| (id, nodes[&id].start)).collect();
             }
-            self.probe(watched.clone(), if nth == 0 { &PADDING } else { &[] })
+            let (probed, spared) = self.plan_round(&watched, nth == 0);
+            self.probe(probed, if nth == 0 { &PADDING } else { &[] }).map(|round| (round, spared))
         });
         let mut rounds = pin!(rounds.buffered(2 * ROUNDS_PER_SECOND));
-        while let Some(round) = rounds.next().await {
-            self.observer.lock().waits.note(round);
+        while let Some((round, spared)) = rounds.next().await {
+            self.observer.lock().waits.note(round, &spared);
         }
+    }
+
+    /// The first round of each second spares nobody.
+    fn plan_round(&self, peers: &[Watched], is_first: bool) -> (Vec<Watched>, Vec<Watched>) {
+        let (net, waits) = (self.finder().net(), &mut self.observer.lock().waits);
+        if is_first {
+            peers.iter().for_each(|peer| waits.note_answers(*peer, net.answers_from(peer.0)));
+        }
+        waits.plan_round(peers, |id| !is_first && net.score(id) <= Score::Slow)
     }
 
     async fn probe(&self, peers: Vec<Watched>, padding: &'static [u8]) -> Round {

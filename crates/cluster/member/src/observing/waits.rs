@@ -12,6 +12,8 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const SECONDS_KEPT: usize = 8;
 /// On a quiet link, TCP sends a lost packet again after 200 ms, or once the next probe has arrived.
 const LONG_STALL: Duration = Duration::from_millis(100);
+/// Half the wait at which a node limps. A peer that has had one gets every probe.
+const SUSPECT_WAIT: Duration = Duration::from_millis(20);
 
 /// One process of a node. What an earlier one did says nothing of it.
 pub type Watched = (NodeId, Start);
@@ -31,11 +33,42 @@ struct Record {
     quickest: Option<Duration>,
     /// The latest first.
     waits: VecDeque<Option<Duration>>,
+    /// The count that its answers would have reached by this node's probes alone.
+    answers_without_calls: u64,
+    carries_calls: bool,
 }
 
 impl Waits {
-    pub fn note(&mut self, mut round: Round) {
-        self.peers.retain(|peer, _| round.contains_key(peer));
+    /// Takes each peer's count of answers, once a second.
+    pub fn note_answers(&mut self, peer: Watched, answers: u64) {
+        let record = self.peers.entry(peer).or_default();
+        // The answer to a probe may fall in the next second.
+        record.carries_calls = answers > record.answers_without_calls + 1;
+        record.answers_without_calls = answers;
+    }
+
+    /// Splits a round's peers into those to probe and those to spare. A peer that answers other calls
+    /// is spared where `may_spare` allows, until one of the probes that it still gets is late.
+    pub fn plan_round(
+        &mut self,
+        peers: &[Watched],
+        may_spare: impl Fn(NodeId) -> bool,
+    ) -> (Vec<Watched>, Vec<Watched>) {
+        let is_prompt = |wait: &Option<Duration>| wait.is_some_and(|wait| wait < SUSPECT_WAIT);
+        let is_sound = |record: &Record| record.carries_calls && record.waits.iter().all(is_prompt);
+        let (mut spared, mut probed): (Vec<Watched>, Vec<_>) = peers
+            .iter()
+            .partition(|it| self.peers.get(it).is_some_and(is_sound) && may_spare(it.0));
+        if !probed.is_empty() {
+            // A sound peer shows which waits are this node's own.
+            probed.extend(spared.pop());
+        }
+        probed.iter().for_each(|it| self.peers.entry(*it).or_default().answers_without_calls += 1);
+        (probed, spared)
+    }
+
+    pub fn note(&mut self, mut round: Round, spared: &[Watched]) {
+        self.peers.retain(|peer, _| round.contains_key(peer) || spared.contains(peer));
         for (peer, trip) in &mut round {
             let record = self.peers.entry(*peer).or_default();
             if let Some(trip) = trip {
@@ -46,9 +79,9 @@ impl Waits {
         self.answered.truncate(ROUNDS_PER_SECOND);
         // What all peers share is this node's own stall.
         let own = round.values().map(|wait| wait.unwrap_or(PROBE_TIMEOUT)).min();
-        for (record, wait) in self.peers.values_mut().zip(round.into_values()) {
-            let wait = wait.zip(own).map(|(wait, own)| wait - own);
-            record.waits.push_front(wait);
+        for (peer, record) in &mut self.peers {
+            let less_own = |wait: &Option<Duration>| wait.zip(own).map(|(wait, own)| wait - own);
+            record.waits.push_front(round.get(peer).map_or(Some(Duration::ZERO), less_own));
             record.waits.truncate(SECONDS_KEPT * ROUNDS_PER_SECOND);
         }
     }
@@ -95,7 +128,7 @@ mod tests {
         let mut waits = Waits::default();
         for round in 0..100 {
             let trips = trips(round).map(|ms| ms.map(Duration::from_millis));
-            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect());
+            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect(), &[]);
         }
         waits.report().into_values()
     }
@@ -119,7 +152,7 @@ mod tests {
         for n in 0..100 {
             let trips = [Some(if n % 14 == 0 { 201 } else { 1 }), (n < 85).then_some(1), Some(1)];
             let trips = trips.map(|ms| ms.map(Duration::from_millis));
-            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect());
+            waits.note((0..).map(|id| (NodeId(id), Start(1))).zip(trips).collect(), &[]);
         }
         let report = waits.report().into_values().map(|peer| (peer.wait_ms, peer.long_stalls));
         assert_eq!(Vec::from_iter(report), [(0, 3), (0, 1), (0, 0)]);
@@ -132,13 +165,41 @@ mod tests {
         assert_eq!(waits_after(|n| [Some(1), (n < 80).then_some(1)]), [0, PeerWaits::UNANSWERED]);
     }
 
+    /// Runs a second in which each of three peers answers so many calls, and returns its probes.
+    fn probes_in_second(waits: &mut Waits, calls: [u64; 3], trips_ms: [u64; 3]) -> [usize; 3] {
+        let (peers, mut probes) = ([0, 1, 2].map(|id| (NodeId(id), Start(1))), [0; 3]);
+        for (peer, calls) in peers.into_iter().zip(calls) {
+            let so_far = waits.peers.get(&peer).map_or(0, |it| it.answers_without_calls);
+            waits.note_answers(peer, so_far + calls);
+        }
+        for nth in 0..ROUNDS_PER_SECOND {
+            let (probed, spared) = waits.plan_round(&peers, |_| nth > 0);
+            probed.iter().for_each(|(id, _)| probes[id.0 as usize] += 1);
+            let trip = |id: NodeId| Some(Duration::from_millis(trips_ms[id.0 as usize]));
+            waits.note(probed.into_iter().map(|it| (it, trip(it.0))).collect(), &spared);
+        }
+        probes
+    }
+
+    #[test]
+    fn a_peer_that_answers_calls_gets_one_probe_a_second_until_one_is_late() {
+        let waits = &mut Waits::default();
+        assert_eq!(probes_in_second(waits, [0, 0, 0], [1, 1, 1]), [5, 5, 5]);
+        assert_eq!(probes_in_second(waits, [0, 9, 9], [1, 1, 1]), [5, 1, 5]);
+        assert_eq!(probes_in_second(waits, [9, 9, 9], [1, 1, 1]), [1, 1, 1]);
+        for _ in 0..SECONDS_KEPT / 2 {
+            assert_eq!(probes_in_second(waits, [9, 9, 9], [151, 1, 1]), [5, 1, 5]);
+        }
+        assert_eq!(Vec::from_iter(waits.report().values().map(|it| it.wait_ms)), [150, 0, 0]);
+    }
+
     #[test]
     fn queueing_is_what_most_probes_wait_beyond_their_distance() {
         let mut waits = Waits::default();
         let mut after_a_second_of = |trips: [Option<u64>; 3]| {
             let peers = (0..).map(|id| (NodeId(id), Start(1)));
             let round: Round = peers.zip(trips.map(|ms| ms.map(Duration::from_millis))).collect();
-            (0..ROUNDS_PER_SECOND).for_each(|_| waits.note(round.clone()));
+            (0..ROUNDS_PER_SECOND).for_each(|_| waits.note(round.clone(), &[]));
             waits.queueing().map(|wait| wait.as_millis())
         };
         assert_eq!(after_a_second_of([Some(1), Some(80), Some(80)]), Some(0));
