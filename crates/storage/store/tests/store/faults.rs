@@ -572,3 +572,35 @@ async fn holes_do_not_come_back_as_sound_copies_when_the_drops_cannot_be_saved()
         node.assert_holds(&[0, 4, 5].map(|at| records[at].clone())).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_fills_ends_the_credit_at_a_failed_append_or_within_a_second() {
+    for fails_an_append in [false, true] {
+        let node = Node::start(MemoryDisk::new(2 << 30), view(1)).await;
+        // A volume's headroom follows its size.
+        node.disk.create("other", Access::Cached).unwrap().allocate(128 << 20).unwrap();
+        let mut records = node.fill(1, 40_000).await;
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        let space = node.disk.space().unwrap();
+        node.disk.set_capacity(space.total_bytes - space.free_bytes + 200_000);
+        records.push(record(1, 1, 40_000));
+        node.put(&records[1]).await.expect("it is on credit");
+        if fails_an_append {
+            assert_eq!(node.put(&record(2, 1, 400_000)).await, Err(StoreError::DiskFull));
+        } else {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(node.put(&record(3, 1, 500)).await, Err(StoreError::DiskFull));
+        node.assert_holds(&records).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_appends_notice_within_a_second_that_their_file_was_deleted() {
+    let node = Node::new().await;
+    node.fill(2, 40_000).await;
+    let file = node.disk.files().into_keys().find(|name| name.ends_with(".seg")).unwrap();
+    node.disk.remove(&file).unwrap();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(node.put(&record(2, 1, 40_000)).await.is_err());
+}
