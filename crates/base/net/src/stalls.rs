@@ -18,6 +18,8 @@ const KEPT_SECONDS: usize = 8 * LONG_SECONDS;
 const NOISE: Duration = Duration::from_millis(2);
 /// One call speaks for no longer than this, and a longer wait counts as this.
 const LONGEST: Duration = Duration::from_millis(250);
+/// Calls that have queued up are read in any order, so those that are read within this count as one burst.
+const BURST: Duration = Duration::from_millis(5);
 /// A larger call takes a while to arrive at any node.
 const LARGEST_CALL_BYTES: usize = 32 << 10;
 
@@ -40,14 +42,28 @@ struct Second {
     waited: Duration,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Call {
+    due: Duration,
+    wait: Duration,
+}
+
+struct Burst {
+    began: Duration,
+    /// By when they were due.
+    first: Call,
+    last: Call,
+}
+
 /// All times count from the node's start.
 #[derive(Default)]
 pub struct StallMeter {
     /// The latest first.
     seconds: VecDeque<Second>,
     latest_second: u64,
-    /// When the latest call was due, and what it waited.
-    latest_call: (Duration, Duration),
+    /// The last before `burst`.
+    counted: Call,
+    burst: Option<Burst>,
 }
 
 impl StallMeter {
@@ -56,14 +72,25 @@ impl StallMeter {
     }
 
     pub fn note_call(&mut self, due: Duration, now: Duration) {
-        let (earlier_due, earlier_wait) = self.latest_call;
+        self.end_burst_before(now);
         // A call that another has overtaken was held up by its own sender or link.
-        let Some(covered) = due.checked_sub(earlier_due) else { return };
-        let (covered, wait) = (covered.min(LONGEST), now.saturating_sub(due + NOISE).min(LONGEST));
-        self.latest_call = (due, wait);
-        let second = self.second_at(now);
-        second.covered += covered;
-        second.waited += (earlier_wait + wait).mul_f64(covered.as_secs_f64() / 2.0);
+        if due >= self.counted.due {
+            let call = Call { due, wait: now.saturating_sub(due + NOISE).min(LONGEST) };
+            let burst = self.burst.get_or_insert(Burst { began: now, first: call, last: call });
+            (burst.first, burst.last) = (burst.first.min(call), burst.last.max(call));
+        }
+    }
+
+    /// Between two calls, the wait is taken to change evenly.
+    fn end_burst_before(&mut self, now: Duration) {
+        let Some(burst) = self.burst.take_if(|burst| now >= burst.began + BURST) else { return };
+        for call in [burst.first, burst.last] {
+            let earlier = std::mem::replace(&mut self.counted, call);
+            let (covered, second) =
+                ((call.due - earlier.due).min(LONGEST), self.second_at(burst.began));
+            second.covered += covered;
+            second.waited += (earlier.wait + call.wait).mul_f64(covered.as_secs_f64() / 2.0);
+        }
     }
 
     fn second_at(&mut self, now: Duration) -> &mut Second {
@@ -78,6 +105,7 @@ impl StallMeter {
 
     /// `None` if calls have covered under half of the last ten seconds.
     pub fn stalls(&mut self, now: Duration) -> Option<Stalls> {
+        self.end_burst_before(now);
         self.second_at(now);
         let (short, long) = (self.bounds_over(SHORT_SECONDS)?, self.bounds_over(LONG_SECONDS));
         let long = long.unwrap_or(short);
@@ -120,7 +148,8 @@ mod tests {
     fn figures(gap_ms: usize, read_at: impl Fn(u64) -> u64) -> Option<[u128; 2]> {
         let mut calls = Vec::from_iter((0..40_000).step_by(gap_ms).map(|due| (read_at(due), due)));
         calls.retain(|(read, _)| *read < 40_000);
-        calls.sort_unstable();
+        // A runtime may well turn to the latest connection first.
+        calls.sort_unstable_by_key(|(read, due)| (*read, std::cmp::Reverse(*due)));
         let (mut meter, ms) = (StallMeter::default(), Duration::from_millis);
         calls.iter().for_each(|(read, due)| meter.note_call(ms(*due), ms(*read)));
         meter.stalls(ms(39_999)).map(|it| [it.at_least.as_micros(), it.at_most.as_micros()])
@@ -143,8 +172,8 @@ mod tests {
     #[test]
     fn one_pause_is_remembered_but_is_not_stalling() {
         let pause = |at: u64| move |due| if (at..at + 900).contains(&due) { at + 900 } else { due };
-        assert!(matches!(figures(5, pause(35_000)), Some([0, 10_000..50_000])));
-        assert!(matches!(figures(5, pause(15_000)), Some([0, 3000..20_000])));
+        assert!(matches!(figures(5, pause(35_000)), Some([0, 5000..50_000])));
+        assert!(matches!(figures(5, pause(15_000)), Some([0, 1500..20_000])));
         assert_eq!(figures(5, pause(5000)), Some([0, 0]));
     }
 
