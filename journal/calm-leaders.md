@@ -1,33 +1,73 @@
 # Ranges are led by calm nodes
 
-**Problem.** On 150 rented machines, leaders on the worst third had a quarter of the lookups, and 43 to 48% of the slowest. Leaders were spread by load alone.
+**Problem.** Every commit waits for its range's leader. On 45 rented machines, calm gateways had a write p99 of 129 ms. A bare program beside them needed 74 with no leader, and 153 with a random one.
+So control's grades of restless nodes, which were meant to move leaders, hardly helped. With five of twelve nodes stalling 6% of the time, on one machine, write p99 went from 14 to 65 ms.
 
-| Question | Chosen | Rejected without building, and why |
-|---|---|---|
-| What to measure | The share of [probes](limping-nodes.md) that wait 5 ms or more | The mean wait: a stall in 3% of calls adds under a millisecond. A node's own timer: sharper, but blind to its link, and it wakes the node hundreds of times a second |
-| Who judges | Control, from five watchers, less the highest | Each caller: it calls a peer about three times a second, too seldom to tell 1.5% from 3.5% |
-| How many grades | Three, with a gap between getting and losing each, changed every 10 s | A number for each node: every change would go to every node, and move leaders |
-| Who leads | A restless node's load counts four times for each grade, in the same evening out as before | Always the calmest of five voters: the calmest fifth of the nodes would lead two thirds of the ranges, and not stay calm |
+**Chosen.** Each node measures what the calls to it wait (`net/stalls.rs`). A leader compares its figures with those of its range's other voters, and hands over (`catalog/leader/succession.rs`). Control has no part, unless a voter must move.
 
-Each handover lowers the greater of two weighted loads, so ranges stop moving once grades do.
+## The first design: control's grades
+
+Five watchers counted the share of each node's probes that waited 5 ms. Every 10 s, control gave one of three grades, and each grade made a node's load count four times in the evening out of leaders.
+In `bench/crowd reference`, given the true grades, write p99 fell from 67, 89 and 93 ms to 61, 81 and 75. The real grades were worse than that, for three reasons.
+
+- They rested on a minute of probes, and counted a stall of 5 ms like one of 100.
+- They were relative to the median node, which says little where nearly half the nodes stall.
+- A grade only weighted the load, so a graded node kept a quarter of its share.
+
+The grades also put calm nodes first for reads, and kept new copies from the worst. Neither gain was ever measured, and reads were level with the bare program's, which asks at random. Both went with the grades.
+The step `SetRestless` and the view's field stay, unread, since a log of format 6 must replay to the same state on every voter.
+
+## The measure
+
+| Option | Verdict |
+|---|---|
+| Each caller times its calls | On 150 nodes it calls a peer three times a second, and two callers would disagree, so ranges could go round |
+| More probes | They cost calls, and still sample |
+| A timer of the node's own | It is blind to the link and to queues of connections, and wakes an idle node |
+| **The receiver, from the sender's clock that each call already carries for shedding** | Chosen. It sees every call, costs no message, and gives one figure that all voters share |
+
+The figure is the mean wait over time, less 2 ms of noise. A call that another has overtaken is left out, so a slow sender or link accuses nobody. It sees neither a node's disk nor its outgoing link. A commit can do without the first, and probes find the second.
+
+**A wrong guess.** I took calls to be read in the order in which they came. After a stall, tokio often reads the latest connection first, which then seemed to have overtaken the rest. Real processes showed a lower bound of 0.9 to 1.1 ms where their stalls made about 1.4. Calls that are read within 5 ms now count as one burst.
+
+## The decision
+
+A range goes to a voter whose wait is under half of its leader's, less 0.3 ms. Among those that are about as calm as the calmest, the least loaded gets it. Evening out goes on as before, but only among the calm.
+
+- **No piling.** A node takes no range for its calm once it leads three fifths of its replicas, which is three times its share.
+- **No flapping.** Stalls are few and random, so the leader's lower bound is compared with the voter's upper bound. A node that has given up ranges also keeps its figure for 20 s, and four times as long after each relapse, up to 16 minutes.
+- **A voter moves** only if the leader has stalled for 30 s, and one of four random outsiders is far calmer than every voter. Control must agree, for the zones' sake. A node moves one voter in 30 s at most.
+
+The model in `succession/tests.rs` had 12 nodes and 60 ranges. "Left" is the share of the ranges of five stalling nodes (80 ms, 0.75 times a second) that they still led after 10 s, over 40 seeds.
+The other columns are handovers in ten minutes where **all nodes stall alike,** so each is a wasted one. They are of three or four seeds.
+
+| Each row adds to the one above | Left | 80 ms, 0.75 a second | 200 ms, 0.1 a second |
+|---|---|---|---|
+| Ten seconds less the worst one, against the mean of thirty | 3% | 437 to 518 | 916 to 1,034 |
+| Bounds of one standard error | 4% | 96 to 158 | 751 to 961 |
+| The upper bound covers the third worst half minute of the last eight | 4% | 0 to 16 | 263 to 362 |
+| **The hold grows fourfold, and keeps the upper bound** | 4% | 0 to 19 | 244 to 258, then 76 to 203 |
+| Not taken: a lower bound of 1.5 standard errors | 14% | 0 | 65 to 93, then 8 to 80 |
+| Not taken: that, and a ratio of 1.5 for 2 | 14% | 10 to 64 | 116 to 151, then 56 to 173 |
+
+So the first design, which looked sound, moved every range about once a minute. Rare long stalls remain the hard case: two in ten seconds look like the start of a bad spell, and a range then moves about every three minutes. I chose speed over the last of that.
+A node that stalls five times as often as the rest loses its ranges within a minute. At twice as often it mostly keeps them.
 
 ## The gain by itself
 
-`bench/crowd reference --seconds 12 --warm-up 7`, in simulated time, without and with `--graded`. Both have the read from a majority, and meet the same stalls. In ms:
+`bench/crowd reference --nodes 45 --ranges 45 --reads 9000 --writes 2400 --seconds 50 --warm-up 20`, in simulated time, with one seed. Both runs meet the same stalls, and the nodes find them by themselves. It ran before bursts were counted.
 
-| Seed | Read p99 | Write p99 | Write p99.9 | Led from the restless third, of 147 | Busiest CPU |
+| | Read p99 | Write p99 | Write p99.9 | Led from the restless third, of 47 | Handovers in the 30 s |
 |---|---|---|---|---|---|
-| 1 | 32 to 29 | 67 to 61 | 161 to 168 | 49 to 0 | 26 to 34% |
-| 2 | 54 to **56** | 89 to 81 | 226 to 252 | 49 to 1 | 25 to 29% |
-| 3 | 52 to 44 | 93 to 75 | 297 to 191 | 49 to 1 | 23 to 27% |
+| Without the figures | 42 | 77 | 166 | 15 | 0 |
+| With them | 42 | 69 | 152 | 9 | 15 |
 
-So writes gain 9 to 19% at p99, reads less, and p99.9 nothing clear. One leader changed in the 15 measured seconds. I had expected more. A third of the gateways are restless themselves, which no choice of leader helps.
+Most of that model's restless machines are only twice as bad as the rest, and a third of its gateways are restless themselves.
 
-**That is the best case,** since the model is given the true grades. The real probes and grading are tested only by `a_node_with_many_short_stalls_gives_its_ranges_to_calm_ones_which_keep_them`,
-whose restless node stalls seven times as often as the rest. Grades take up to a minute. Other weights were not tried. The model has no chunks, so the order of chunk reads and the sparing of new copies are unmeasured.
+On real processes, five of twelve nodes were stopped for 6% of the time, in spells of about 80 ms, beside 400 reads and 200 writes a second. The machine had a load average of 50 or more, so its latencies say nothing, and only the leaders are given.
 
-## Grades by chance
+| Ranges led by the five | Before | After 10 s | After 25 s | Handovers by the calm seven, for stalls |
+|---|---|---|---|---|
+| Before bursts were counted | 26 of 65 | 16 of 85 | 1 of 102 | 0 |
 
-`a_node_with_many_short_stalls_gives_its_ranges_to_calm_ones_which_keep_them` came to fail with 5 of 20 scenario seeds. In the three that were read, a calm node had been graded. A build from an hour before passed 16 of 16, and what changed was not found.
-Where about one probe in a hundred meets a stall, a node's figure rests on some 30 stalls, and 1.6 times the median is within reach of chance. A new grade now also takes five standard deviations. The unchanged test then passed with all 20.
-From 28 stalls in a thousand upward the bar is as it was. The effect on real machines was not measured.
+**Not shown:** the write p99 on a quiet machine, or on rented ones.
