@@ -152,3 +152,28 @@ def test_a_hold_that_races_with_expiry_wins_or_is_refused(tenant: Tenant, s3: S3
         for it in versions(s3)
     )
     assert {it["VersionId"]: it["Body"].read() for it in found} == staying
+
+
+def test_rules_rest_while_their_tenant_is_suspended(cluster: Cluster) -> None:
+    suspended, other = cluster.new_tenant(), cluster.new_tenant()
+
+    def objects(tenant: Tenant) -> Any:
+        return cluster.admin("tenant", "usage", tenant.name)[0]["objects"]
+
+    def write_with_rule(tenant: Tenant, days: int) -> None:
+        s3 = tenant.client()
+        s3.create_bucket(Bucket="data")
+        s3.put_object(Bucket="data", Key="due", Body=b"soon")
+        put_rules(s3, {"Expiration": {"Days": days}})
+
+    write_with_rule(suspended, 10)
+    cluster.admin("tenant", "suspend", suspended.name, "--yes")
+    kept = objects(suspended)
+    with refused("AccessDenied"):
+        suspended.client().list_buckets()
+    # The other tenant's object is due later, so its end shows that rules have run.
+    write_with_rule(other, 15)
+    eventually(lambda: objects(other) == 0)
+    assert objects(suspended) == kept
+    cluster.admin("tenant", "resume", suspended.name)
+    eventually(lambda: not versions(suspended.client()))

@@ -1040,6 +1040,7 @@ components:
         code:
           type: string
           enum: [copies, 3+3, 4+2]
+          x-absent-if-unset: true
           description: How new large chunks are stored. An answer leaves `copies` out
     Health:
       type: object
@@ -1159,6 +1160,7 @@ components:
         destroyed_at: { $ref: "#/components/schemas/TimeOrNull" }
         revoked_by: { type: [string, "null"] }
         bytes: { type: [integer, "null"], description: "If it was asked for: the files of all copies, with deleted data that awaits collection" }
+        routine: { type: boolean, description: A routine job revoked it }
         disks_unknown: { type: integer, description: The disks that `bytes` lacks }
     KeyChange:
       type: object

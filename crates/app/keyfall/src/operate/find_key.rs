@@ -36,6 +36,9 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
         let (tenant, key) = (quoted(&found.tenant), &found.key);
         let next = match key.state {
             KeyState::Active | KeyState::Retired => format!("Next: keyfall reprotect {tenant}"),
+            _ if key.routine => format!(
+                "That was by routine, so nothing lists what it exposed. Next: keyfall reprotect {tenant} --again"
+            ),
             KeyState::Revoked => format!("Follow its job: keyfall status {tenant}"),
             KeyState::Destroyed => format!("See: keyfall certificate list {tenant}"),
         };

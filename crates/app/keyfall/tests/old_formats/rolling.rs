@@ -29,6 +29,15 @@ async fn format_6_serves_and_revokes_until_the_last_node_has_come_and_then_rises
     client.put_held(BUCKET, "between", body("in mid-upgrade")).await.unwrap();
     let (code, said) = cluster.try_run("sweep resume finished --without-backup");
     assert!(code == 0 && said.contains("has no effect"), "{said}");
+    for order in [
+        "key rekey finished --yes",
+        "tenant suspend finished --yes",
+        "tenant max-retention finished 10y",
+        "access-key rotate finished --overlap 1h",
+        "incident open --key-node key-3 --yes",
+    ] {
+        assert_eq!(cluster.try_run(order).0, 3, "{order}");
+    }
     let objects = read_objects(&cluster).await;
     assert_eq!(cluster.json("status")["format"], 6);
     cluster.dev("down");

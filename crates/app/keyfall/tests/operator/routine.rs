@@ -18,11 +18,14 @@ async fn a_routine_job_exposes_nothing_until_a_leak_joins_it() {
     assert_says(cluster.try_run("certificate verify saved.json --ca ca.pem"), 0, &["Routine"]);
     assert_says(cluster.try_run("exposure acme"), 1, &[]);
     assert_eq!(bytes(0), 0);
+    let found = cluster.json("key list acme")[0]["fingerprint"].as_str().unwrap().to_owned();
+    assert_says(cluster.try_run(&format!("key find {found}")), 0, &["by routine", "--again"]);
     eventually("the bytes of version 2", || (bytes(1) > 2000 * OBJECTS as u64).then_some(()));
 
     cluster.run("sweep pause acme");
     cluster.run("key rekey --all --yes --no-wait");
     assert_eq!(cluster.run("access-key at-risk --json").trim(), "[]");
+    assert_says(cluster.try_run("reprotect acme --yes"), 3, &["routine job", "--again"]);
     cluster.run("reprotect acme --again --yes --no-wait");
     assert_says(cluster.try_run("key rekey acme --yes"), 3, &["another job is open"]);
     cluster.run("sweep resume acme");
@@ -34,5 +37,11 @@ async fn a_routine_job_exposes_nothing_until_a_leak_joins_it() {
     cluster.run("key rekey acme --unschedule");
     assert_eq!(cluster.json("reprotect acme --attach")["routine"], true);
     assert_eq!(cluster.json_lines("exposure acme").len(), OBJECTS);
+    cluster.run("evidence export acme --out saved");
+    assert_says(
+        cluster.try_run("evidence verify saved --ca ca.pem"),
+        0,
+        &["1 exposure list(s) match"],
+    );
     assert_filled(&s3).await;
 }

@@ -31,6 +31,9 @@ pub struct KeyInfo {
     /// The member disks that did not answer, and which `bytes` therefore lacks.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub disks_unknown: u32,
+    /// A routine job revoked it, and nobody has reported it as leaked.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub routine: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use super::ClusterView;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
-    pub successor: String,
+    /// An import's key gets none, since it can backdate versions and its secret is only for that import.
+    pub successor: Option<String>,
     pub began_at: Timestamp,
     /// The end of the overlap.
     pub ends_at: Timestamp,

@@ -21,8 +21,16 @@ impl ApiError {
 
     /// A reprotection that left any tenant's current key in use is no success.
     pub fn unless_all_revoked(changes: &[KeyChange]) -> Result<(), Self> {
-        let job_open = |KeyChange { tenant, active_version, .. }: &KeyChange| {
+        let job_open = |KeyChange { tenant, active_version, routine, .. }: &KeyChange| {
             let command = format!("keyfall reprotect {}", quoted(tenant));
+            if *routine {
+                let advice = format!(
+                    "{tenant} has a routine job, which is no answer to a leak, so its current version, \
+                     {active_version}, was NOT revoked. Run `{command} --again`. `--attach` would only \
+                     follow that job."
+                );
+                return Blocker::new("job-open", advice);
+            }
             let advice = format!(
                 "{tenant} has a job already, so its current version, {active_version}, was NOT \
                  revoked. To revoke that too, run `{command} --again`. Only to follow the job, run \

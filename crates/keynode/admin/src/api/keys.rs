@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::{KeyState, Tenant};
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::{FormatVersion, TenantId, Timestamp};
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -32,14 +32,15 @@ pub async fn list(
     Query(Sizes { bytes }): Query<Sizes>,
 ) -> Answer<Vec<KeyInfo>> {
     let Json(mut keys) = caller.control(ListKeys { tenant: tenant.clone() }).await?;
-    if bytes {
-        add_bytes(&caller, tenant, &mut keys).await?;
+    // This node may not have heard of a new tenant yet, and the states matter more than the sizes.
+    if bytes && let Ok(id) = super::evidence::tenant_id(&caller, tenant).await {
+        add_bytes(&caller, id, &mut keys).await?;
     }
     Ok(Json(keys))
 }
 
-async fn add_bytes(caller: &Caller, tenant: String, keys: &mut [KeyInfo]) -> Result<(), ApiError> {
-    let (id, view) = (super::evidence::tenant_id(caller, tenant).await?, caller.member()?.view());
+async fn add_bytes(caller: &Caller, id: TenantId, keys: &mut [KeyInfo]) -> Result<(), ApiError> {
+    let view = caller.member()?.view();
     let ask = async |disk| {
         let call =
             view.is_up(disk).then(|| caller.node.net.call(disk, GetBytesByVersion(id), SIZES_WAIT));

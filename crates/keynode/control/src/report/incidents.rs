@@ -17,21 +17,30 @@ type Standing = (StepState, String);
 const NAMES_STAY_EXPOSED: &str = "OBJECT NAMES STAY EXPOSED. Keyfall cannot replace sealing keys.";
 
 /// What holds once the step is done.
-fn result_of(step: TheftStep) -> &'static str {
+fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
     match step {
+        TheftStep::ShutOut if matches!(stolen, Stolen::StorageNode(_)) => {
+            "The node is evicted, and gets no new key or data. Until then its identity could read and \
+             write any object, and fetch the data keys of its own copies. Those copies are under the \
+             tenants' present keys, which `keyfall key rekey --all` replaces. Add a node in its place."
+        }
         TheftStep::ShutOut => {
-            "The node is evicted, and gets no new key or data. Add a node in its place."
+            "The node is evicted, and gets no new key. Add a key node in its place. If its host had a \
+             backup key, report that too, with --backup. Withdraw its credentials for any KMS."
         }
         TheftStep::BackupKey => {
             "No voter keeps a backup that may be under the stolen key. Never use that key again: make \
              backups by hand in a new folder with a new key, and `keyfall backup forget` the old ones."
         }
         TheftStep::TenantKeys => {
-            "Every tenant's key is replaced and destroyed. `keyfall evidence export` saves the certificates."
+            "Every tenant's key is replaced and destroyed. The stolen keys still open the disks that the \
+             certificates list as outstanding, and any copy of a disk from before. `keyfall evidence \
+             export` saves the certificates."
         }
         TheftStep::AdminTokens => "No admin token that the node may have been sent still works.",
         TheftStep::Ca => {
-            "No member trusts the CA of the stolen identity. Give the new ca.pem to everybody who has the old one."
+            "No member trusts the CA of the stolen identity. Give the new ca.pem to everybody who \
+             has the old one. Auditors also need the file from `keyfall pki attest`."
         }
         TheftStep::AccessKeys => "No access key whose secret the thief may have still works.",
         TheftStep::Webhook => "No webhook has a secret that the thief can work out.",
@@ -60,6 +69,10 @@ fn risk_of(step: TheftStep) -> &'static str {
     }
 }
 
+fn replacing_credential_key() -> Standing {
+    (StepState::Running, "The cluster is replacing the key from which secrets derive.".into())
+}
+
 impl Reporter {
     pub fn incidents(&self) -> Vec<IncidentReport> {
         self.state.view.thefts.iter().map(|(number, theft)| self.incident(*number, theft)).collect()
@@ -85,7 +98,7 @@ impl Reporter {
                 Some(Some(reason)) => {
                     (StepState::Waived, format!("{} The reason given: {reason}", risk_of(step)))
                 }
-                Some(None) => (StepState::Done, result_of(step).into()),
+                Some(None) => (StepState::Done, result_of(theft.stolen(), step).into()),
                 None => self.standing_of(theft, step),
             };
             let (ended_at, ended_by) = end.map(|end| (end.act.time, end.act.actor.clone())).unzip();
@@ -150,7 +163,7 @@ impl Reporter {
             _ if self.is_step_done(theft, step) => (StepState::Running, "It is about to end.".into()),
             TheftStep::ShutOut => self.shut_out_standing(theft),
             TheftStep::BackupKey => waiting(format!(
-                "Voters keep backups that may be under the stolen key, and new keys must not go there: {}. \
+                "Voters keep backups that may be under the stolen key, so those get no new key: {}. \
                  Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
                  `[backup]`, and restart it. Then run `keyfall backup forget PLACE` for each of those. If \
                  none is under the stolen key, waive this step.",
@@ -185,6 +198,7 @@ impl Reporter {
             ),
             TheftStep::Ca => waiting(self.ca_advice(theft)),
             TheftStep::AccessKeys => self.access_keys_standing(),
+            TheftStep::Webhook if self.state.is_credential_key_leaked() => replacing_credential_key(),
             TheftStep::Webhook => waiting(
                 "The thief can work out the webhook's secret, and may have its address. Run `keyfall webhook \
                  set URL` again, and give the receiver the new secret."
@@ -268,10 +282,7 @@ impl Reporter {
             Vec::from_iter(self.state.access_keys_at_risk(self.now).into_values().flatten());
         let ends = at_risk.iter().map(|id| Some(self.state.view.succession_of(id)?.ends_at));
         match ends.collect::<Option<Vec<_>>>().map(|ends| ends.into_iter().max()) {
-            Some(None) => (
-                StepState::Running,
-                "The cluster is replacing the key from which secrets derive.".into(),
-            ),
+            Some(None) => replacing_credential_key(),
             Some(Some(end)) => (
                 StepState::Running,
                 format!(

@@ -28,7 +28,7 @@ pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundK
     found.ok_or_else(|| match is_own {
         true => ControlError::Invalid(format!(
             "{fingerprint} is one of the cluster's own keys, so a key node or a backup was read; run \
-             `keyfall root-key rotate` and `keyfall reprotect --all`, and replace every access key"
+             `keyfall incident open`, which replaces every tenant's key and every access key"
         )),
         false if state.was_restored() => ControlError::NotFound(format!(
             "control does not know the key {fingerprint}. It was restored, so that may be a key \

@@ -34,6 +34,7 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
         revoked_by: record.revoked.as_ref().map(|act| act.actor.clone()),
         bytes: None,
         disks_unknown: 0,
+        routine: record.revoked.as_ref().is_some_and(|act| act.is_routine),
     });
     infos.collect()
 }
@@ -53,7 +54,7 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
         rights: state.view.access_keys[access_key].rights.clone(),
         last_used_at: state.key_uses.get(access_key).copied(),
         uses_unknown_until: unknown_until(access_key, *created_at),
-        successor: state.view.succession_of(access_key).map(|it| it.successor.clone()),
+        successor: state.view.succession_of(access_key).and_then(|it| it.successor.clone()),
         ends_at: state.view.succession_of(access_key).map(|it| it.ends_at),
         created_at: *created_at,
         revision: state.view.revision,
@@ -65,12 +66,13 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
 pub fn successors(state: &State, id: TenantId) -> impl Iterator<Item = Successor> {
     let tenant = &state.view.tenants[&id];
     tenant.successions.iter().filter_map(|(old, it)| {
-        let terms = state.view.access_keys.get(&it.successor)?.rights.terms.as_ref();
+        let access_key = it.successor.clone()?;
+        let terms = state.view.access_keys.get(&access_key)?.rights.terms.as_ref();
         let last_used_at = state.key_uses.get(old).copied();
         Some(Successor {
             tenant: tenant.name.clone(),
             replaces: old.clone(),
-            access_key: it.successor.clone(),
+            access_key,
             label: terms.and_then(|terms| terms.label.clone()),
             ends_at: it.ends_at,
             in_use: last_used_at > Some(it.began_at),

@@ -160,7 +160,7 @@ impl State {
     pub(super) fn record_backup(&mut self, record: RecordBackup) -> ControlResult<()> {
         let (actor, place) = (record.order.actor.clone(), record.place.clone());
         if record.step == BackupStep::Begin {
-            self.refuse_stolen_backup(&place)?;
+            self.refuse_stolen_backup(&place, actor.starts_with(KEEPER_ACTOR))?;
         }
         let holds_destroyed =
             |state: &Self| state.backups.get(&place).map(BackupRecord::holds_destroyed_keys);

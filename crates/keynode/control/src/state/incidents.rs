@@ -150,7 +150,8 @@ impl State {
                 !self.is_credential_key_leaked() && self.access_keys_at_risk(self.now).is_empty()
             }
             TheftStep::Webhook => {
-                self.webhook_credential().is_none_or(|it| !theft.may_have_secrets_of(it))
+                !self.is_credential_key_leaked()
+                    && self.webhook_credential().is_none_or(|it| !theft.may_have_secrets_of(it))
             }
             // The cluster cannot see what clients trust, and cannot replace a sealing key.
             TheftStep::S3Ca | TheftStep::SealingKeys => false,
@@ -241,15 +242,17 @@ impl State {
         self.thefts_of_node(disk).next().is_some()
     }
 
-    pub(super) fn refuse_stolen_backup(&self, place: &str) -> ControlResult<()> {
+    /// A voter goes on with the key in its config, even if the place is forgotten or the incident closed.
+    pub(super) fn refuse_stolen_backup(&self, place: &str, is_by_voter: bool) -> ControlResult<()> {
         let is_it = |theft: &Theft| {
-            matches!(theft.stolen(), Stolen::Backup(stolen) if stolen == place)
+            let is_stolen = matches!(theft.stolen(), Stolen::Backup(stolen) if stolen == place);
+            (is_stolen || is_by_voter && theft.may_open_backup(place))
                 && !theft.is_waived(TheftStep::BackupKey)
         };
-        match self.open_thefts().find(|(_, theft)| is_it(theft)) {
+        match self.view.thefts.iter().find(|(_, theft)| is_it(theft)) {
             Some((number, _)) => invalid(format!(
-                "that backup is reported as stolen in incident {number}, so it gets no new key; make a \
-                 backup in another folder, with a new backup key"
+                "that backup may be under the key that is reported as stolen in incident {number}, so \
+                 it gets no new key; make a backup in another folder, with a new backup key"
             )),
             None => Ok(()),
         }

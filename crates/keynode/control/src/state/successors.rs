@@ -36,9 +36,9 @@ impl State {
     /// Those that work and have no successor. One may have been revoked, or lost in a restore.
     pub fn access_keys_to_replace(&self, tenant: TenantId) -> impl Iterator<Item = &String> {
         let has_successor = |id: &str| {
-            self.view
-                .succession_of(id)
-                .is_some_and(|it| self.view.access_keys.contains_key(&it.successor))
+            self.view.succession_of(id).is_some_and(|it| {
+                it.successor.as_ref().is_some_and(|new| self.view.access_keys.contains_key(new))
+            })
         };
         let ids = self.tenants[&tenant].access_keys.iter().map(|(id, _)| id);
         ids.filter(move |id| {
@@ -98,9 +98,13 @@ impl State {
         for old in Vec::from_iter(self.access_keys_to_replace(tenant).cloned()) {
             let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
             let rights = self.view.access_keys[&old].rights.clone();
-            self.insert_access_key(order, tenant, successor.clone(), rights, salt);
+            let successor = (!rights.imports()).then_some(successor);
+            if let Some(new) = successor.clone() {
+                self.insert_access_key(order, tenant, new, rights, salt);
+            }
             // A client that still has an older key goes straight to the newest.
-            for earlier in successions.values_mut().filter(|it| it.successor == old) {
+            for earlier in successions.values_mut().filter(|it| it.successor.as_ref() == Some(&old))
+            {
                 earlier.successor.clone_from(&successor);
             }
             let ends_at = successions.get(&old).map_or(ends_at, |it| it.ends_at);
@@ -112,7 +116,8 @@ impl State {
         for (old, it) in &mut successions {
             (it.ends_at, it.is_for_tenant) = (it.ends_at.min(ends_at), *is_for_tenant);
             let whose = if *is_for_tenant { "; the tenant may fetch it" } else { "" };
-            let detail = format!("{old} ends at {}, for {}{whose}", it.ends_at, it.successor);
+            let new = it.successor.as_deref().unwrap_or("none");
+            let detail = format!("{old} ends at {}; successor {new}{whose}", it.ends_at);
             self.audit(&order.actor, "rotate-access-key", About::Tenant(tenant), detail);
             if overlap.is_zero() {
                 _ = self.revoke_access_key(order, tenant, old);

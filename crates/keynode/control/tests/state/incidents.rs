@@ -107,11 +107,14 @@ fn no_key_is_replaced_while_a_voter_keeps_a_backup_under_a_stolen_key() {
         world.apply(Command::Keys(KeyCommand::Backup(record)))
     };
     record(&mut world, "key-1:/old", BackupStep::Begin).unwrap();
+    record(&mut world, "key-2:/old", BackupStep::Begin).unwrap();
     administer(&mut world, Administration::OpenIncident(Stolen::Backup("key-1:/old".into())));
     assert!(record(&mut world, "key-1:/old", BackupStep::Begin).is_err());
     record(&mut world, "key-1:/new", BackupStep::Begin).unwrap();
     assert_eq!(try_to_finish(&mut world), theft(&world).steps());
     record(&mut world, "key-1:/old", BackupStep::Forget).unwrap();
+    record(&mut world, "key-2:/old", BackupStep::Forget).unwrap();
+    assert!(record(&mut world, "key-2:/old", BackupStep::Begin).is_err(), "it is still configured");
     try_to_finish(&mut world);
     assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
 }

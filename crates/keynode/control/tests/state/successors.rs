@@ -5,6 +5,7 @@ use std::time::Duration;
 use keyfall_control::state::{Command, KeyOrder, NewSuccessor, Outcome, Rotation};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::view::{KeyTerms, Rights};
 
 use crate::world::{TENANT, World, order};
 
@@ -37,7 +38,7 @@ fn a_second_rotation_lengthens_no_overlap_and_leads_the_oldest_key_to_the_newest
     let mut world = World::new(3);
     rotate(&mut world, HOUR * 2).unwrap();
     rotate(&mut world, HOUR * 9).unwrap();
-    assert_eq!(world.state.view.succession_of("KEY").unwrap().successor, "KEY++");
+    assert_eq!(world.state.view.succession_of("KEY").unwrap().successor.as_deref(), Some("KEY++"));
     assert_eq!(keys_after(&mut world, HOUR), ["KEY", "KEY+", "KEY++"]);
     assert_eq!(keys_after(&mut world, HOUR), ["KEY+", "KEY++"]);
     rotate(&mut world, Duration::ZERO).unwrap();
@@ -62,4 +63,24 @@ fn no_successor_derives_from_a_leaked_key() {
     let order = world.state.suspecting_key_node(order());
     world.change_keys(order, KeyOrder::Reprotect { again: true }).unwrap();
     assert!(matches!(rotate(&mut world, HOUR), Err(ControlError::Blocked(_))));
+}
+
+#[test]
+fn an_imports_key_ends_with_the_others_and_gets_no_successor() {
+    let mut world = World::new(3);
+    let terms = Some(KeyTerms { imports: true, ..KeyTerms::default() }.into());
+    let (access_key, rights) =
+        ("IMPORT".into(), Rights { write: true, release_locks: false, terms });
+    world
+        .apply(Command::AddAccessKey {
+            order: order(),
+            tenant: TENANT,
+            access_key,
+            rights,
+            salt: [2; 16],
+        })
+        .unwrap();
+    rotate(&mut world, HOUR).unwrap();
+    assert_eq!(keys_after(&mut world, HOUR / 2), ["IMPORT", "KEY", "KEY+"]);
+    assert_eq!(keys_after(&mut world, HOUR), ["KEY+"]);
 }

@@ -107,7 +107,11 @@ impl<'a> Job<'a> {
         }
         let started = Instant::now();
         context.note("begin job for all tenants");
+        if !context.round.options.backups && rng.random_bool(0.5) {
+            super::incident::report_stolen_backup(context).await?;
+        }
         Self::reprotect(context, "--all", &jobs).await?;
+        super::incident::close_all(context).await?;
         context.tally("jobs for all tenants", 1);
         Self::check_and_count(context, jobs, started.elapsed()).await
     }

@@ -5,6 +5,7 @@ mod canaries;
 mod certificate;
 mod evidence;
 mod exposure;
+mod incident;
 mod job;
 pub mod key_files;
 mod search;
