@@ -1262,6 +1262,7 @@ components:
         exposed_versions: { type: integer }
         exposed_digest: { type: string }
         coded:
+          x-absent-if-unset: true
           type: object
           description: Those of the chunks that are stored as shards. It is left out if there are none
           properties:
