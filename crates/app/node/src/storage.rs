@@ -165,8 +165,13 @@ impl StorageParts {
 
         let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
         let opener = Opener::new(store.clone(), keys.clone(), custodian_keys, member.clone());
-        let replicas =
-            Replicas::new(net.clone(), member.clone(), keys.clone(), store.data_key_bytes());
+        let replicas = Replicas::new(
+            net.clone(),
+            member.clone(),
+            keys.clone(),
+            store.data_key_bytes(),
+            host.chunk_bytes,
+        );
         store.serve(&net, replicas.write_observer());
         host.disks.inspect(|disks| disks.observe_writes(Box::new(replicas.write_observer())));
         opener.serve(&net);

@@ -57,15 +57,17 @@ struct Inner {
     counts: counts::Counts,
     /// One permit for each byte of the shards that reads are asking for beyond their needs.
     spare_bytes: Semaphore,
+    chunk_bytes: usize,
 }
 
 impl Replicas {
-    /// The cache of chunks leaves space for `data_key_bytes`.
+    /// The cache of chunks leaves space for `data_key_bytes`. The gateway cuts bodies at `chunk_bytes`.
     pub fn new(
         net: Net,
         member: Member,
         keys: KeyClient,
         data_key_bytes: watch::Receiver<usize>,
+        chunk_bytes: usize,
     ) -> Self {
         let watcher = member.clone();
         net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));
@@ -80,6 +82,7 @@ impl Replicas {
             cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
             unused: Mutex::default(),
+            chunk_bytes,
         });
         relay::serve(&inner);
         inner.member.add_fence_keeper(inner.cache.keeper(inner.member.me()));

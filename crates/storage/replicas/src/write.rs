@@ -77,7 +77,7 @@ impl Replicas {
         owner: &Owner,
         content: Bytes,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
-        let code = code_for(&self.0.member.view(), content.len());
+        let code = code_for(&self.0.member.view(), content.len(), self.0.chunk_bytes);
         let (tries, (encoded, sent)) = (Mutex::new(Tries::new(code)), Default::default());
         let write = Write { owner, content: &content, encoded, tries, sent };
         let full_groups = AtomicU32::new(0);

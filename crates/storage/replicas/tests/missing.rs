@@ -35,7 +35,13 @@ fn view(epoch: GroupEpoch, members: [u32; 3]) -> ClusterView {
 
 async fn read(net: Net, member: Member) -> Result<Bytes, ReplicaError> {
     let keys = KeyClient::new(net.clone(), member.clone());
-    let replicas = Replicas::new(net, member, keys, watch::channel(0).1);
+    let replicas = Replicas::new(
+        net,
+        member,
+        keys,
+        watch::channel(0).1,
+        keyfall_proto::chunk::MAX_CHUNK_BYTES,
+    );
     let (digest, len) = (keyfall_crypto::digest(CONTENT), CONTENT.len() as u32);
     let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
     replicas.read(TENANT, &chunk, Demand::Once).await

@@ -75,7 +75,13 @@ async fn sent_to(gateways: u32, bytes: usize, demand: Demand, relays: Relays) ->
         let (net, (member, handle)) =
             (network.join(id, Role::Storage), Member::fake(id, view.clone()));
         let keys = KeyClient::new(net.clone(), member.clone());
-        let replicas = Replicas::new(net.clone(), member, keys, watch::channel(0).1);
+        let replicas = Replicas::new(
+            net.clone(),
+            member,
+            keys,
+            watch::channel(0).1,
+            keyfall_proto::chunk::MAX_CHUNK_BYTES,
+        );
         match relays {
             Relays::Sound | Relays::Busy => {}
             Relays::Wrong => net.handle(|_, _: RelayChunk| async { Some(Bytes::from("wrong")) }),
@@ -139,7 +145,13 @@ async fn a_relay_that_lacks_a_revocation_answers_nothing_from_before_it() {
     });
     let (member, _control) = Member::fake(relay.me(), view_of(2));
     let keys = KeyClient::new(relay.clone(), member.clone());
-    let _replicas = Replicas::new(relay.clone(), member, keys, watch::channel(0).1);
+    let _replicas = Replicas::new(
+        relay.clone(),
+        member,
+        keys,
+        watch::channel(0).1,
+        keyfall_proto::chunk::MAX_CHUNK_BYTES,
+    );
     let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
 
     for (fenced_versions, passed_on) in [(0, Some(0)), (1, Some(1)), (1, None)] {

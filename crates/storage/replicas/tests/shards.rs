@@ -114,7 +114,13 @@ impl Rig {
         key_net.handle(|_, _: FindHolders| async { Ok((0..=SPARE).map(node).collect()) });
         nets.push(key_net);
         let keys = KeyClient::new(net.clone(), member.clone());
-        let replicas = Replicas::new(net, member.clone(), keys, watch::channel(0).1);
+        let replicas = Replicas::new(
+            net,
+            member.clone(),
+            keys,
+            watch::channel(0).1,
+            keyfall_proto::chunk::MAX_CHUNK_BYTES,
+        );
         Self { replicas, member, control, holders, network, nets }
     }
 
