@@ -77,6 +77,9 @@ fn check_majority(
 ) {
     let (view, mut chunks) = (cluster.control.view(), copies.chunks_of(piece));
     chunks.retain(|chunk| copies.is_decodable(chunk));
+    if chunks.is_empty() && is_written_off(cluster, &view, piece) {
+        return;
+    }
     assert!(!chunks.is_empty(), "P1: the disks have only {:?} of {piece:?}", copies.all_of(piece));
     let lacking = |chunk: &ChunkRef| -> Vec<NodeId> {
         let lacks =
@@ -115,6 +118,11 @@ fn check_majority(
         lacking(chunk),
         view.group_of(chunk).unwrap()
     );
+}
+
+/// Only a scenario writes a chunk off, once it has lost that on purpose.
+fn is_written_off(cluster: &Cluster, view: &ClusterView, piece: Piece) -> bool {
+    view.written_off_chunks().into_iter().any(|id| cluster.scans.piece_once_in(id) == Some(piece))
 }
 
 pub fn live_pieces(cluster: &Cluster) -> Vec<(TenantId, Piece)> {
@@ -229,13 +237,10 @@ fn check_destruction(
             || group.nodes().any(|node| may_lack_copies(cluster, node));
         good + usize::from(may_have_lost_one) >= group.code().safe()
     };
-    let written_off = view.written_off_chunks().into_iter();
-    let written_off: Vec<_> =
-        written_off.filter_map(|id| cluster.scans.piece_once_in(id)).collect();
     for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {
         let found = copies.all_of(piece);
         let is_lost = !found.iter().any(|copy| copies.is_decodable(&copy.chunk));
-        if is_lost && written_off.contains(&piece) {
+        if is_lost && is_written_off(cluster, view, piece) {
             continue;
         }
         assert!(copies.chunks_of(piece).iter().any(is_safe), "P4: {piece:?} has only {found:?}");

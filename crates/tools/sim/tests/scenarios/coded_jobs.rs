@@ -1,0 +1,214 @@
+//! Jobs, departures and write-offs in a cluster that stores shards.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use keyfall_control::report;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::control::ControlError;
+use keyfall_proto::operator::{DryRun, NodeChange};
+use keyfall_proto::view::Code;
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape};
+use keyfall_sim::oracle::{self, Copies};
+use keyfall_sim::runbook::{abandon, order_to_abandon};
+use keyfall_sim::{operator, simulate};
+use tokio::time::sleep;
+
+use crate::scene::{LONG, Scene, eventually, first_key, has, lose, name, tenant};
+
+const CODES: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
+
+/// A cluster at rest, with one coded chunk.
+struct Coded {
+    scene: Scene,
+    chunk: ChunkRef,
+}
+
+impl Coded {
+    async fn new(code: Code) -> Self {
+        Self::shaped(code, Shape::of(8)).await
+    }
+
+    async fn shaped(code: Code, mut shape: Shape) -> Self {
+        shape.settings.code = code;
+        let scene = Scene::shaped(shape).await;
+        // An object's last chunk may be too small to code, but not the first of two.
+        let name = name(PLAIN_BUCKET, "coded");
+        scene.clients.put(&scene.gateway(), &name, 2, false).await.unwrap();
+        let chunk = scene.chunks_of(&name).await[0];
+        assert_eq!(Code::of_group(chunk.group), code);
+        scene.come_to_rest().await;
+        Self { scene, chunk }
+    }
+
+    /// In the order of their seats.
+    fn members(&self) -> Vec<Arc<Node>> {
+        let cluster = &self.scene.cluster;
+        let view = cluster.control.view();
+        view.group_of(&self.chunk).unwrap().nodes().map(|id| cluster.node(id)).collect()
+    }
+
+    /// Leaves the chunk one shard short, and the shard that would make up for it on a dead node.
+    async fn lose_with_a_node(&self) -> Arc<Node> {
+        let (mut members, cluster) = (self.members(), &self.scene.cluster);
+        let holder = members.remove(0);
+        holder.crash(cluster, Crash::PowerLoss);
+        // The oracle must expect that it is not safe.
+        cluster.rotted.lock().insert(self.chunk.id);
+        let takers = &members[Code::of_group(self.chunk.group).needed() - 1..];
+        futures::future::join_all(takers.iter().map(|node| lose(node, &self.chunk))).await;
+        holder
+    }
+
+    async fn write_off_without(&self, holder: &Node) {
+        let (scene, cluster) = (&self.scene, &self.scene.cluster);
+        eventually("its lease to end", || !cluster.control.view().is_up(holder.id)).await;
+        abandon(cluster, order_to_abandon(cluster, &[holder.id])).await.unwrap();
+        sleep(LONG).await;
+        assert!(!scene.is_destroyed() && !cluster.control.view().is_evicted(holder.id));
+        scene.write_off(&self.chunk).await.unwrap();
+        eventually("the eviction", || cluster.control.view().is_evicted(holder.id)).await;
+    }
+}
+
+#[test]
+fn a_job_leaves_no_shard_under_the_leaked_key_and_its_certificate_counts_them() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::new(code).await;
+            let (Coded { scene, chunk }, cluster) = (&coded, &coded.scene.cluster);
+            let piece = Copies::of(cluster).piece_in(chunk.id).unwrap();
+            let shards = || {
+                let copies = Copies::of(cluster).all_of(piece).to_vec();
+                BTreeSet::from_iter(copies.iter().map(|it| (it.shard, it.key == first_key())))
+            };
+            assert_eq!(shards(), code.shards().map(|shard| (shard, true)).collect());
+            let tenant = cluster.tenant(tenant()).name.clone();
+            let dry_run = operator::ask(cluster, DryRun { tenant, reader: None }).await.unwrap();
+            assert_eq!((dry_run.data.chunks, dry_run.bytes_deleted), (2, 0));
+            for node in coded.members() {
+                let member = node.storage().unwrap().member;
+                member.update_load(|load| assert!(load.bytes_of(code) > 0));
+            }
+
+            scene.reprotect().await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+            assert!(
+                scene.nodes.iter().all(|it| oracle::chunks_under(it, &[first_key()]).is_empty())
+            );
+            scene.come_to_rest().await;
+            assert_eq!(shards(), code.shards().map(|shard| (shard, false)).collect());
+            let certificate = report::certificate(&cluster.state(), 1).unwrap();
+            assert_eq!(certificate.verified.coded, dry_run.data.coded);
+            assert_eq!(certificate.rewritten.copies, dry_run.data.records());
+            assert_eq!(certificate.verified.exposed_versions, Some(1));
+        }
+    });
+}
+
+#[test]
+fn a_job_ends_beside_a_dead_zone_or_two_dead_members() {
+    simulate(async {
+        for (code, zones) in CODES.into_iter().zip([Some(3), None]) {
+            let coded = Coded::shaped(code, Shape { zones, ..Shape::of(9) }).await;
+            let (scene, cluster) = (&coded.scene, &coded.scene.cluster);
+            let mut dead = coded.members()[..2].to_vec();
+            if zones.is_some() {
+                dead = cluster.zone_around(dead[0].id);
+                dead.retain(|node| !node.is_key_node());
+            }
+            dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+            scene.reprotect().await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+            scene.clients.read_everything(&scene.gateway()).await.unwrap();
+            dead.iter().for_each(|node| node.start(cluster));
+            scene.come_to_rest().await;
+        }
+    });
+}
+
+#[test]
+fn too_few_shards_block_a_job_until_the_node_with_one_more_returns() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::new(code).await;
+            let (scene, cluster) = (&coded.scene, &coded.scene.cluster);
+            let holder = coded.lose_with_a_node().await;
+            scene.reprotect().await;
+            sleep(cluster.control.view().settings.evict_after + LONG).await;
+            assert!(!scene.is_destroyed() && !cluster.control.view().is_evicted(holder.id));
+            let refusal = scene.write_off(&coded.chunk).await;
+            let Err(ControlError::Blocked(blockers)) = &refusal else { panic!("{refusal:?}") };
+            assert_eq!(Vec::from_iter(blockers.iter().map(|it| &*it.kind)), ["node-down"]);
+            holder.start(cluster);
+            eventually("the destruction", || scene.is_destroyed()).await;
+            scene.come_to_rest().await;
+        }
+    });
+}
+
+#[test]
+fn a_chunk_with_too_few_shards_is_written_off_and_the_rest_leave_the_leaked_key() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::new(code).await;
+            let (scene, cluster) = (&coded.scene, &coded.scene.cluster);
+            let holder = coded.lose_with_a_node().await;
+            scene.reprotect().await;
+            coded.write_off_without(&holder).await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+            assert_eq!(scene.holders_of_first_key(), [holder.id]);
+
+            // Nor does a shard that is left hold up its node's drain.
+            let keeper = coded.members().into_iter().find(|it| has(it, &coded.chunk)).unwrap();
+            operator::change_node(cluster, keeper.id, NodeChange::Drain).await.unwrap();
+            eventually("the drain", || cluster.control.view().is_evicted(keeper.id)).await;
+        }
+    });
+}
+
+#[test]
+fn a_shard_that_returns_on_an_evicted_disk_ends_a_write_off() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::new(code).await;
+            let (scene, cluster) = (&coded.scene, &coded.scene.cluster);
+            let holder = coded.lose_with_a_node().await;
+            coded.write_off_without(&holder).await;
+            holder.start(cluster);
+            let is_whole = || coded.members().iter().all(|node| has(node, &coded.chunk));
+            eventually("every seat's shard", is_whole).await;
+            eventually("its end", || cluster.control.view().written_off_chunks().is_empty()).await;
+            scene.clients.read_everything(&scene.gateway()).await.unwrap();
+        }
+    });
+}
+
+/// RustFS once reported a healing as done while shards were missing.
+#[test]
+fn once_every_node_is_settled_each_chunk_bears_the_loss_of_all_its_parity() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::new(code).await;
+            let (scene, cluster) = (&coded.scene, &coded.scene.cluster);
+            scene.put_off_evictions().await;
+            let members = coded.members();
+            for node in &members[..code.needed()] {
+                node.swap_drive(cluster, Default::default());
+                node.start(cluster);
+                eventually("its start", || node.serving().is_some()).await;
+                let is_settled =
+                    || cluster.state().is_safe(keyfall_control::state::Without::AnyDisk);
+                eventually("its refill", is_settled).await;
+            }
+            let others = &members[code.needed()..];
+            others.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+            let (gateway, chunk, tenant) = (members[0].serving().unwrap(), coded.chunk, tenant());
+            let demand = keyfall_replicas::Demand::Once;
+            let read = async move { gateway.replicas.read(tenant, &chunk, demand).await };
+            let bytes = members[0].serving().unwrap().process.run(read).await.unwrap().unwrap();
+            let piece = keyfall_sim::clients::Piece::of(&bytes);
+            assert_eq!(Some(piece), Copies::of(cluster).piece_in(chunk.id));
+        }
+    });
+}
