@@ -16,8 +16,6 @@ use tracing_subscriber::fmt::time::FormatTime;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const MOST_CPU_SECONDS: u64 = 120;
-
 /// Runs a Keyfall cluster in memory under seeded faults, and checks every promise.
 #[derive(Parser)]
 #[command(group = ArgGroup::new("which").required(true))]
@@ -31,6 +29,9 @@ struct Args {
     /// The cluster's code: copies, 3+3 or 4+2. With shards it has more nodes, and may change its code.
     #[arg(long, default_value_t = Code::Copies)]
     code: Code,
+    /// A seed fails once it has used so much CPU. An unoptimised build needs more.
+    #[arg(long, default_value_t = 120)]
+    cpu_seconds: u64,
     /// How many seeds run at once [default: one for each core].
     #[arg(long, requires = "seeds")]
     threads: Option<NonZero<usize>>,
@@ -76,14 +77,20 @@ fn run_seed(seed: u64, code: Code, filter: Option<tracing_subscriber::filter::Ta
 }
 
 fn main() -> ExitCode {
-    let Args { seed, seeds, code, threads, until_failure, trace } = Args::parse();
+    let Args { seed, seeds, code, cpu_seconds, threads, until_failure, trace } = Args::parse();
     if let Some(seeds) = seeds {
         let cores = std::thread::available_parallelism().ok();
-        return many::run(seeds, code, threads.or(cores).map_or(1, NonZero::get), until_failure);
+        let options = [format!("--code={code}"), format!("--cpu-seconds={cpu_seconds}")];
+        return many::run(
+            seeds,
+            &options,
+            threads.or(cores).map_or(1, NonZero::get),
+            until_failure,
+        );
     }
     let seed = seed.expect("one of the two is required");
     // A task that spins stops simulated time.
-    let limit = Some(MOST_CPU_SECONDS);
+    let limit = Some(cpu_seconds);
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit }).ok();
     // A panic in any task fails the seed.
     std::panic::set_hook(Box::new(move |panic| {

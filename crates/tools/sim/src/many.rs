@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::time::Instant;
 
-use keyfall_proto::view::Code;
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -17,9 +16,10 @@ struct Totals {
 }
 
 /// The seed's line, as an error if it failed.
-fn run_one(seed: u64, code: Code) -> Result<String, String> {
-    let args = [format!("--seed={seed}"), format!("--code={code}")];
-    let run = || Command::new(std::env::current_exe()?).args(args).output();
+fn run_one(seed: u64, options: &[String]) -> Result<String, String> {
+    let run = || {
+        Command::new(std::env::current_exe()?).arg(format!("--seed={seed}")).args(options).output()
+    };
     let output =
         run().map_err(|error: io::Error| format!("seed {seed} FAILED to start: {error}"))?;
     let line = String::from_utf8_lossy(&output.stdout).trim().to_owned();
@@ -47,7 +47,7 @@ impl Totals {
     }
 }
 
-pub fn run(seeds: Range<u64>, code: Code, threads: usize, until_failure: bool) -> ExitCode {
+pub fn run(seeds: Range<u64>, options: &[String], threads: usize, until_failure: bool) -> ExitCode {
     let (began, left, totals) =
         (Instant::now(), Mutex::new(seeds.clone()), Mutex::<Totals>::default());
     let next = || left.lock().next().filter(|_| !until_failure || totals.lock().failed == 0);
@@ -55,7 +55,7 @@ pub fn run(seeds: Range<u64>, code: Code, threads: usize, until_failure: bool) -
         for _ in 0..threads {
             scope.spawn(|| {
                 std::iter::from_fn(next)
-                    .map(|seed| run_one(seed, code))
+                    .map(|seed| run_one(seed, options))
                     .for_each(|one| totals.lock().add(one))
             });
         }
@@ -66,7 +66,7 @@ pub fn run(seeds: Range<u64>, code: Code, threads: usize, until_failure: bool) -
         println!("{}", counts.join(" "));
     }
     if failed > 0 && !until_failure {
-        println!("To see what happened: keyfall-sim --seed N --code {code} --trace info");
+        println!("To see what happened: keyfall-sim --seed N {} --trace info", options.join(" "));
     }
     println!("seeds {seeds:?}: {passed} passed, {failed} failed in {:.0?}", began.elapsed());
     ExitCode::from(u8::from(failed > 0))
