@@ -87,6 +87,10 @@ impl Store {
     }
 
     fn summarise(&self, group: GroupId, only: Option<ShardId>) -> [u64; 256] {
+        // A cluster that has changed its code may keep many groups empty.
+        if !self.has_any(group) {
+            return [0; 256];
+        }
         std::array::from_fn(|slice| {
             self.0.inventory.lock().index().summary(group, group.slice(slice as u8), only)
         })
