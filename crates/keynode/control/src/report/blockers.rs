@@ -258,11 +258,22 @@ impl Reporter {
             && !state.view.is_abandoned(node)
             && planner::share_of(state, &self.loads, tenant, node) == Share::DoesNotFit;
         let subject = self.name_of_what_is_down(node);
+        // To abandon it would not help, since a proof needs every seat of such a group.
+        let is_needed = || {
+            let mut codes = state.groups_kept_on(node).map(|(_, group)| group.code());
+            codes.any(|code| code.safe() == code.seats())
+        };
+        let way_out = match waits && is_needed() {
+            true => "Under 4+2, the job cannot end until each chunk has all six shards.".into(),
+            false => format!(
+                "To end the job while its chunks lack those copies, run `keyfall node abandon {}`. \
+                 The certificate then says so.",
+                quoted(subject)
+            ),
+        };
         let advice = format!(
             "The node is down, and no other has space for its copies of this tenant. Delete objects, \
-             or add a node: `keyfall node add`. To end the job while its chunks lack those copies, \
-             run `keyfall node abandon {}`. The certificate then says so.",
-            quoted(subject)
+             or add a node: `keyfall node add`. {way_out}"
         );
         waits.then(|| Blocker::new("no-space-for-share", advice).on(subject))
     }

@@ -29,8 +29,12 @@ impl World<'_> {
                 || group.nodes().any(|id| self.nodes[&id].hides_loss)
                 // This destruction may have unfilled a member, which excuses nothing.
                 || chunk.group_in(old).members.iter().any(|m| !m.filled);
-            let good = group.nodes().filter(|id| self.is_good(*id, n)).count();
-            chunk.committed && good + usize::from(is_excused) < 2
+            let has_it = |id: NodeId| self.has_good_own(id, n, &view);
+            let is_there = |id: &NodeId| {
+                has_it(*id) || group.deputy_for(*id).is_some_and(|it| has_it(it.node))
+            };
+            let good = group.nodes().filter(is_there).count();
+            chunk.committed && good + usize::from(is_excused) < self.code.safe()
         };
         if self.chunks.iter().enumerate().any(is_short) {
             self.fail("P4 too few copies");
@@ -48,20 +52,24 @@ impl World<'_> {
     pub(super) fn check(&mut self) {
         self.check_witnesses_have_no_destroyed_copy();
         let is_on_a_minority = |(n, chunk): (usize, &Chunk)| {
-            let lacks = |id: &NodeId| !self.is_good(*id, n) && !self.nodes[id].hides_loss;
+            let lacks = |id: &NodeId| {
+                !self.has_good_own(*id, n, &self.state.view) && !self.nodes[id].hides_loss
+            };
             let witnesses = chunk.group_in(&self.state.view).witnesses();
             let is_excused =
                 chunk.flipped || chunk.doubted && (!chunk.committed || self.is_in_doubt());
-            chunk.acks >= 2 && !is_excused && witnesses.filter(lacks).count() > 1
+            chunk.acks >= self.acks_needed()
+                && !is_excused
+                && witnesses.filter(lacks).count() > self.code.seats() - self.code.safe()
         };
         if self.chunks.iter().enumerate().any(is_on_a_minority) {
-            self.fail("P1 two witnesses lack a chunk");
+            self.fail("P1 too many witnesses lack a chunk");
         }
         for n in (0..self.chunks.len()).filter(|n| self.chunks[*n].committed).collect::<Vec<_>>() {
-            let mut good = self.nodes.keys().filter(|id| self.is_good(**id, n)).peekable();
-            if good.peek().is_none() {
+            let nodes = || self.nodes.keys().copied();
+            if !self.can_give(nodes(), n) {
                 self.fail("P1 chunk lost");
-            } else if good.all(|id| self.state.view.is_evicted(*id)) {
+            } else if !self.can_give(nodes().filter(|id| !self.state.view.is_evicted(*id)), n) {
                 self.fail("P1 last copy evicted");
             }
         }

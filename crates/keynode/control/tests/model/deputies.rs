@@ -49,6 +49,7 @@ impl World<'_> {
         }
         (self.laggard, self.frozen) = (Some(id), Some(id));
         self.node(id).grants.clear();
+        self.node(id).gateway_grants.clear();
         self.apply(Command::Expire(vec![(id, self.state.nodes[&id].renewals)]));
         self.apply(Command::Plan(vec![Step::EvictSilent(id)]));
         self.wander(&[0, 5, 9, 15], 100, |world| !world.doomed.is_empty());
@@ -86,7 +87,8 @@ impl World<'_> {
             let group = chunk.group_in(view);
             let others = group.nodes().filter(|node| *node != id);
             let holders = others.chain(group.deputy_for(id).map(|deputy| deputy.node));
-            let good = holders.filter(|it| self.is_good(*it, n) || self.nodes[it].hides_loss);
+            let good =
+                holders.filter(|it| self.has_good_own(*it, n, view) || self.nodes[it].hides_loss);
             chunk.needs_all_copies
                 && !chunk.was_flipped
                 && group.has_member(id)

@@ -22,11 +22,13 @@ impl World<'_> {
             (None, Some(from)) if can_go_on && view.is_up(to) => {
                 Step::StartMove(*id, group.epoch, Move { from, to })
             }
-            (None, None) if sources == 3 && view.is_up(to) && evens_out => Step::StartMove(
-                *id,
-                group.epoch,
-                Move { from: group.nodes().choose(&mut self.rng)?, to },
-            ),
+            (None, None) if sources == self.code.seats() && view.is_up(to) && evens_out => {
+                Step::StartMove(
+                    *id,
+                    group.epoch,
+                    Move { from: group.nodes().choose(&mut self.rng)?, to },
+                )
+            }
             _ => return None,
         };
         self.post(Command::Plan(vec![step]));
@@ -58,7 +60,7 @@ impl World<'_> {
                     matches!(gap, Gap::KeyNotHeld(v) if self.state.nodes[v].former_disks.any_since(Revision(0)))
                 })
         } else {
-            view.groups.values().all(|g| g.witnesses().count() == 3)
+            view.groups.values().all(|g| g.witnesses().count() == self.code.seats())
                 && !self.is_in_doubt()
                 && self.chunks.iter().all(|c| !c.flipped)
         };
@@ -95,7 +97,8 @@ impl World<'_> {
     fn mend_budget(&mut self) {
         for n in 0..self.chunks.len() {
             let group = self.chunks[n].group_in(&self.state.view);
-            let is_whole = group.moving.is_none() && group.nodes().all(|id| self.is_good(id, n));
+            let is_whole = group.moving.is_none()
+                && group.nodes().all(|id| self.has_good_own(id, n, &self.state.view));
             self.chunks[n].flipped &= !is_whole;
         }
     }

@@ -3,6 +3,7 @@
 //!
 //! `RUNS=1000000 cargo test -p keyfall-control --test model` searches further, and `SEED=n` prints
 //! one run. `WITHOUT=no-door` takes one of the [`RULES`] out.
+//! The tests for shards try both codes.
 
 macro_rules! note {
     ($w:expr, $($text:tt)*) => { if $w.verbose { println!($($text)*) } };
@@ -14,6 +15,7 @@ mod events;
 mod keys;
 mod members;
 mod outages;
+mod shards;
 mod storage;
 
 #[allow(dead_code)]
@@ -36,7 +38,9 @@ use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Renewal};
 use keyfall_proto::operator::{Destruction, NodeChange, Order};
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::{ClusterView, Group, KeyState, Membership, Move, NodeKind, Survey};
+use keyfall_proto::view::{
+    ClusterView, Code, Group, KeyState, Membership, Move, NodeKind, ShardId, Survey,
+};
 use keyfall_types::*;
 use outages::LongAgo;
 use rand::rngs::SmallRng;
@@ -44,7 +48,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 const T: TenantId = TenantId(7);
-const STEPS: usize = 3000;
+const STEPS_PER_SEAT: usize = 1000;
 const MOST_CHUNKS: usize = 3;
 const MOST_VERSIONS: u32 = 5;
 /// What the models of the nodes can be made to leave out, to show that the search would notice.
@@ -61,6 +65,8 @@ const RULES: [&str; 10] = [
     "no-walk",
 ];
 
+const SHARD_RULES: [&str; 3] = ["no-seat-check", "one-ack-fewer", "two-confirmations"];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Health {
     Sound,
@@ -74,6 +80,8 @@ use Health::*;
 struct Disk {
     mark: Option<DiskMark>,
     copies: BTreeMap<usize, (KeyVersion, Health)>,
+    /// Which shard each of those is.
+    shards: BTreeMap<usize, ShardId>,
     dead_space: BTreeSet<KeyVersion>,
     /// A key node's files: the version, and the order that drew the key.
     keys: BTreeSet<(KeyVersion, u64)>,
@@ -157,6 +165,7 @@ struct Prepared {
 }
 
 struct World<'a> {
+    code: Code,
     without: &'a str,
     rng: SmallRng,
     state: State,
@@ -191,7 +200,7 @@ fn founder(id: NodeId, zones: u32) -> Founder {
 
 impl World<'_> {
     fn flag(&self, name: &str) -> bool {
-        assert!(RULES.contains(&name));
+        debug_assert!(RULES.contains(&name) || SHARD_RULES.contains(&name));
         self.without == name
     }
 
@@ -248,7 +257,10 @@ impl World<'_> {
     }
 
     fn has(&self, node: NodeId, chunk: usize) -> bool {
+        let view = self.nodes[&node].process.as_ref().map(|process| &self.views[process.view]);
         self.entry(node, chunk).is_some_and(|(_, health)| health != Damaged)
+            && (view.is_some_and(|it| self.fits_seat(node, chunk, it))
+                || self.flag("no-seat-check"))
     }
 
     fn has_lease(&self, id: NodeId) -> bool {
@@ -289,14 +301,22 @@ impl World<'_> {
     }
 }
 
-fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
+/// The founding storage nodes have lower ids.
+fn first_joiner(code: Code) -> u32 {
+    13 + code.seats() as u32
+}
+
+fn run(seed: u64, code: Code, without: &str, verbose: bool) -> World<'_> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let (storage, groups) = (rng.random_range(4..=5), rng.random_range(1..=2));
+    let seats = code.seats() as u32;
+    let (storage, groups) = (rng.random_range(seats + 1..=seats + 2), rng.random_range(1..=2));
+    let joiner = first_joiner(code);
     let founders: Vec<_> = (1..=3).chain(11..11 + storage).map(NodeId).collect();
-    let joiners =
-        (4..4 + rng.random_range(0..=2)).chain(16..16 + rng.random_range(0..=1)).map(NodeId);
+    let joiners = (4..4 + rng.random_range(0..=2))
+        .chain(joiner..joiner + rng.random_range(0..=1))
+        .map(NodeId);
     let mut state = State::default();
-    let zones = if rng.random() { 3 } else { u32::MAX };
+    let zones = if rng.random() { seats / code.seats_per_zone() as u32 } else { u32::MAX };
     let nodes = founders.iter().map(|id| founder(*id, zones)).collect();
     let genesis = Genesis { nodes, ..Genesis::default() };
     let range = RangeDescriptor {
@@ -318,8 +338,11 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
     state.apply(Timestamp(0), Command::Found { cluster: ClusterId(1), genesis }).unwrap();
     let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: BTreeMap::new() };
     state.apply(Timestamp(0), Command::RaiseFormat(raise)).unwrap();
+    state.view.settings.code = code;
+    let steps = Vec::from_iter(keyfall_control::planner::coded_groups(&state));
+    state.apply(Timestamp(0), Command::Plan(steps)).unwrap();
     state.view.groups =
-        state.view.groups.iter().take(groups).map(|(id, g)| (*id, g.clone())).collect();
+        state.view.groups_with(code).take(groups).map(|(id, g)| (id, g.clone())).collect();
     state.apply(Timestamp(0), Command::Ranges(vec![range])).unwrap();
     state
         .apply(Timestamp(0), Command::CreateTenants { order, credential_key: None, tenants })
@@ -339,6 +362,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
         Default::default();
     let (views, drawn_by) = (vec![state.view.clone()], [(KeyVersion::FIRST, 0)].into());
     let mut world = World {
+        code,
         without,
         rng,
         state,
@@ -369,7 +393,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
     if seed % 4 == 3 {
         world.lose_a_node_in_a_job();
     }
-    while world.broken.is_none() && world.now < STEPS as u64 {
+    while world.broken.is_none() && world.now < (STEPS_PER_SEAT * code.seats()) as u64 {
         world.now += 1;
         if world.chance(0.004) {
             actions = draw_weights(&mut world.rng);
@@ -382,21 +406,27 @@ fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
     world
 }
 
-#[test]
-fn no_order_of_events_breaks_a_proof() {
+/// Returns the rare events that it met.
+fn search(code: Code, runs: u64) -> BTreeSet<&'static str> {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let without = std::env::var("WITHOUT").unwrap_or_default();
     if let Some(seed) = number("SEED") {
-        return assert_eq!(run(seed, &without, true).broken, None);
+        assert_eq!(run(seed, code, &without, true).broken, None);
     }
     let first = number("FIRST").unwrap_or(0);
     let (mut broken, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-    for seed in first..first + number("RUNS").unwrap_or(3000) {
-        let World { broken: what, seen: events, .. } = run(seed, &without, false);
+    for seed in first..first + number("RUNS").unwrap_or(runs) {
+        let World { broken: what, seen: events, .. } = run(seed, code, &without, false);
         seen.extend(events);
         what.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
     }
-    assert!(broken.is_empty(), "{broken:?}");
+    assert!(broken.is_empty(), "{code}: {broken:?}");
+    seen
+}
+
+#[test]
+fn no_order_of_events_breaks_a_proof() {
+    let seen = search(Code::Copies, 3000);
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
     assert!(seen.contains("fill from the last source") && seen.contains("split in a move"));
     assert!(seen.contains("destroyed without a disk"), "the search met only {seen:?}");
@@ -407,7 +437,8 @@ fn no_order_of_events_breaks_a_proof() {
 #[test]
 fn the_search_notices_each_rule_that_is_taken_out() {
     for rule in RULES {
-        let found = (0..20_000).find_map(|seed| Some((seed, run(seed, rule, false).broken?)));
+        let found =
+            (0..20_000).find_map(|seed| Some((seed, run(seed, Code::Copies, rule, false).broken?)));
         println!("{rule}: {:?}", found.unwrap_or_else(|| panic!("{rule} breaks nothing")));
     }
 }

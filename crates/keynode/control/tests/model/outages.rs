@@ -67,18 +67,21 @@ impl World<'_> {
     fn has_lost_nothing(&self, dead: &BTreeSet<NodeId>) -> bool {
         let alive = || self.storage().into_iter().filter(|id| !dead.contains(id));
         let mut committed = (0..self.chunks.len()).filter(|n| self.chunks[*n].committed);
-        let has_source = |group: &Group| group.witnesses().any(|id| !dead.contains(&id));
-        committed.all(|n| alive().any(|id| self.is_good(id, n)))
+        let has_source = |group: &Group| {
+            group.witnesses().filter(|id| !dead.contains(id)).count() >= self.code.needed()
+        };
+        committed.all(|n| self.can_give(alive(), n))
             && self.state.view.groups.values().all(has_source)
     }
 
     /// Returns whether a job was open, and has ended.
     fn outlast_an_outage(&mut self) -> bool {
         (self.laggard, self.frozen) = (None, None);
-        (16..=19).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
+        let joiner = first_joiner(self.code);
+        (joiner..joiner + 4).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
         let victim = self.state.view.groups.get_min().unwrap().1.members[0].node;
         let mut dead = self.outage_around(victim);
-        dead.retain(|id| id.0 < 16);
+        dead.retain(|id| id.0 < joiner);
         self.order_keys();
         // The scrub removes what was never committed, even if it is damaged.
         for n in (0..self.chunks.len()).filter(|n| !self.chunks[*n].committed).collect::<Vec<_>>() {
@@ -116,11 +119,25 @@ impl World<'_> {
 
 #[test]
 fn every_job_ends_beside_two_dead_nodes_or_a_zone_unless_a_chunk_is_lost() {
+    outlast_outages(Code::Copies, 300);
+}
+
+#[test]
+fn so_does_every_job_on_three_plus_three() {
+    outlast_outages(Code::ThreePlusThree, 60);
+}
+
+#[test]
+fn so_does_every_job_on_four_plus_two() {
+    outlast_outages(Code::FourPlusTwo, 60);
+}
+
+fn outlast_outages(code: Code, runs: u64) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    let seeds = number("SEED").map_or(0..number("RUNS").unwrap_or(300), |seed| seed..seed + 1);
+    let seeds = number("SEED").map_or(0..number("RUNS").unwrap_or(runs), |seed| seed..seed + 1);
     let (mut broken, mut jobs_ended) = (BTreeMap::<_, Vec<_>>::new(), 0);
     for seed in seeds.clone() {
-        let mut world = run(seed, "", number("SEED").is_some());
+        let mut world = run(seed, code, "", number("SEED").is_some());
         jobs_ended += usize::from(world.outlast_an_outage());
         world.broken.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
     }

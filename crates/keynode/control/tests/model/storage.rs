@@ -18,7 +18,7 @@ impl World<'_> {
         &mut self,
         id: NodeId,
         chunk: usize,
-        version: KeyVersion,
+        (version, shard): (KeyVersion, ShardId),
         epoch: Option<GroupEpoch>,
     ) -> Option<()> {
         let view = self.view_of(id)?;
@@ -27,12 +27,14 @@ impl World<'_> {
             self.flag("no-epoch-check")
                 || (group.epoch == epoch && group.moving.is_none() && group.has_member(id))
         });
+        (group.shard_of(id).is_none_or(|own| own == shard)).then_some(())?;
         let is_open = view.key_state(T, version)? < KeyState::Revoked || self.flag("no-door");
         (is_welcome && is_open && (self.has_lease(id) || self.flag("no-lease-at-door")))
             .then_some(())?;
         if self.returned.contains(&version) {
             self.fail("P3 admitted after the revocation");
         }
+        self.node(id).disk.shards.insert(chunk, shard);
         self.put(id, chunk, Some((version, Sound)));
         Some(())
     }
@@ -41,10 +43,10 @@ impl World<'_> {
         (self.chunks.len() < MOST_CHUNKS).then_some(())?;
         let (version, view) = (self.mint()?, self.recent_view());
         let (id, group) = self.views[view].groups.iter().choose(&mut self.rng)?;
-        (group.moving.is_none() && group.witnesses().count() >= 2).then_some(())?;
+        (group.moving.is_none() && group.witnesses().count() >= self.code.safe()).then_some(())?;
         let (id, group, mut unsent) = (*id, group.clone(), group.nodes().collect::<Vec<_>>());
-        if self.chance(0.6) {
-            unsent.remove(self.rng.random_range(0..3));
+        if self.chance(if self.code.safe() < self.code.seats() { 0.6 } else { 0.2 }) {
+            unsent.remove(self.rng.random_range(0..self.code.seats()));
         }
         self.chunks.push(Chunk {
             id: id.narrowed_to(*id.slice((self.chunks.len() as u8).reverse_bits()).start()),
@@ -73,8 +75,9 @@ impl World<'_> {
         let chunk = &mut self.chunks[n];
         let id = chunk.unsent.swap_remove(self.rng.random_range(0..chunk.unsent.len()));
         let (view, version, epoch) = (chunk.view, chunk.version, chunk.group.epoch);
+        let shard = chunk.group.shard_of(id)?;
         self.catch_up(id, view);
-        self.admit(id, n, version, Some(epoch))?;
+        self.admit(id, n, (version, shard), Some(epoch))?;
         let chunk = &mut self.chunks[n];
         chunk.acks += usize::from(chunk.group.witnesses().any(|node| node == id));
         Some(())
@@ -82,13 +85,13 @@ impl World<'_> {
 
     pub(super) fn commit(&mut self) -> Option<()> {
         let n = (0..self.chunks.len()).choose(&mut self.rng)?;
-        (self.chunks[n].acks >= 2 && !self.chunks[n].committed).then_some(())?;
+        (self.chunks[n].acks >= self.acks_needed() && !self.chunks[n].committed).then_some(())?;
         // catalog/client/recheck.rs
         if let Some(at) = self.chunks[n].missed_at {
             let at = at.max(self.recent_view());
             let group = self.chunks[n].group_in(&self.views[at]).clone();
             let confirming = group.witnesses().filter(|node| self.confirms(*node, n, at, true));
-            (confirming.count() >= 2).then_some(())?;
+            (confirming.count() >= self.code.safe()).then_some(())?;
         }
         note!(self, "commit chunk {n} in group {}", self.chunks[n].id);
         self.chunks[n].committed = true;
@@ -131,7 +134,12 @@ impl World<'_> {
                 Some(KeyState::Revoked) => version = self.mint()?,
                 _ => {}
             }
-            self.admit(me, n, version, None)?;
+            let shard = self.chunks[n].group_in(&mine).shard_of(me)?;
+            if self.obtains(me, peer, n, shard) {
+                self.admit(me, n, (version, shard), None)?;
+            } else {
+                withheld.push(n);
+            }
         }
         Some(withheld)
     }
@@ -182,7 +190,11 @@ impl World<'_> {
             let pulled =
                 self.catch_up(peer, task.view).and_then(|()| self.pull(peer, me, id, task.view));
             let keeps = |group| duty::duty(peer, group) == Duty::Keep;
-            if pulled.is_some() && self.view_of(peer)?.groups.get(&id).is_some_and(keeps) {
+            // An evicted node drops its sound shards on this word alone.
+            let is_left = |n: &usize| self.is_good(me, *n) && self.state.view.is_evicted(me);
+            if pulled.is_some_and(|withheld| !withheld.iter().any(is_left))
+                && self.view_of(peer)?.groups.get(&id).is_some_and(keeps)
+            {
                 task.sources.copied.insert(peer);
             }
         } else if let Some(withheld) = self.pull(me, peer, id, task.view) {
@@ -210,15 +222,16 @@ impl World<'_> {
                 if !offers
                     || self.view_of(me)?.is_evicted(me)
                     || duty::may_drop(&task.group, &holders)
-                    || !self.has(me, n) && task.group.witnesses().any(reads)
+                    || !self.has(me, n)
+                        && task.group.witnesses().filter(|w| reads(*w)).count()
+                            >= self.code.needed()
                 {
                     self.put(me, n, None);
                 }
             }
             return Some(());
         }
-        task.withheld.retain(|_, chunks| chunks.iter().all(|n| self.has(me, *n)));
-        task.sources.exhausted = task.withheld.into_keys().collect();
+        task.sources.exhausted = self.exhausted(me, &task);
         let would_wait = duty::judge_fill(&task.group, &task.sources) == Fill::Unfinished;
         task.sources.is_overdue = self.chance(0.5);
         let in_doubt = match duty::judge_fill(&task.group, &task.sources) {
@@ -336,7 +349,7 @@ impl World<'_> {
         let asked = (poll.survey.witnesses_in(group).flatten())
             .filter(|w| view.is_up(*w) && !poll.confirmed.contains(w))
             .choose(&mut self.rng);
-        let needed = match self.flag("no-all-copies") {
+        let needed = match self.flag("no-all-copies") || self.flag("two-confirmations") {
             true => poll.survey.copies_needed,
             false => poll.survey.copies_needed_in(group),
         };

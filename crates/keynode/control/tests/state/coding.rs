@@ -11,10 +11,12 @@ use keyfall_member::Memory;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::{CodedCounts, NodeLoad, SurveyCounts};
 use keyfall_proto::operator::{AbandonedNodes, Administer, Administration, Holdings, NodeChange};
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::{Code, Group, Membership};
 use keyfall_proto::write_off::Found;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
+use crate::health::troubled;
 use crate::world::{TENANT, World, order};
 
 const SHARDED: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
@@ -301,6 +303,21 @@ fn a_dry_run_takes_no_shard_for_garbage() {
     assert_eq!(on_first_node(27_000, 15).bytes_deleted, 0);
     assert_eq!(on_first_node(32_004, 21).bytes_deleted, 6000);
     assert_eq!(report(Vec::new()).bytes_to_rewrite, 26_004 / 7 * 7);
+}
+
+#[test]
+fn a_job_that_lacks_space_for_shards_advises_abandoning_only_where_that_would_end_it() {
+    let advises_it = |code| {
+        let mut world = coded(code, 7, 7);
+        world.kill(11);
+        world.change_node(11, NodeChange::Evict).unwrap();
+        (12..18).for_each(|id| world.stand(id, troubled(Work::Space)));
+        world.reprotect();
+        let blockers = world.reporter().destruction_blockers(TENANT);
+        let blocker = blockers.iter().find(|it| it.kind == "no-space-for-share").unwrap();
+        blocker.advice.contains("node abandon")
+    };
+    assert_eq!(SHARDED.map(advises_it), [true, false]);
 }
 
 #[test]

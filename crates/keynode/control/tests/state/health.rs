@@ -16,7 +16,7 @@ use crate::world::{KEY_NODES, TENANT, World};
 
 const MINUTE: Duration = Duration::from_mins(1);
 
-fn troubled(work: Work) -> Standing {
+pub fn troubled(work: Work) -> Standing {
     Standing {
         troubles: [(work, "7.seg: Input/output error".into())].into(),
         ..Standing::default()

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyfall_control::report;
+use keyfall_control::state::Without;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{DryRun, NodeChange};
-use keyfall_proto::view::Code;
+use keyfall_proto::view::{Code, Excuse};
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape};
 use keyfall_sim::oracle::{self, Copies};
 use keyfall_sim::runbook::{abandon, order_to_abandon};
@@ -128,6 +129,42 @@ fn a_job_ends_beside_a_dead_zone_or_two_dead_members() {
 }
 
 #[test]
+fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
+    simulate(async {
+        for (code, zones) in CODES.into_iter().zip([3, 6]) {
+            let coded = Coded::shaped(code, Shape { zones: Some(zones), ..Shape::of(9) }).await;
+            let (Coded { scene, chunk }, cluster) = (&coded, &coded.scene.cluster);
+            // No move ends, as if the other tenants had terabytes.
+            cluster.network.watch(|message| {
+                LONG * 100
+                    * u32::from(!message.is_reply && message.method == "control.group-filled")
+            });
+            let mut dead = coded.members();
+            let zone = cluster.zone_around(dead[0].id);
+            dead.retain(|node| zone.iter().any(|it| it.id == node.id));
+            assert_eq!(dead.len(), code.seats_per_zone());
+            for node in &dead {
+                node.crash(cluster, Crash::PowerLoss);
+                operator::change_node(cluster, node.id, NodeChange::Evict).await.unwrap();
+            }
+            scene.reprotect().await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+            let (state, copies) = (cluster.state(), Copies::of(cluster));
+            let group = state.view.group_of(chunk).unwrap();
+            for node in &dead {
+                let shard = group.shard_of(node.id).unwrap();
+                let excuse = state.last_destruction(tenant()).unwrap().excused[&node.id];
+                assert_eq!(excuse, Excuse::AllCopies);
+                let deputy = group.deputy_for(node.id).unwrap().node;
+                assert_eq!(BTreeSet::from_iter(copies.shards_on(deputy, chunk)), [shard].into());
+            }
+            dead.iter().for_each(|node| node.start(cluster));
+            scene.clients.read_everything(&scene.gateway()).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn too_few_shards_block_a_job_until_the_node_with_one_more_returns() {
     simulate(async {
         for code in CODES {
@@ -162,7 +199,13 @@ fn a_chunk_with_too_few_shards_is_written_off_and_the_rest_leave_the_leaked_key(
             // Nor does a shard that is left hold up its node's drain.
             let keeper = coded.members().into_iter().find(|it| has(it, &coded.chunk)).unwrap();
             operator::change_node(cluster, keeper.id, NodeChange::Drain).await.unwrap();
-            eventually("the drain", || cluster.control.view().is_evicted(keeper.id)).await;
+            let is_drained = || {
+                let state = cluster.state();
+                state.is_safe(Without::Disk(keeper.id)) && state.has_emptied_disk(keeper.id)
+            };
+            eventually("the drain", is_drained).await;
+            let left = coded.members().into_iter().filter(|it| has(it, &coded.chunk)).count();
+            assert_eq!(left, code.needed() - 1);
         }
     });
 }
@@ -197,8 +240,7 @@ fn once_every_node_is_settled_each_chunk_bears_the_loss_of_all_its_parity() {
                 node.swap_drive(cluster, Default::default());
                 node.start(cluster);
                 eventually("its start", || node.serving().is_some()).await;
-                let is_settled =
-                    || cluster.state().is_safe(keyfall_control::state::Without::AnyDisk);
+                let is_settled = || cluster.state().is_safe(Without::AnyDisk);
                 eventually("its refill", is_settled).await;
             }
             let others = &members[code.needed()..];
