@@ -7,9 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_proto::view::{Excuse, Group};
 use keyfall_types::{NodeId, TenantId};
 
-use super::{Stage, State};
+use super::{NodeRecord, Stage, State};
 
 pub type Excuses = BTreeMap<NodeId, Excuse>;
+
+impl NodeRecord {
+    /// A key was destroyed without its walk, and the start that has ended may be from before that.
+    pub(super) fn may_have_destroyed_copies(&self) -> bool {
+        self.closed && self.missed_destruction
+    }
+}
 
 impl State {
     /// Whether the disk is leaving, and its lease has run out.
@@ -77,7 +84,7 @@ impl State {
     /// from good ones. So it must start again, which removes them, and then refill (rule 11).
     pub(super) fn bar_excused_disk(&mut self, id: NodeId) {
         let record = &mut self.nodes[&id];
-        let has_not_started_since = record.closed && record.missed_destruction;
+        let has_not_started_since = record.may_have_destroyed_copies();
         (record.closed, record.missed_destruction) = (true, true);
         let is_witness = |group: &Group| group.witnesses().any(|node| node == id);
         if !has_not_started_since || self.view.groups.values().any(is_witness) {

@@ -142,6 +142,9 @@ impl State {
         else {
             return invalid(format!("group {id} has changed since epoch {}", filled.epoch));
         };
+        if self.nodes[&node].may_have_destroyed_copies() {
+            return invalid("the node has copies under a destroyed key, and must start again");
+        }
         // The group would take writes on stand-ins alone, and lose them when the disks return.
         if group.has_too_few_witnesses()
             && self.nodes[&node].former_disks.awaits_one_before(filled.incarnation)
@@ -224,7 +227,11 @@ impl State {
         let open = self.groups_kept_on(node).filter(|(_, group)| {
             group.moving.is_none() && group.witnesses().any(|witness| witness == node)
         });
-        for id in open.map(|(id, _)| id).collect::<Vec<_>>() {
+        // A fill of the earlier start may have counted copies that this one removes.
+        let refilled = self.groups_kept_on(node).filter(|(_, group)| {
+            self.nodes[&node].may_have_destroyed_copies() && group.witnesses().all(|it| it != node)
+        });
+        for id in open.chain(refilled).map(|(id, _)| id).collect::<Vec<_>>() {
             self.change_group(id);
         }
     }

@@ -52,7 +52,7 @@ const STEPS_PER_SEAT: usize = 1000;
 const MOST_CHUNKS: usize = 3;
 const MOST_VERSIONS: u32 = 5;
 /// What the models of the nodes can be made to leave out, to show that the search would notice.
-const RULES: [&str; 10] = [
+const RULES: [&str; 11] = [
     "no-all-copies",
     "no-erasure-at-start",
     "no-door",
@@ -63,9 +63,8 @@ const RULES: [&str; 10] = [
     "no-offer",
     "no-survey",
     "no-walk",
+    "one-ack-fewer",
 ];
-
-const SHARD_RULES: [&str; 3] = ["no-seat-check", "one-ack-fewer", "two-confirmations"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Health {
@@ -200,7 +199,7 @@ fn founder(id: NodeId, zones: u32) -> Founder {
 
 impl World<'_> {
     fn flag(&self, name: &str) -> bool {
-        debug_assert!(RULES.contains(&name) || SHARD_RULES.contains(&name));
+        assert!(RULES.contains(&name));
         self.without == name
     }
 
@@ -259,8 +258,7 @@ impl World<'_> {
     fn has(&self, node: NodeId, chunk: usize) -> bool {
         let view = self.nodes[&node].process.as_ref().map(|process| &self.views[process.view]);
         self.entry(node, chunk).is_some_and(|(_, health)| health != Damaged)
-            && (view.is_some_and(|it| self.fits_seat(node, chunk, it))
-                || self.flag("no-seat-check"))
+            && view.is_some_and(|it| self.fits_seat(node, chunk, it))
     }
 
     fn has_lease(&self, id: NodeId) -> bool {

@@ -36,6 +36,7 @@ impl World<'_> {
 
     /// Each node that runs does all that it has to do once.
     fn work_without(&mut self, dead: &BTreeSet<NodeId>) {
+        self.now += 1;
         std::mem::take(&mut self.mail).into_iter().for_each(|command| self.deliver(command));
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             if dead.contains(&id) || self.state.view.is_former_key_node(id) {

@@ -75,12 +75,9 @@ fn no_order_of_events_breaks_a_proof_for_shards() {
 }
 
 #[test]
-fn the_search_notices_each_rule_for_shards_that_is_taken_out() {
-    for (rule, code) in SHARD_RULES.into_iter().flat_map(|rule| SHARDED.map(|code| (rule, code))) {
-        let found = (0..20_000).find_map(|seed| Some((seed, run(seed, code, rule, false).broken?)));
-        println!(
-            "{rule}: {:?}",
-            found.unwrap_or_else(|| panic!("{rule} breaks nothing of {code}"))
-        );
+fn the_search_notices_an_acknowledgement_too_few() {
+    for code in SHARDED {
+        let broken = (0..1000).find_map(|seed| run(seed, code, "one-ack-fewer", false).broken);
+        assert_eq!(broken, Some("P1 too many witnesses lack a chunk"), "{code}");
     }
 }

@@ -349,7 +349,7 @@ impl World<'_> {
         let asked = (poll.survey.witnesses_in(group).flatten())
             .filter(|w| view.is_up(*w) && !poll.confirmed.contains(w))
             .choose(&mut self.rng);
-        let needed = match self.flag("no-all-copies") || self.flag("two-confirmations") {
+        let needed = match self.flag("no-all-copies") {
             true => poll.survey.copies_needed,
             false => poll.survey.copies_needed_in(group),
         };

@@ -224,6 +224,22 @@ fn rule_4_a_disk_that_missed_a_destruction_starts_again_and_refills_before_it_is
 }
 
 #[test]
+fn rule_4_no_fill_counts_from_the_start_that_missed_a_destruction() {
+    let mut world = surveying();
+    world.pass_surveys();
+    let (id, group) = world.state.groups_kept_on(NodeId(DEAD)).next().unwrap();
+    let (epoch, incarnation) = (group.epoch, world.state.view.nodes[&NodeId(DEAD)].incarnation);
+    let filled = || GroupFilled { group: id, epoch, incarnation, in_doubt: false };
+    // It follows the view with no lease, and its summaries equal those of its peers.
+    assert!(world.apply(Command::GroupFilled(NodeId(DEAD), filled())).is_err());
+    // The call may also arrive after the start that has removed those copies.
+    world.apply(Command::Register(NodeId(DEAD), world.registration(DEAD))).unwrap();
+    assert!(world.apply(Command::GroupFilled(NodeId(DEAD), filled())).is_err());
+    assert!(!is_witness(&world, DEAD));
+    world.fill(id, NodeId(DEAD)).unwrap();
+}
+
+#[test]
 fn a_share_moves_where_no_group_fits_and_the_groups_stay_open() {
     let mut world = World::in_zones(9, 3);
     world.disk_bytes = 31;

@@ -143,8 +143,9 @@ fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
             let zone = cluster.zone_around(dead[0].id);
             dead.retain(|node| zone.iter().any(|it| it.id == node.id));
             assert_eq!(dead.len(), code.seats_per_zone());
+            dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
             for node in &dead {
-                node.crash(cluster, Crash::PowerLoss);
+                eventually("its lease to end", || !cluster.control.view().is_up(node.id)).await;
                 operator::change_node(cluster, node.id, NodeChange::Evict).await.unwrap();
             }
             scene.reprotect().await;
