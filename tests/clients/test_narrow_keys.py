@@ -47,6 +47,10 @@ def every_call(owned: Belongings) -> dict[str, dict[str, Any]]:
     bodies: dict[str, dict[str, Any]] = {
         "PutBucketLifecycleConfiguration": {"LifecycleConfiguration": {"Rules": [rule]}},
         "PutBucketCors": {"CORSConfiguration": {"CORSRules": [origins]}},
+        "PutPublicAccessBlock": {"PublicAccessBlockConfiguration": {"BlockPublicAcls": True}},
+        "PutBucketOwnershipControls": {
+            "OwnershipControls": {"Rules": [{"ObjectOwnership": "BucketOwnerEnforced"}]}
+        },
     }
     calls: dict[str, dict[str, Any]] = owned.calls()
     calls["ListBuckets"] = {}
