@@ -28,7 +28,7 @@ If the counter's sync takes over a second, the node repeats its last renewal eac
 - **The node says when an order need not wait for it.** `Leases::fences_in_force` is the stored revision while the store has or may yet get a lease, and the one in memory after that. It travels in the part of a renewal that is not logged. The logged `fenced` and `stored_view` stay what the disk has.
 - **A first design raised a floor under the store's lease with each such word.** With revocations that come faster than a slow disk stores them, the store would never have got its lease back. The word is now given only while no grant for the store is awaited, so any later grant needs those fences anyway.
 - **Rule 14 needed a guard.** Control notices a lost end of its log from a *stored* fence. A gateway with a forgotten view only in memory could have served on, ahead of control and deaf to it. So a grant that is behind the node's view ends the gateway's own lease for good.
-- **A node with a hung disk is now sick, where it was down.** It reports trouble with its lease once the store's has lapsed, and is unready and unsettled. A hung volume of segments already gave that state. A barred node does not renew this way, so its eviction waits no longer than before.
+- **A node with a hung disk is now sick, where it was down.** It reports trouble with its lease once the store's has lapsed, and is unready and unsettled. A hung volume of segments already gave that state. A node whose eviction has begun does not renew this way, so neither that nor a job waits longer than before.
 - **A sync that fails is as before:** both leases lapse.
 
 One test changed. `a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_settled` waited for its node to be down, and now waits for that trouble. What it asserts is the same.

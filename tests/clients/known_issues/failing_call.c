@@ -32,7 +32,7 @@ static off_t bytes_of_files(void) {
 
 // Brings the effect about, and says whether the call must fail.
 static bool spoils_path(const char *call, const char *path) {
-    if (!is_set_to("FAULT_CALL", call) || fnmatch(getenv("FAULT_FILES"), path, 0) != 0) return false;
+    if (!strstr(getenv("FAULT_CALL"), call) || fnmatch(getenv("FAULT_FILES"), path, 0) != 0) return false;
     if (access(getenv("FAULT_SWITCH"), F_OK) != 0) return false;
     if (is_set_to("FAULT_EFFECT", "kill")) raise(SIGKILL);
     while (is_set_to("FAULT_EFFECT", "hang")) pause();
@@ -50,7 +50,7 @@ static bool spoils_path(const char *call, const char *path) {
 }
 
 static bool spoils(const char *call, int descriptor) {
-    if (!is_set_to("FAULT_CALL", call)) return false;
+    if (!strstr(getenv("FAULT_CALL"), call)) return false;
     char entry[32], path[PATH_MAX] = "";
     snprintf(entry, sizeof entry, "/proc/self/fd/%d", descriptor);
     return readlink(entry, path, sizeof path - 1) > 0 && spoils_path(call, path);

@@ -79,7 +79,7 @@ class FileFault:
 
 def failing(
     lab: Lab,
-    call: Literal["read", "sync", "unlink", "rename", "lookup"],
+    call: Literal["read", "sync", "read,sync", "unlink", "rename", "lookup"],
     files: str | Path,
     effect: Literal["error", "lag", "stall", "hold", "hang", "kill"],
     offset: int = 0,

@@ -31,3 +31,23 @@ def test_a_node_settles_though_anothers_access_log_hangs(lab: Lab) -> None:
     node = lab.member("storage-1")
     is_fetching = "files of the access log" in str(node["blockers"])
     expect(node["settled"] or not is_fetching, "it waits for the other's log")
+
+
+def test_a_listing_of_the_access_log_does_not_wait_for_a_holder_whose_disk_hangs(lab: Lab) -> None:
+    fault = failing(lab, "read,sync", lab.data("storage-1") / "*", "hold", -1)
+    lab.plan()
+    lab.up(fault.env)
+    bucket = lab.bucket("acme")
+    bucket.through("storage-2").must("PUT", "early", b"x")
+    lab.dev("stop", "storage-2")  # Its segment ends, so every holder has all of it.
+    lab.start("storage-2")
+    lab.settle()
+    fault.begin()
+    require(within(30, lambda: "lease" in lab.member("storage-1")["troubles"]), "it is not sick")
+
+    began = time.monotonic()
+    listing = lab.order("access-log", "acme")
+
+    expect(time.monotonic() - began < 10, "it waited out a read from the hung disk")
+    expect("/early" in listing, "it lacks the record")
+    fault.end()

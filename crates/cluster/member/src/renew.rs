@@ -8,6 +8,7 @@ use std::time::Duration;
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RENEWALS_PER_LEASE, RelayRenewal, Renew, Renewal};
 use keyfall_proto::standing::Work;
+use keyfall_proto::view::Membership;
 use keyfall_types::{
     DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp, until_bytes,
 };
@@ -156,6 +157,13 @@ impl Shared {
         self.is_storage(&self.view.load()) && !self.me.is_further_disk()
     }
 
+    /// Its eviction, and each job that could do without its disk, then wait for it to be down.
+    fn is_being_evicted(&self) -> bool {
+        let view = self.view.load();
+        let stays = view.nodes.get(&self.me).is_some_and(|it| it.membership == Membership::Member);
+        view.is_denied_keys(self.me) || !stays && !view.condition(self.me).draining
+    }
+
     fn number_renewal(&self) -> u64 {
         self.renewals.send_modify(|it| it.begun += 1);
         self.renewals.borrow().begun
@@ -171,9 +179,7 @@ impl Shared {
         loop {
             let has_new_fence = self.fenced_in_memory.notified();
             let mut due = Instant::now() + period;
-            // A node that is shut out serves nobody, and its eviction may wait for it to be down.
-            let is_wanted =
-                !self.view.load().is_denied_keys(self.me) && !self.superseded.is_cancelled();
+            let is_wanted = !self.is_being_evicted() && !self.superseded.is_cancelled();
             if is_wanted && let Err(error) = self.renew_gateway(last).await {
                 tracing::warn!(%error, "cannot renew the gateway's lease");
                 due = Instant::now() + period / 4;

@@ -277,7 +277,8 @@ async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>, window: W
     cursor
 }
 
-/// In order of rank, each with its copies, the longest first.
+/// In order of rank, each with its copies, the longest first. A sick holder comes after its equals,
+/// since its disk may hang.
 async fn next_segments(
     net: &Net,
     view: &ClusterView,
@@ -296,7 +297,7 @@ async fn next_segments(
         for extent in listed.unwrap_or_default() {
             let copies = segments.entry(extent.rank(in_sequence)).or_default();
             copies.push((extent, *node));
-            copies.sort_by_key(|(extent, _)| Reverse(extent.batches));
+            copies.sort_by_key(|(extent, node)| (Reverse(extent.batches), !view.is_fit(*node)));
         }
     }
     segments.into_values().take(SEGMENTS_PER_PAGE).collect()

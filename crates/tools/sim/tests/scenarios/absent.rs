@@ -12,7 +12,7 @@ use keyfall_proto::view::{Excuse, Membership};
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, until};
 use keyfall_sim::runbook::{abandon, order_to_abandon};
 use keyfall_sim::{operator, simulate};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name, tenant};
 
@@ -115,6 +115,21 @@ fn rule_4_a_job_ends_once_deputies_have_a_dead_nodes_share_and_no_aborted_move_d
         operator::change_node(cluster, away.id, NodeChange::Resume).await.unwrap();
         away.start(cluster);
         scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_job_ends_without_a_hung_disk_once_its_eviction_has_begun() {
+    simulate(async {
+        let story = Story::begin().await;
+        let Story { scene, away, .. } = &story;
+        story.hold_up(&[]);
+        *away.stalled_until.lock() = Instant::now() + LONG * 100;
+        *away.other_jobs_wait.lock() = LONG * 100;
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        assert_eq!(story.excuse(), Some(Excuse::AllCopies));
+        assert_eq!(scene.cluster.control.view().nodes[&away.id].membership, Membership::Leaving);
     });
 }
 
