@@ -324,6 +324,8 @@ impl Rewriter {
         if is_sorted {
             pool.give_back(buffers);
             drop(turn);
+            // No write tells a sort of a fence, and the job would wait for its source to the end.
+            output.check_door()?;
         } else {
             let write = move || {
                 output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers))

@@ -54,6 +54,11 @@ impl Output {
         self.claim.shared.pass_for_rewrite(self.claim.info.name.key)
     }
 
+    /// Fails if a write would be refused now.
+    pub fn check_door(&self) -> Result<(), StoreError> {
+        self.pass().map(drop)
+    }
+
     /// Writes `span`, whose bytes lie in `buffer` from `span.start % BLOCK_BYTES` on. Each span
     /// passes the door by itself, so that a fence never waits for a slow sweep. For
     /// [`Store::queue_for_bulk_writes`].

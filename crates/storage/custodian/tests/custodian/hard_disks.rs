@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_disk::{MemoryDisk, Queue};
 use keyfall_proto::store::StoreError;
 use keyfall_sched::{Class, Scheduler, SeekSample};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
 
@@ -139,4 +139,54 @@ async fn a_power_cut_at_any_step_of_a_sorted_rewrite_loses_nothing() {
             break;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_does_not_wait_for_a_sort_that_its_revocation_has_overtaken() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(100, 256 << 10).await;
+    let node = Node::start(node.disk.power_loss(0), view(1)).await;
+    let scheduler = node.store.scheduler();
+    // Beside these two the sort has less than a scrub's least share.
+    let slow_clients = async {
+        loop {
+            scheduler.record_request(Duration::from_millis(400));
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let scrub = async {
+        loop {
+            scheduler.turn(Class::Scrub, 256 << 10).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let job = async {
+        sleep(Duration::from_secs(20)).await;
+        let segments = node.store.segment_infos().len();
+        show_seeks(scheduler).await;
+        until(|| node.store.segment_infos().len() > segments).await;
+        let began = Instant::now();
+        node.set_view(view(2)).await;
+        node.swept(2).await;
+        assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+    };
+    tokio::select! {
+        () = slow_clients => {}
+        () = scrub => {}
+        () = job => {}
+    }
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_read_across_gaps_keep_no_gap_in_memory() {
+    let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+    let chunks = node.fill(200, 4 << 10).await;
+    show_seeks(node.store.scheduler()).await;
+    let mut copies = Vec::from_iter(chunks.iter().map(|chunk| (GROUP, chunk.id)));
+    copies.sort_by_key(|(group, chunk)| node.store.entry(*group, *chunk).unwrap().place());
+    let (few, before) = (Vec::from_iter(copies.into_iter().step_by(20)), node.disk.reads());
+    let reads = node.store.read_together(&few).await;
+    assert_eq!((reads.len(), node.disk.reads() - before), (10, 1));
+    assert!(reads.iter().all(|read| read.as_ref().unwrap().0.ciphertext.is_unique()));
 }

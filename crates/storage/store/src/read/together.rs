@@ -71,10 +71,13 @@ impl Store {
         if let (Some(name), [first, .., last]) = (segment, &entries[..])
             && let Ok(mut rest) = self.read_span(name, first, last).await
         {
+            // A record keeps its whole buffer in memory, and gaps can be a hundred times the records.
+            let is_sparse = rest.len() > 2 * entries.iter().map(Entry::bytes).sum::<usize>();
             let mut at = first.offset as usize;
             for entry in &entries {
                 rest.advance((entry.offset as usize - at).min(rest.len()));
                 let bytes = rest.split_to(entry.bytes().min(rest.len()));
+                let bytes = if is_sparse { BytesMut::from(&bytes[..]) } else { bytes };
                 records.push(parse(bytes, entry, self.hiding(name)).map(|it| (it, entry.place())));
                 at = entry.end();
             }
