@@ -1,5 +1,7 @@
 # Keeping a noisy tenant from slowing the others
 
+Curbs have since given way to [turns by cost](turns-by-cost.md).
+
 ## The problem
 
 In `large-noisy_tenant`, one tenant keeps 512 PUTs under way on 12 nodes that share four cores. A quiet tenant's p99 went from 10 to 104 ms. Tenants took turns only at the gateway,

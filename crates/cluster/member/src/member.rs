@@ -61,7 +61,6 @@ pub(crate) struct Shared {
     pub reports: Mutex<Reports>,
     pub observer: Mutex<Observer>,
     pub most_at_work: Mutex<Option<u32>>,
-    pub needs_no_curbs: Mutex<bool>,
     pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
     pub acknowledge_now: Notify,
@@ -108,7 +107,6 @@ impl Shared {
             reports: Mutex::default(),
             observer: Mutex::default(),
             most_at_work: Mutex::default(),
-            needs_no_curbs: Mutex::default(),
             attends_since: watch::Sender::default(),
             renew_now: Notify::new(),
             acknowledge_now: Notify::new(),
@@ -388,14 +386,6 @@ impl Member {
     /// For all of the node's background work.
     pub fn scheduler(&self) -> &Scheduler {
         &self.shared.scheduler
-    }
-
-    pub fn note_crowd(&self) {
-        self.shared.load.lock().was_crowded = true;
-    }
-
-    pub fn needs_no_curbs(&self) -> bool {
-        *self.shared.needs_no_curbs.lock()
     }
 
     /// Control's limit on the gateway's requests, while the cluster is congested.

@@ -238,7 +238,7 @@ impl Shared {
             least_time,
             sweep_bytes_per_s: _,
             most_at_work,
-            needs_no_curbs,
+            needs_no_curbs: _,
         } = reply
         else {
             self.leases.send_modify(Leases::give_up);
@@ -246,7 +246,6 @@ impl Shared {
             return Ok(None);
         };
         *self.most_at_work.lock() = most_at_work;
-        *self.needs_no_curbs.lock() = needs_no_curbs;
         self.check_clock(common_time);
         if let Some(time) = common_time {
             self.take_common_time(time);
@@ -304,8 +303,7 @@ impl Shared {
 
     fn current_load(&self) -> NodeLoad {
         let activity = std::mem::take(&mut self.load.lock().activity);
-        let was_crowded = std::mem::take(&mut self.load.lock().was_crowded);
-        let mut load = NodeLoad { activity, was_crowded, ..self.load.lock().clone() };
+        let mut load = NodeLoad { activity, ..self.load.lock().clone() };
         load.time = Timestamp::now();
         load.wrong_clock = self.trouble(Work::Clock);
         let window = Duration::from_secs(3);

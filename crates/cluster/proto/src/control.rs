@@ -432,7 +432,7 @@ pub struct NodeLoad {
     /// How much longer than it must the median probe of its peers took, in the last second.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub queueing_ms: Option<u32>,
-    /// Its gateway has had a crowd of requests since its last renewal.
+    /// Unused. It keeps its place for nodes of 0.3.0.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub was_crowded: bool,
     #[serde(default, with = "keyfall_types::since_v5")]

@@ -205,7 +205,7 @@ pub enum Grant {
         /// The most requests that its gateway may work on, while the cluster is congested.
         #[serde(default, with = "keyfall_types::since_v5")]
         most_at_work: Option<u32>,
-        /// Too few gateways are crowded to slow the cluster, so a curb would help nobody.
+        /// Unused. A node of 0.3.0 would hold no tenant's surge back.
         #[serde(default, with = "keyfall_types::since_v5")]
         needs_no_curbs: bool,
     },

@@ -2,9 +2,8 @@
 //!
 //! A gateway of a large cluster has so few requests that its own limit never closes, and it cannot
 //! tell an overload from a slow range. Control can: most nodes' probes then wait in queues.
-//! It can also tell a surge, which crowds many gateways, from the backlog of one that has stalled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use keyfall_types::NodeId;
@@ -22,16 +21,11 @@ const LEAST_AT_WORK_IN_CLUSTER: f64 = 512.0;
 const FACTOR_PER_SECOND: RangeInclusive<f64> = 0.6..=1.2;
 /// A limit shows its effect only two or three seconds later.
 const GAIN: f64 = 0.25;
-/// In a smaller cluster, the requests of a few gateways can slow all the others.
-const GATEWAYS_OF_A_LARGE_CLUSTER: usize = 25;
-const GATEWAYS_PER_CROWD_IN_A_SURGE: usize = 4;
 
 #[derive(Default)]
 pub struct Congestion {
     /// Reported in this second.
     queueing_ms: BTreeMap<NodeId, u32>,
-    crowded: BTreeSet<NodeId>,
-    pub needs_no_curbs: bool,
     congested_s: u32,
     most_at_work: Option<f64>,
 }
@@ -41,10 +35,6 @@ impl Congestion {
         self.queueing_ms.insert(node.node(), queueing_ms);
     }
 
-    pub fn note_crowd(&mut self, node: NodeId) {
-        self.crowded.insert(node);
-    }
-
     pub fn most_at_work(&self) -> Option<u32> {
         self.most_at_work.map(|most| most.round() as u32)
     }
@@ -52,9 +42,6 @@ impl Congestion {
     /// Call this each second.
     pub fn advance(&mut self) {
         let mut reports = Vec::from_iter(std::mem::take(&mut self.queueing_ms).into_values());
-        let crowds = std::mem::take(&mut self.crowded).len();
-        self.needs_no_curbs = reports.len() >= GATEWAYS_OF_A_LARGE_CLUSTER
-            && crowds * GATEWAYS_PER_CROWD_IN_A_SURGE < reports.len();
         reports.sort_unstable();
         let median_ms = f64::from(reports.get(reports.len() / 2).copied().unwrap_or(0));
         self.congested_s = if median_ms > TOLERATED_QUEUEING_MS { self.congested_s + 1 } else { 0 };
@@ -97,17 +84,6 @@ mod tests {
         assert!(limits[2..60].iter().all(Option::is_some), "{limits:?}");
         assert!(limits[30..60].iter().all(|limit| matches!(limit, Some(7..=10))), "{limits:?}");
         assert_eq!(limits[75], None);
-    }
-
-    #[test]
-    fn a_large_cluster_needs_curbs_only_while_many_gateways_are_crowded() {
-        let mut congestion = Congestion::default();
-        for (nodes, crowded, needs_curbs) in [(150, 40, true), (150, 5, false), (12, 0, true)] {
-            (0..nodes).for_each(|node| congestion.note(NodeId(node), 1));
-            (0..crowded).for_each(|node| congestion.note_crowd(NodeId(node)));
-            congestion.advance();
-            assert_eq!(congestion.needs_no_curbs, !needs_curbs, "{crowded} of {nodes}");
-        }
     }
 
     #[test]

@@ -55,7 +55,7 @@ impl Budget {
         amount + amount.div_ceil(HELD_PER_FREE)
     }
 
-    /// Also sets the most that `tenant` may hold. What is held beyond either stays held.
+    /// Also sets a `cap`, from which on `tenant` gets no more. What is held beyond either stays held.
     pub fn resize(&self, capacity: u64, tenant: TenantId, cap: Option<u64>) {
         self.update(|accounts| {
             let old_cap = match cap {
@@ -187,7 +187,7 @@ impl Accounts {
 
     fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {
         let held = self.held(tenant);
-        if self.caps.get(&tenant).is_some_and(|cap| held + amount > *cap) {
+        if self.caps.get(&tenant).is_some_and(|cap| held >= *cap) {
             return false;
         }
         let is_fair = |left: &u64| held == 0 || held + amount <= left.saturating_mul(HELD_PER_FREE);

@@ -37,6 +37,7 @@ use keyfall_net::Net;
 use keyfall_objects::BucketName;
 use keyfall_proto::operator::EmptyTenant;
 use keyfall_replicas::Replicas;
+use keyfall_types::Timestamp;
 use rustix::process::{Resource, getrlimit};
 use s3s::HttpResponse;
 use tokio_util::task::AbortOnDropHandle;
@@ -66,18 +67,20 @@ impl Gateway {
         recorder: Arc<Recorder>,
     ) -> io::Result<Self> {
         config.limits.check()?;
+        let gate = admission::Gate::new(config.limits.requests, Timestamp::now());
         let backend = Arc::new(data::Backend {
             member: member.clone(),
             catalog,
             replicas,
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
+            turns: admission::Turns::new(gate.clone()),
             region: config.region.clone(),
             chunk_bytes: config.chunk_bytes,
             unsettled: Default::default(),
             key_uses: Default::default(),
             lifecycles: data::Lifecycles::new(config.lifecycle_day)?,
         });
-        let front = front::Front::new(&config, member, keys, backend, recorder)?;
+        let front = front::Front::new(&config, member, keys, backend, gate, recorder)?;
         Ok(Self { front: Arc::new(front) })
     }
 

@@ -215,7 +215,6 @@ impl Service {
             let common_time = clocks.common_time(&serving, &voters);
             let least_time = self.replica.with(State::least_time);
             let most_at_work = self.pacing.lock().congestion.most_at_work();
-            let needs_no_curbs = self.pacing.lock().congestion.needs_no_curbs;
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
                     Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
@@ -227,7 +226,7 @@ impl Service {
                             least_time,
                             sweep_bytes_per_s: None,
                             most_at_work,
-                            needs_no_curbs,
+                            needs_no_curbs: false,
                         })
                     }
                     Ok(_) => Ok(Grant::Superseded),

@@ -40,9 +40,6 @@ impl Pacing {
     pub fn note(&mut self, node: NodeId, load: &NodeLoad) {
         self.waits.note(node, &load.waits, self.began.elapsed());
         load.queueing_ms.inspect(|wait_ms| self.congestion.note(node, *wait_ms));
-        if load.was_crowded {
-            self.congestion.note_crowd(node);
-        }
     }
 }
 

@@ -3,10 +3,14 @@
 //! By Little's law, a limit of `rate x TARGET` requests at work grows while they take less than
 //! `TARGET`, and stops growing when they queue inside the cluster. The queue then forms here, where
 //! tenants take turns and nothing has been spent on it. Reads and writes share it, so both keep their share.
+//!
+//! Beside other tenants, one with a backlog is also held to its `window`. So are its costly steps,
+//! which take `turns`.
 
-mod curb;
 #[cfg(test)]
 mod tests;
+mod turns;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +21,8 @@ use parking_lot::Mutex;
 use s3s::S3Result;
 use tokio::time::Instant;
 
-use self::curb::Curb;
+pub(crate) use self::turns::{Step, Turns};
+use self::window::{Demand, Window};
 use crate::budget::{Budget, PATIENCE, RECHECK, Share};
 
 const TARGET: Duration = Duration::from_millis(15);
@@ -36,6 +41,9 @@ const OVERLOADED_AT_TICKS_OF_WORK: f32 = 9.0;
 const BEST_RATE_KEPT_A_TICK: f32 = 0.995;
 /// After the last refusal. A small excess takes about as long to fill the queue again.
 const OVERLOAD_LASTS_TICKS: u64 = 20;
+/// A smaller excess over the best rate may only show that a tenant's window has yet to grow.
+const FLOOD_FROM_TIMES: f32 = 1.75;
+const LONGEST_HOLD: Duration = PATIENCE.checked_div(2).unwrap();
 /// The usual load is a mean over about five seconds.
 const USUAL_KEPT_A_CALM_TICK: f32 = 0.99;
 /// It halves in a minute, so a queue that lasts for long is no longer put down to a slow spell.
@@ -48,8 +56,6 @@ const TENANT_STAYS_TICKS: u64 = 200;
 struct Tick {
     arrived: u64,
     admitted: u64,
-    refused: u64,
-    ended: u64,
     /// Those that went to work in this tick, and are still at it.
     working: u64,
     /// Those that stalled in this tick, less the stalled ones that ended in it.
@@ -72,8 +78,6 @@ struct Load {
     overloaded_until: u64,
     /// They have arrived, and are neither admitted nor refused yet.
     waiting: u64,
-    /// The last tick that began with a crowd.
-    last_crowded: u64,
     /// In `TICKS`, while it was not crowded.
     usual_arrivals: f32,
 }
@@ -81,12 +85,6 @@ struct Load {
 impl Load {
     fn sum(&self, count: impl Fn(&Tick) -> u64) -> u64 {
         self.ticks.iter().map(count).sum()
-    }
-
-    /// Over whole ticks, of which there are one fewer than `TICKS`.
-    fn sum_of_last(&self, ticks: u64, count: impl Fn(&Tick) -> u64) -> u64 {
-        let numbers = self.now.saturating_sub(ticks)..self.now;
-        numbers.map(|number| count(&self.ticks[number as usize % TICKS])).sum()
     }
 
     fn tick(&mut self, number: u64) -> &mut Tick {
@@ -100,9 +98,6 @@ impl Load {
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             self.learn_usual_arrivals();
-            if self.is_crowded() {
-                self.last_crowded = number;
-            }
             // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
             let admitted = self.sum(|tick| tick.admitted) as f32;
             self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
@@ -124,9 +119,9 @@ impl Load {
     }
 
     /// Under overload, whoever would wait for over a tick holds a connection for nothing.
-    fn turns_away(&mut self, waited: Duration, ahead: usize) -> bool {
-        let is_overloaded =
-            self.now < self.overloaded_until || self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
+    fn turns_away(&mut self, waited: Duration, ahead: usize, is_queue_explained: bool) -> bool {
+        let is_overloaded = self.now < self.overloaded_until
+            || self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK && !is_queue_explained;
         let turns_away = waited >= PATIENCE
             || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2);
         if turns_away {
@@ -156,11 +151,11 @@ impl Load {
     }
 
     fn is_crowded(&self) -> bool {
-        self.demand() > ALWAYS_AT_WORK + self.allowed_by_rate(TARGET)
+        self.demand() > ALWAYS_AT_WORK + self.allowed_by_rate()
     }
 
-    fn allowed_by_rate(&self, target: Duration) -> u64 {
-        (self.sum(|tick| tick.admitted) as f32 * target.div_duration_f32(WINDOW)) as u64
+    fn allowed_by_rate(&self) -> u64 {
+        (self.sum(|tick| tick.admitted) as f32 * TARGET.div_duration_f32(WINDOW)) as u64
     }
 
     fn not_working(&self) -> u64 {
@@ -169,7 +164,7 @@ impl Load {
 
     fn most_held(&self) -> u64 {
         let usual = if self.has_unusual_arrivals() { 0 } else { self.usual_arrivals as u64 };
-        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate(TARGET) + self.not_working()
+        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate() + self.not_working()
     }
 
     fn begin_work(&mut self) {
@@ -190,14 +185,24 @@ impl Load {
 #[derive(Default)]
 struct Loads {
     all: Load,
-    tenants: BTreeMap<TenantId, (Load, Curb)>,
+    tenants: BTreeMap<TenantId, (Load, Window)>,
     forget_tenants_at: u64,
     /// From control, while the cluster is congested. Stalled requests then count too.
     most_at_work: Option<u32>,
-    needs_no_curbs: bool,
 }
 
 impl Loads {
+    fn turns_away(&mut self, tenant: TenantId, waited: Duration, ahead: usize) -> bool {
+        let is_open = |(_, window): &(Load, Window)| window.is_open();
+        if is_open(&self.tenants[&tenant]) {
+            // Its turn comes first while another tenant's backlog is the overload.
+            let is_spared = ahead == 0 && waited >= TICK && !self.tenants.values().all(is_open);
+            return (!is_spared || waited >= PATIENCE) && self.all.turns_away(waited, ahead, false);
+        }
+        let is_flood = self.all.sum(|it| it.arrived) as f32 > self.all.best_rate * FLOOD_FROM_TIMES;
+        self.all.turns_away(waited, ahead, !is_flood)
+    }
+
     fn most_held(&self) -> u64 {
         let with_clients = self.all.held - self.all.in_cluster;
         let allowed = self.most_at_work.map_or(u64::MAX, |most| u64::from(most) + with_clients);
@@ -240,36 +245,49 @@ impl Gate {
         Arc::new(Self { budget, most_requests, opened, loads: Mutex::default() })
     }
 
-    pub fn follow_control(&self, most_at_work: Option<u32>, needs_no_curbs: bool) {
-        let loads = &mut *self.loads.lock();
-        (loads.most_at_work, loads.needs_no_curbs) = (most_at_work, needs_no_curbs);
+    pub fn follow_control(&self, most_at_work: Option<u32>) {
+        self.loads.lock().most_at_work = most_at_work;
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.loads.lock().all.is_crowded()
+    /// Since the epoch.
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.opened.1.0) + self.opened.0.elapsed()
+    }
+
+    /// Whether another tenant has lately sent a request.
+    fn has_neighbours(&self, tenant: TenantId) -> bool {
+        self.loads.lock().tenants.keys().any(|other| *other != tenant)
     }
 
     /// Changes the gateway's load and the tenant's alike. `work` is that of a request that has ended.
     /// Returns the tick.
     fn update(&self, tenant: TenantId, work: Option<Duration>, change: impl Fn(&mut Load)) -> u64 {
         let mut loads = self.loads.lock();
-        let now = self.opened.1.plus(self.opened.0.elapsed()).0 / TICK.as_millis() as u64;
-        loads.advance_to(now);
+        let now = self.now();
+        let tick = (now.as_millis() / TICK.as_millis()) as u64;
+        loads.advance_to(tick);
         change(&mut loads.all);
         let most_held = loads.most_held();
-        let may_curb = loads.tenants.len() > 1 && !loads.needs_no_curbs;
-        let (its, curb) = loads.tenants.entry(tenant).or_default();
-        its.advance_to(now);
+        let has_neighbours = loads.tenants.len() > 1;
+        let (its, window) = loads.tenants.entry(tenant).or_default();
+        its.advance_to(tick);
         change(its);
-        work.inspect(|work| curb.note_work(*work));
-        let cap = curb.most_held(its, may_curb);
-        if curb.explains_backlog(now) {
+        let demand = Demand { now, at_work: its.working(), waiting: its.waiting };
+        if let Some(work) = work {
+            window.note_turn(1, work.min(WINDOW), demand);
+        }
+        // A window must get nobody refused. Behind a load balancer, clients pile up at the strictest.
+        let least = its.waiting as f32 * window.latest_time().div_duration_f32(LONGEST_HOLD);
+        let limit = window.limit(demand, has_neighbours);
+        let least = if window.is_timing() { 0 } else { least as u64 };
+        let cap = limit.map(|limit| limit.max(least) + its.not_working());
+        if window.is_timing() {
             loads.all.ticks_of_work = 0.0;
         }
         drop(loads);
         let capacity = Budget::capacity_for_one_to_hold(most_held).min(self.most_requests);
         self.budget.resize(capacity, tenant, cap);
-        now
+        tick
     }
 
     pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Pass> {
@@ -281,7 +299,7 @@ impl Gate {
         let mut pass = Pass { gate: self.clone(), tenant, working_since, worked, share };
         let gives_up = |waited, ahead| {
             self.update(tenant, None, |_| ());
-            self.loads.lock().all.turns_away(waited, ahead)
+            self.loads.lock().turns_away(tenant, waited, ahead)
         };
         pass.share = Some(self.budget.take_unless(tenant, 1, gives_up).await?);
         let now = self.update(tenant, None, |load| {
@@ -321,17 +339,13 @@ impl Pass {
 impl Drop for Pass {
     fn drop(&mut self) {
         if self.share.is_none() {
-            self.gate.update(self.tenant, None, |load| {
-                load.waiting -= 1;
-                load.tick(load.now).refused += 1;
-            });
+            self.gate.update(self.tenant, None, |load| load.waiting -= 1);
             return;
         }
         let since = self.stop_working();
         self.gate.update(self.tenant, Some(self.worked), |load| {
             load.end_work(since);
             load.held -= 1;
-            load.tick(load.now).ended += 1;
         });
     }
 }

@@ -1,5 +1,7 @@
 //! The gate before a model of a cluster, in simulated time.
 
+mod turns;
+
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -140,7 +142,7 @@ async fn requests_that_wait_for_their_clients_keep_nobody_out() {
 #[tokio::test(start_paused = true)]
 async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_clients_do_not() {
     let gate = gate();
-    gate.follow_control(Some(4), false);
+    gate.follow_control(Some(4));
     let mut passes = join_all((0..4).map(|_| async { gate.admit(GREEDY).await.unwrap() })).await;
     assert!(gate.admit(GREEDY).await.is_err());
     let began = Instant::now();
@@ -148,7 +150,7 @@ async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_client
     assert!(gate.admit(QUIET).await.is_ok());
     passes[0].set_working(false);
     passes.push(gate.admit(GREEDY).await.unwrap());
-    gate.follow_control(None, false);
+    gate.follow_control(None);
     assert!(gate.admit(GREEDY).await.is_ok());
 }
 
@@ -274,7 +276,7 @@ async fn a_slow_spell_holds_none_of_the_usual_load_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_curb_holds_on_a_cluster_whose_speed_varies() {
+async fn a_window_holds_on_a_cluster_whose_speed_varies() {
     let site = Site { spells: [2, 1, 3, 2, 3], is_balanced: true, ..Site::new(12, |_| ms(2)) };
     let (_, mut quiet) = tokio::join!(site.rate_of_clients(512, 30), site.steady(QUIET, 100, 30));
     quiet.sort();
@@ -283,7 +285,7 @@ async fn a_curb_holds_on_a_cluster_whose_speed_varies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_curb_holds_on_a_cluster_whose_queue_takes_long_to_drain() {
+async fn a_window_holds_on_a_cluster_whose_queue_takes_long_to_drain() {
     // Behind a load balancer, the first drain may be too short to show that the clients wait.
     for (is_balanced, from_s) in [(false, 1), (true, 12)] {
         let site = Site { spells: [3; 5], is_balanced, ..Site::new(12, |_| ms(2)) };
@@ -310,7 +312,7 @@ async fn a_new_steady_load_that_is_taken_for_a_surge_is_never_refused_and_is_let
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary() {
+async fn a_window_leaves_no_standing_queue_before_a_load_whose_times_vary() {
     let mut longest_waits = Vec::new();
     let quick = [10, 13, 16, 20].into_iter().cycle().zip(0..32);
     for (mean_ms, seed) in quick.chain([25, 30, 35, 40, 50].into_iter().cycle().zip(32..72)) {
@@ -332,18 +334,6 @@ async fn a_curb_leaves_no_standing_queue_before_a_load_whose_times_vary() {
     assert!(longest_waits.iter().all(|wait| *wait < ms(10)), "{longest_waits:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn nobody_is_curbed_while_control_sees_no_surge() {
-    let rate = async |needs_no_curbs| {
-        let site = Site::new(1, |_| ms(30));
-        site.gates[0].follow_control(None, needs_no_curbs);
-        tokio::join!(site.rate_of_clients(100, 5), site.steady(QUIET, 5, 5)).0
-    };
-    let alone = Site::new(1, |_| ms(30)).rate_of_clients(100, 5).await;
-    let (curbed, free) = (rate(false).await, rate(true).await);
-    assert!(curbed < alone * 9 / 10 && free > alone * 9 / 10, "{curbed}, {free} of {alone}");
-}
-
 /// Each request that waits holds a connection, and opening thousands slows every tenant.
 #[tokio::test(start_paused = true)]
 async fn a_flood_is_refused_nearly_as_soon_beside_another_tenant_as_alone() {
@@ -360,7 +350,7 @@ async fn a_flood_is_refused_nearly_as_soon_beside_another_tenant_as_alone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn clients_that_connect_as_fast_as_a_flood_are_still_curbed() {
+async fn clients_that_connect_as_fast_as_a_flood_are_still_held_back() {
     let site = Site { spells: [2; 5], ..Site::new(3, |_| ms(2)) };
     let wave = async |nth: u64| {
         sleep(ms(1000 + nth * 10)).await;

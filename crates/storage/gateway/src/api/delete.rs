@@ -12,6 +12,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, conditions, convert};
+use crate::admission::Step;
 use crate::config::{MAX_KEY_BYTES, MAX_PAGE};
 use crate::error::status_of;
 
@@ -67,9 +68,10 @@ impl Caller {
                 let note =
                     |status| place.into_iter().for_each(|it| self.touched.note_status(it, status));
                 note(NO_ANSWER);
-                let outcome = self
-                    .delete(&bucket, &target, bypass_governance_retention, &HeaderMap::new())
-                    .await;
+                let headers = HeaderMap::new();
+                let delete = self.delete(&bucket, &target, bypass_governance_retention, &headers);
+                let turn = self.backend.turns.take(self.tenant, Step::KeyOfBatch, Box::pin(delete));
+                let outcome = turn.await;
                 let status = outcome.as_ref().map_or_else(status_of, |_| StatusCode::NO_CONTENT);
                 note(status.as_u16());
                 (target, outcome)

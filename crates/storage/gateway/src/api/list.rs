@@ -1,5 +1,6 @@
 //! The listings of a bucket's objects, versions and uploads.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -17,6 +18,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::amend::{Amendment, Elements};
 use super::{Caller, Reply, convert};
+use crate::admission::Step;
 use crate::budget::Share;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -156,7 +158,9 @@ impl Caller {
             });
         }
         let memory = Some(self.buffers(u64::from(size) * ENTRY_BYTES).await?);
-        let mut entries = self.backend.list(listing).await?;
+        let (step, list) =
+            (Step::Page { entries: listing.limit }, pin!(self.backend.list(listing)));
+        let mut entries = self.backend.turns.take(self.tenant, step, list).await?;
         let truncated = entries.len() > size.into();
         entries.truncate(size.into());
         Ok(Page { size: size.into(), entries, truncated, memory })

@@ -21,6 +21,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Backend, CHUNKS_IN_FLIGHT};
+use crate::admission::Step;
 use crate::budget::{Share, counted};
 use crate::error::{store_failed, unavailable};
 use crate::front::await_lease;
@@ -158,7 +159,9 @@ async fn read(
     demand: Demand,
     memory: Memory,
 ) -> S3Result<Bytes> {
-    let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk, demand))).await;
+    let read = pin!(backend.replicas.read(tenant, &chunk, demand));
+    let step = Step::Chunk { bytes: chunk.len.into() };
+    let plain = backend.turns.take(tenant, step, uncontained(read)).await;
     let plain = plain.map_err(store_failed)?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
     Ok(counted(bytes, memory))

@@ -25,6 +25,7 @@ pub(crate) use self::download::{DOWNLOAD_LEASE_PATIENCE, download, download_byte
 pub(crate) use self::lifecycles::Lifecycles;
 pub(crate) use self::upload::{Staged, stage};
 
+use crate::admission::Turns;
 use crate::budget::Budget;
 use crate::error::{full, refused, slow_down, unavailable};
 use crate::panics::uncontained;
@@ -42,6 +43,7 @@ pub(crate) struct Backend {
     pub replicas: Replicas,
     /// In bytes.
     pub buffers: Budget,
+    pub turns: Turns,
     pub region: String,
     pub chunk_bytes: usize,
     pub key_uses: key_uses::KeyUses,

@@ -21,6 +21,7 @@ use tokio::task::JoinHandle;
 use self::hashing::Hashing;
 use super::quota::Uploading;
 use super::{Backend, CHUNKS_IN_FLIGHT};
+use crate::admission::Step;
 use crate::error::{store_failed, unavailable};
 
 /// A body whose chunks are stored, but to which nothing refers yet.
@@ -141,7 +142,9 @@ impl Chunks {
         digests.add(chunk.clone()).await?;
         let (backend, owner) = (self.backend.clone(), self.owner.clone());
         self.storing.push_back(tokio::spawn(async move {
-            backend.replicas.write(&owner, chunk).await.map_err(store_failed)
+            let step = Step::Chunk { bytes: chunk.len() as u64 };
+            let write = backend.replicas.write(&owner, chunk);
+            backend.turns.take(owner.object.tenant, step, write).await.map_err(store_failed)
         }));
         Ok(())
     }

@@ -103,11 +103,11 @@ impl Front {
         member: Member,
         keys: KeyClient,
         backend: Arc<Backend>,
+        gate: Arc<Gate>,
         recorder: Arc<Recorder>,
     ) -> io::Result<Self> {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
-        let gate = Gate::new(config.limits.requests, Timestamp::now());
         let rates = Rates::new(member.clone());
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
@@ -231,10 +231,7 @@ impl Front {
             (state.throttle, state.waited_for_client) = (throttle, began.elapsed());
         }
         self.member.scheduler().note_client();
-        self.gate.follow_control(self.member.most_at_work(), self.member.needs_no_curbs());
-        if self.gate.is_crowded() {
-            self.member.note_crowd();
-        }
+        self.gate.follow_control(self.member.most_at_work());
         let pass =
             self.backend.replicas.stages().time("admission", pin!(self.gate.admit(tenant))).await?;
         exchange.lock().pass = Some(pass);

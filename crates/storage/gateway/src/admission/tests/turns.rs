@@ -1,0 +1,113 @@
+//! Costly steps before a model of a cluster.
+
+use futures::FutureExt;
+
+use super::*;
+
+const CHUNK: Step = Step::Chunk { bytes: 1 << 20 };
+const PAGE: Step = Step::Page { entries: 1001 };
+const SECONDS: u64 = 12;
+
+/// Each client takes `step` again and again, for `work` on a core and `delay` besides.
+/// Returns how many steps end in a second.
+async fn rate_of_steps(site: &Site, clients: usize, step: Step, work: u64, delay: u64) -> u64 {
+    let turns = Vec::from_iter(site.gates.iter().cloned().map(Turns::new));
+    let take_step = async || {
+        let core = site.cores.acquire().await;
+        sleep(ms(work)).await;
+        drop(core);
+        sleep(ms(delay)).await;
+    };
+    let client = async |nth: usize| {
+        let mut steps = 0;
+        while site.began.elapsed().as_secs() < SECONDS {
+            turns[nth % turns.len()].take(GREEDY, step, take_step()).await;
+            steps += 1;
+        }
+        steps
+    };
+    join_all((0..clients).map(client)).await.into_iter().sum::<u64>() / SECONDS
+}
+
+#[tokio::test(start_paused = true)]
+async fn costly_steps_keep_their_rate_and_a_quiet_tenants_p99_within_three_times_its_own() {
+    let site = || Site::new(3, |_| ms(4));
+    let alone = p99(site().steady(QUIET, 60, SECONDS).await);
+    for (step, work) in [(CHUNK, 4), (PAGE, 6), (Step::KeyOfBatch, 1)] {
+        let site = site();
+        let (rate, quiet) =
+            tokio::join!(rate_of_steps(&site, 300, step, work, 1), site.steady(QUIET, 60, SECONDS));
+        // The first steps are let in together.
+        let (beside, most) = (p99(quiet[60..].to_vec()), CORES as u64 * 1000 / work);
+        assert!(beside <= alone * 3, "{beside:?} against {alone:?}");
+        assert!(rate > most * 9 / 10, "{rate} of {most} a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_that_are_slow_by_themselves_keep_most_of_their_rate_beside_another_tenant() {
+    for (clients, delay) in [(3, 30), (60, 30), (60, 150), (60, 400)] {
+        let alone = rate_of_steps(&Site::new(1, |_| ms(1)), clients, CHUNK, 1, delay).await;
+        let site = Site::new(1, |_| ms(1));
+        let (rate, _) = tokio::join!(
+            rate_of_steps(&site, clients, CHUNK, 1, delay),
+            site.steady(QUIET, 5, SECONDS)
+        );
+        assert!(rate > alone * 3 / 4, "{rate} of {alone} a second, at {delay} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deep_queue_is_not_taken_for_the_time_that_a_chunk_needs() {
+    let site = Site::new(1, |_| ms(4));
+    let turns = Turns::new(site.gates[0].clone());
+    let client = async |nth: u64| {
+        sleep(ms(100)).await;
+        while site.began.elapsed() < ms(6000) {
+            // The cores share their time, so all chunks but the first end late together.
+            let slices = async {
+                for _ in 0..if nth == 0 { 1 } else { 20 } {
+                    let _core = site.cores.acquire().await;
+                    sleep(ms(2)).await;
+                }
+            };
+            turns.take(GREEDY, CHUNK, slices).await;
+            sleep(ms(6000 * u64::from(nth == 0))).await;
+        }
+    };
+    let clients = (1..200).chain([0]).map(client);
+    let (_, quiet) = tokio::join!(join_all(clients), site.steady(QUIET, 50, 6));
+    let p99 = p99(quiet[150..].to_vec());
+    assert!(p99 < ms(15), "{p99:?}");
+}
+
+/// The tenant has just been given one turn at a time.
+async fn turns_being_timed() -> Turns {
+    let gate = gate();
+    drop(gate.admit(QUIET).await.unwrap());
+    let turns = Turns::new(gate);
+    join_all((0..10).map(|_| turns.take(GREEDY, CHUNK, sleep(ms(30))))).await;
+    turns
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_that_hangs_or_is_dropped_holds_no_other_up_for_long() {
+    let (turns, began) = (turns_being_timed().await, Instant::now());
+    let mut hung = Box::pin(turns.take(GREEDY, CHUNK, std::future::pending::<()>()));
+    assert!((&mut hung).now_or_never().is_none());
+    let mut has_run = false;
+    _ = turns.take(GREEDY, CHUNK, async { has_run = true }).now_or_never();
+    assert!(!has_run);
+    turns.take(GREEDY, CHUNK, async {}).await;
+    assert!(began.elapsed() <= ms(300), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_chunks_and_other_tenants_wait_for_no_turn() {
+    let (turns, began) = (turns_being_timed().await, Instant::now());
+    let mut running = Box::pin(turns.take(GREEDY, CHUNK, std::future::pending::<()>()));
+    assert!((&mut running).now_or_never().is_none());
+    turns.take(GREEDY, Step::Chunk { bytes: 133_000 }, async {}).await;
+    turns.take(QUIET, CHUNK, async {}).await;
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}

@@ -1,0 +1,148 @@
+//! Turns for the costly steps of requests: each large chunk, each page of a listing, and each key
+//! of a batch. The gate counts a request once, though it may take thousands of such steps.
+//!
+//! They have a window apart from the tenant's requests, so its small ones wait behind none of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::window::{Demand, Window};
+use super::{Gate, WINDOW};
+use crate::budget::Budget;
+
+/// About as much work as a small request.
+const BYTES_PER_COST: u64 = 128 << 10;
+const ENTRIES_PER_COST: u64 = 64;
+/// The request's own turn covers a chunk or a page that costs no more.
+const COST_OF_A_REQUEST: u64 = 2;
+/// A turn has stalled, as in a failover, once it has taken this many times as long as the latest.
+const STALLED_AT_TIMES: u32 = 4;
+const STALLED_AT_LATEST: Duration = Duration::from_secs(8);
+const MOST_STRAGGLERS: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Chunk { bytes: u64 },
+    Page { entries: u32 },
+    KeyOfBatch,
+}
+
+impl Step {
+    fn cost(self) -> Option<u64> {
+        let cost = match self {
+            Self::Chunk { bytes } => 1 + bytes / BYTES_PER_COST,
+            Self::Page { entries } => 1 + u64::from(entries) / ENTRIES_PER_COST,
+            Self::KeyOfBatch => return Some(1),
+        };
+        (cost > COST_OF_A_REQUEST).then_some(cost)
+    }
+}
+
+pub(crate) struct Turns {
+    gate: Arc<Gate>,
+    /// Only its queues and its caps are used.
+    budget: Budget,
+    tenants: Mutex<BTreeMap<TenantId, Steps>>,
+}
+
+/// One tenant's, by cost.
+#[derive(Default)]
+struct Steps {
+    window: Window,
+    waiting: u64,
+    at_work: u64,
+    stalled: u64,
+    /// Those at work, oldest first.
+    running: BTreeMap<(Instant, u64), u64>,
+    begun: u64,
+}
+
+/// A step that has its turn, or waits for it.
+struct Turn<'a> {
+    turns: &'a Turns,
+    tenant: TenantId,
+    cost: u64,
+    began: Option<(Instant, u64)>,
+}
+
+impl Steps {
+    fn demand(&self, now: Duration) -> Demand {
+        Demand { now, at_work: self.at_work, waiting: self.waiting }
+    }
+
+    fn set_stalled_aside(&mut self) {
+        // A timing must outwait a deep queue, in which all turns end late together.
+        let patience = match self.window.is_timing() && self.running.len() > MOST_STRAGGLERS {
+            true => STALLED_AT_LATEST,
+            false => {
+                (self.window.latest_time() * STALLED_AT_TIMES).clamp(WINDOW, STALLED_AT_LATEST)
+            }
+        };
+        while let Some(oldest) = self.running.first_entry()
+            && oldest.key().0.elapsed() >= patience
+        {
+            let cost = oldest.remove();
+            (self.at_work, self.stalled) = (self.at_work - cost, self.stalled + cost);
+        }
+    }
+}
+
+impl Turns {
+    pub fn new(gate: Arc<Gate>) -> Self {
+        Self { gate, budget: Budget::new(u64::MAX), tenants: Mutex::default() }
+    }
+
+    /// Runs `work` in the tenant's turn. It refuses nothing, since the request has been admitted.
+    /// `work` must wait for no client, and for no other turn.
+    pub async fn take<T>(&self, tenant: TenantId, step: Step, work: impl Future<Output = T>) -> T {
+        let Some(cost) = step.cost() else { return work.await };
+        self.update(tenant, |steps, _| steps.waiting += cost);
+        let mut turn = Turn { turns: self, tenant, cost, began: None };
+        let look_for_stalls = |_, _| {
+            self.update(tenant, |_, _| ());
+            false
+        };
+        let _share = self.budget.take_unless(tenant, cost, look_for_stalls).await;
+        self.update(tenant, |steps, _| {
+            (steps.waiting, steps.at_work) = (steps.waiting - cost, steps.at_work + cost);
+            steps.begun += 1;
+            steps.running.insert(*turn.began.insert((Instant::now(), steps.begun)), cost);
+        });
+        let outcome = work.await;
+        // A cached chunk is ready at once, and costs only as it is sent. So the turn lasts until
+        // this thread has run what was ahead of it, which includes the sending of earlier chunks.
+        tokio::task::yield_now().await;
+        drop(turn);
+        outcome
+    }
+
+    fn update(&self, tenant: TenantId, change: impl FnOnce(&mut Steps, Duration)) {
+        let (now, has_neighbours) = (self.gate.now(), self.gate.has_neighbours(tenant));
+        let mut tenants = self.tenants.lock();
+        let steps = tenants.entry(tenant).or_default();
+        change(steps, now);
+        steps.set_stalled_aside();
+        let limit = steps.window.limit(steps.demand(now), has_neighbours);
+        // Under the lock, or an older limit could replace this one.
+        self.budget.resize(u64::MAX, tenant, limit.map(|limit| limit + steps.stalled));
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let cost = self.cost;
+        self.turns.update(self.tenant, |steps, now| {
+            let Some(began) = self.began else { return steps.waiting -= cost };
+            match steps.running.remove(&began) {
+                Some(_) => steps.at_work -= cost,
+                None => steps.stalled -= cost,
+            }
+            steps.window.note_turn(cost, began.0.elapsed(), steps.demand(now));
+        });
+    }
+}
