@@ -124,6 +124,9 @@ pub(crate) async fn serve(
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
+    if serving.is_some() {
+        member.watch_for_starvation()?;
+    }
     // On this thread, each of its looks would wake a worker as well.
     let watched = member.clone();
     let _stalls = AbortOnDropHandle::<()>::new(tokio::spawn(async move {

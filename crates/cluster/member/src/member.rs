@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub outbox: Mutex<Outbox>,
     pub reports: Mutex<Reports>,
     pub observer: Mutex<Observer>,
+    pub starved_percent: AtomicU8,
     pub most_at_work: Mutex<Option<u32>>,
     pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
@@ -106,6 +108,7 @@ impl Shared {
             outbox: Mutex::default(),
             reports: Mutex::default(),
             observer: Mutex::default(),
+            starved_percent: AtomicU8::new(0),
             most_at_work: Mutex::default(),
             attends_since: watch::Sender::default(),
             renew_now: Notify::new(),

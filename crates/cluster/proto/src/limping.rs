@@ -30,6 +30,9 @@ pub struct Observations {
     pub disk_wait_ms: u32,
     /// It moves so much data that this may explain its waits.
     pub is_busy: bool,
+    /// Of the last seconds, in which its process got no core.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub starved_percent: u8,
 }
 
 impl Observations {

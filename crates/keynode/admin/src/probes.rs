@@ -148,7 +148,10 @@ impl Node {
         } else if member.is_denied_keys() {
             Err("evicted: see `keyfall node list`".into())
         } else if let Some(limp) = member.view().limp_to_avoid(member.me()) {
-            Err(format!("limping: {}", limp.symptom.cause()))
+            let starved =
+                |share: f32| format!("; it gets no core {:.0}% of the time", share * 100.0);
+            let detail = member.starvation().map(starved).unwrap_or_default();
+            Err(format!("limping: {}{detail}", limp.symptom.cause()))
         } else {
             Ok(())
         }

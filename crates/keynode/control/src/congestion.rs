@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use keyfall_types::NodeId;
 
 /// Well under the waits at which calls begin to multiply, by probes, hedges and relays.
-const TOLERATED_QUEUEING_MS: f64 = 25.0;
+pub const TOLERATED_QUEUEING_MS: f64 = 25.0;
 /// One second of queues may be a burst.
 const SECONDS_TO_BEGIN: u32 = 2;
 /// A gateway's own limit is about this.

@@ -4,10 +4,12 @@
 //! But a peer that answers them needs fewer probes.
 
 mod ring;
+mod starvation;
 mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -140,6 +142,7 @@ impl Shared {
             silent: self.long_silent(&view).take(Observations::MANY_SILENT).collect(),
             disk_wait_ms: disk_wait.unwrap_or_default().as_millis().try_into().unwrap_or(u32::MAX),
             is_busy: observer.traffic_per_s + sweep_bytes_per_s >= BUSY_BYTES_PER_S,
+            starved_percent: self.starved_percent.load(Ordering::Relaxed),
         }
     }
 
@@ -164,6 +167,7 @@ impl Shared {
         let syncs = observer.slowest_volume().map(|(time, kind)| format!("{time:?} for {kind}"));
         tracing::warn!(
             cause = limp.symptom.cause(),
+            starved_percent = self.starved_percent.load(Ordering::Relaxed),
             slowest_syncs = syncs,
             hung = keyfall_disk::oldest_call(LONG_DISK_CALL).map(|call| call.what),
             silent = ?Vec::from_iter(silent.take(10)),

@@ -21,6 +21,7 @@ struct Watch {
     world: World,
     judge: LimpJudge,
     seconds: u64,
+    queueing_ms: Option<u32>,
 }
 
 /// Each node watches the next five, and `waits` says what it finds of each.
@@ -46,7 +47,8 @@ fn one_waited_for(wait_ms: u32) -> impl Fn(u32) -> Observations {
 
 impl Watch {
     fn in_zones(zones: u32) -> Self {
-        Self { world: World::in_zones(NODES, zones), judge: LimpJudge::default(), seconds: 0 }
+        let world = World::in_zones(NODES, zones);
+        Self { world, judge: LimpJudge::default(), seconds: 0, queueing_ms: None }
     }
 
     /// Returns the nodes that limp afterwards, each with whether it is sick.
@@ -55,7 +57,9 @@ impl Watch {
             self.seconds += 1;
             let load = |id| {
                 let (time, observations) = (Timestamp(self.seconds), observe(id));
-                (NodeId(id), Arc::new(NodeLoad { time, observations, ..NodeLoad::default() }))
+                let queueing_ms = self.queueing_ms;
+                let load = NodeLoad { time, observations, queueing_ms, ..NodeLoad::default() };
+                (NodeId(id), Arc::new(load))
             };
             let loads: BTreeMap<_, _> = (11..11 + NODES).map(load).collect();
             let steps = self.judge.steps(&self.world.state.view, &loads, SECOND);
@@ -240,4 +244,53 @@ fn a_busy_node_stays_sound_through_a_long_surge_and_under_waits_that_its_work_ex
         let busy = |id| Observations { is_busy: id == BAD, ..one_waited_for(wait_ms)(id) };
         assert_eq!(Watch::in_zones(3).after(seconds, busy), [(BAD, false)]);
     }
+}
+
+/// Each node loses this percentage of its time, and its peers and its syncs wait as many milliseconds.
+fn starving(percent: impl Fn(u32) -> u8 + Copy) -> impl Fn(u32) -> Observations {
+    let probes = probing(move |_, id| u32::from(percent(id)) * 2);
+    move |id| {
+        let (starved_percent, disk_wait_ms) = (percent(id), u32::from(percent(id)) * 4);
+        Observations { starved_percent, disk_wait_ms, ..probes(id) }
+    }
+}
+
+#[test]
+fn a_starved_gateway_is_marked_at_its_word_and_never_becomes_sick() {
+    let mut watch = Watch::in_zones(3);
+    let percent = |id| if id == BAD { 70 } else { 2 };
+    let by_its_word = |id| Observations { starved_percent: percent(id), ..probing(|_, _| 1)(id) };
+    assert_eq!(watch.after(2, by_its_word), [(BAD, false)]);
+    assert_eq!(watch.after(3600, starving(percent)), [(BAD, false)]);
+    assert!(watch.world.state.view.limp_to_avoid(NodeId(BAD)).is_some());
+    assert_eq!(watch.after(11, starving(|_| 2)), []);
+}
+
+#[test]
+fn at_most_a_tenth_of_the_gateways_shed_their_work_however_starvation_moves() {
+    let mut watch = Watch::in_zones(3);
+    let four = |id| if (17..=BAD).contains(&id) { 50 + id as u8 } else { 2 };
+    assert_eq!(watch.after(60, starving(four)), [(BAD, false)]);
+    for second in 0..200 {
+        let percent = move |id| if (id + second / 7) % 5 == 0 { 40 + id as u8 } else { 2 };
+        let marked = watch.after(1, starving(percent));
+        assert!(marked.len() <= 1, "{marked:?} in second {second}");
+    }
+}
+
+#[test]
+fn no_starved_gateway_sheds_its_work_in_a_general_overload() {
+    let all_starve = starving(|id| if id == BAD { 70 } else { 45 });
+    assert_eq!(Watch::in_zones(3).after(60, all_starve), []);
+    let (mut watch, one_starves) = (Watch::in_zones(3), |id| if id == BAD { 70 } else { 2 });
+    assert_eq!(watch.after(5, starving(one_starves)), [(BAD, false)]);
+    watch.queueing_ms = Some(60);
+    assert_eq!(watch.after(11, starving(one_starves)), []);
+}
+
+#[test]
+fn starvation_excuses_no_node_that_answers_nobody() {
+    let silent = one_waited_for(PeerWaits::UNANSWERED);
+    let observe = |id| Observations { starved_percent: 90 * u8::from(id == BAD), ..silent(id) };
+    assert_eq!(Watch::in_zones(3).after(40, observe), [(BAD, true)]);
 }

@@ -44,6 +44,10 @@ const OVERLOAD_LASTS_TICKS: u64 = 20;
 /// A smaller excess over the best rate may only show that a tenant's window has yet to grow.
 const FLOOD_FROM_TIMES: f32 = 1.75;
 const LONGEST_HOLD: Duration = PATIENCE.checked_div(2).unwrap();
+/// A starved gateway's requests may take this long, times the share of the time that it loses.
+const DELAY_WITH_NO_CORE: Duration = Duration::from_millis(1500);
+/// The rate of answers is a mean over about a second, since a starved gateway gives them in bursts.
+const SERVED_KEPT_A_TICK: f32 = 0.95;
 /// The usual load is a mean over about five seconds.
 const USUAL_KEPT_A_CALM_TICK: f32 = 0.99;
 /// It halves in a minute, so a queue that lasts for long is no longer put down to a slow spell.
@@ -56,6 +60,7 @@ const TENANT_STAYS_TICKS: u64 = 200;
 struct Tick {
     arrived: u64,
     admitted: u64,
+    ended: u64,
     /// Those that went to work in this tick, and are still at it.
     working: u64,
     /// Those that stalled in this tick, less the stalled ones that ended in it.
@@ -80,6 +85,8 @@ struct Load {
     waiting: u64,
     /// In `TICKS`, while it was not crowded.
     usual_arrivals: f32,
+    /// Requests that end in a tick, of late.
+    served: f32,
 }
 
 impl Load {
@@ -98,6 +105,8 @@ impl Load {
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             self.learn_usual_arrivals();
+            let ended = self.tick(number - 1).ended as f32;
+            self.served = ended + (self.served - ended) * SERVED_KEPT_A_TICK;
             // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
             let admitted = self.sum(|tick| tick.admitted) as f32;
             self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
@@ -189,6 +198,8 @@ struct Loads {
     forget_tenants_at: u64,
     /// From control, while the cluster is congested. Stalled requests then count too.
     most_at_work: Option<u32>,
+    /// The share of the time in which this process gets no core.
+    starvation: Option<f32>,
 }
 
 impl Loads {
@@ -206,7 +217,12 @@ impl Loads {
     fn most_held(&self) -> u64 {
         let with_clients = self.all.held - self.all.in_cluster;
         let allowed = self.most_at_work.map_or(u64::MAX, |most| u64::from(most) + with_clients);
-        self.all.most_held().min(allowed)
+        // Its requests are slow for its own stalls, which is no queue that a limit could shorten.
+        let while_starved = self.starvation.map_or(0, |share| {
+            let ticks = DELAY_WITH_NO_CORE.div_duration_f32(TICK) * share;
+            ALWAYS_AT_WORK + (self.all.served * ticks) as u64 + with_clients
+        });
+        self.all.most_held().max(while_starved).min(allowed)
     }
 
     fn advance_to(&mut self, now: u64) {
@@ -247,6 +263,10 @@ impl Gate {
 
     pub fn follow_control(&self, most_at_work: Option<u32>) {
         self.loads.lock().most_at_work = most_at_work;
+    }
+
+    pub fn note_starvation(&self, share: Option<f32>) {
+        self.loads.lock().starvation = share;
     }
 
     /// Since the epoch.
@@ -346,6 +366,7 @@ impl Drop for Pass {
         self.gate.update(self.tenant, Some(self.worked), |load| {
             load.end_work(since);
             load.held -= 1;
+            load.tick(load.now).ended += 1;
         });
     }
 }

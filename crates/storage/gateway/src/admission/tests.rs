@@ -154,6 +154,46 @@ async fn in_a_congested_cluster_stalled_requests_keep_others_out_but_slow_client
     assert!(gate.admit(GREEDY).await.is_ok());
 }
 
+/// A gateway that stands still for 140 ms in each 200, before a cluster that needs `steps` of 20 ms
+/// for a request. Its core works on one request at a time, for `work`. Returns what each took.
+async fn starved(per_s: u64, work: Duration, steps: u32) -> Vec<Option<Duration>> {
+    let (gate, began, core) = (gate(), Instant::now(), tokio::sync::Mutex::new(()));
+    gate.note_starvation(Some(0.7));
+    let wake = || sleep(ms(140u64.saturating_sub(began.elapsed().as_millis() as u64 % 200)));
+    let request = async |nth: u64| {
+        let sent = began + ms(nth * 1000 / per_s);
+        sleep_until(sent).await;
+        wake().await;
+        let _pass = gate.admit(GREEDY).await.ok()?;
+        for _ in 0..steps {
+            sleep(ms(20)).await;
+            wake().await;
+        }
+        let _core = core.lock().await;
+        wake().await;
+        sleep(work).await;
+        Some(sent.elapsed())
+    };
+    join_all((0..per_s * 12).map(request)).await.split_off(per_s as usize * 6)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_gateway_adds_no_queue_to_its_stalls() {
+    let lightly_loaded = starved(10, Duration::ZERO, 4).await.into_iter().flatten().max().unwrap();
+    for took in starved(400, Duration::ZERO, 4).await {
+        assert!(took.is_some_and(|took| took <= lightly_loaded + TICK), "{took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_gateway_still_refuses_what_its_cores_cannot_serve() {
+    let answers = starved(900, ms(1), 1).await;
+    let served = Vec::from_iter(answers.into_iter().flatten());
+    assert!(served.len() > 6 * 270, "{} were served", served.len());
+    let p99 = p99(served);
+    assert!(p99 < PATIENCE, "{p99:?}");
+}
+
 /// Gateways before one cluster, which works on `CORES` requests at a time for a millisecond each.
 struct Site {
     gates: Vec<Arc<Gate>>,

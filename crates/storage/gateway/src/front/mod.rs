@@ -232,6 +232,7 @@ impl Front {
         }
         self.member.scheduler().note_client();
         self.gate.follow_control(self.member.most_at_work());
+        self.gate.note_starvation(self.member.starvation());
         let pass =
             self.backend.replicas.stages().time("admission", pin!(self.gate.admit(tenant))).await?;
         exchange.lock().pass = Some(pass);

@@ -3,6 +3,7 @@
 //! Avoiding a sound node costs little, so that mark comes within seconds. Sickness ends in an
 //! eviction, so it needs a grave symptom that lasts, and that nothing else explains.
 
+mod starvation;
 mod symptoms;
 
 use std::collections::BTreeMap;
@@ -13,8 +14,9 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Timestamp};
 
 pub use self::symptoms::silences;
-use self::symptoms::{Blame, Finding, Reports};
+use self::symptoms::{Blame, Finding, Reports, lower_median};
 use super::Loads;
+use crate::congestion::TOLERATED_QUEUEING_MS;
 use crate::state::Step;
 
 const SICK_AFTER: Duration = Duration::from_secs(30);
@@ -72,16 +74,20 @@ impl LimpJudge {
     /// Takes a look, `elapsed` after the last. Returns the steps that would change a mark.
     pub fn steps(&mut self, view: &ClusterView, loads: &Loads, elapsed: Duration) -> Vec<Step> {
         let reports = self.fresh_reports(view, loads, elapsed);
-        self.change_of_limps(view, &reports, elapsed).into_iter().collect()
+        let mut findings = symptoms::findings(view, &reports);
+        let queueing_ms = reports.keys().filter_map(|id| loads[id].queueing_ms);
+        let is_congested = f64::from(lower_median(queueing_ms)) > TOLERATED_QUEUEING_MS;
+        starvation::judge(view, &reports, is_congested, &mut findings);
+        self.change_of_limps(view, &reports, &findings, elapsed).into_iter().collect()
     }
 
     fn change_of_limps(
         &mut self,
         view: &ClusterView,
         reports: &Reports,
+        findings: &BTreeMap<NodeId, Finding>,
         elapsed: Duration,
     ) -> Option<Step> {
-        let findings = symptoms::findings(view, reports);
         let marked = view.conditions.iter().filter_map(|(id, it)| Some((*id, it.limp?)));
         let marked: BTreeMap<_, _> = marked.collect();
         let found =

@@ -27,6 +27,8 @@ type Silences = BTreeMap<WholeNode, BTreeSet<WholeNode>>;
 pub struct Finding {
     pub symptom: Symptom,
     pub blame: Blame,
+    /// It is too grave for load or a lack of CPU to explain, or of another kind.
+    pub is_dire: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +72,7 @@ impl Scale {
 }
 
 /// More than half of the values are at least this.
-fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
+pub fn lower_median(values: impl Iterator<Item = u32>) -> u32 {
     let mut values: Vec<_> = values.collect();
     let Some(last) = values.len().checked_sub(1) else { return 0 };
     *values.select_nth_unstable(last / 2).1
@@ -175,6 +177,7 @@ fn add_further_disks(
         let own = own.map(|is_grave| Finding {
             symptom: Symptom::SlowDisk,
             blame: SYNCS.blame(*is_grave && are_few, syncs[id], reports[id]),
+            is_dire: syncs[id] >= SYNCS.is_dire_at_ms,
         });
         findings.extend(of_node.copied().or(own).map(|finding| (*id, finding)));
     }
@@ -199,16 +202,18 @@ fn findings_among(
             PeerWaits::UNANSWERED => (Symptom::NoAnswers, Blame::None),
             wait_ms => (Symptom::LateAnswers, PROBES.blame(is_its_own, wait_ms, alike[&id])),
         };
-        findings.insert(id, Finding { symptom, blame });
+        findings
+            .insert(id, Finding { symptom, blame, is_dire: waits[&id] >= PROBES.is_dire_at_ms });
     }
     let syncs = alike.iter().map(|(id, report)| (*id, report.disk_wait_ms)).collect();
     for (id, is_grave) in SYNCS.outliers(view, &syncs) {
-        let finding = Finding { symptom: Symptom::SlowDisk, blame: Blame::None };
-        let blame = &mut findings.entry(id).or_insert(finding).blame;
+        let finding = Finding { symptom: Symptom::SlowDisk, blame: Blame::None, is_dire: false };
+        let Finding { blame, is_dire, .. } = findings.entry(id).or_insert(finding);
+        *is_dire |= syncs[&id] >= SYNCS.is_dire_at_ms;
         *blame = SYNCS.blame(is_grave, syncs[&id], alike[&id]).max(*blame);
     }
     let most = alike.len().div_ceil(NODES_PER_SUSPECT);
-    let finding = Finding { symptom: Symptom::NoAnswers, blame: Blame::None };
+    let finding = Finding { symptom: Symptom::NoAnswers, blame: Blame::None, is_dire: true };
     let unreached = unreached(view, alike).into_iter().map(|id| (id, finding));
     if findings.len() > most {
         return unreached.collect();
@@ -225,7 +230,8 @@ fn findings_among(
     {
         nodes.retain(|id| !findings.contains_key(id));
         if findings.len() + nodes.len() <= most {
-            let finding = Finding { symptom, blame: Blame::None };
+            let finding =
+                Finding { symptom, blame: Blame::None, is_dire: symptom == Symptom::BrokenLinks };
             findings.extend(nodes.into_iter().map(|id| (id, finding)));
         }
     }
