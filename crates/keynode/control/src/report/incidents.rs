@@ -92,13 +92,20 @@ impl Reporter {
     }
 
     pub fn incident(&self, number: u64, theft: &Theft) -> IncidentReport {
+        let is_undone = self.state.has_stolen_key_again(theft);
         let step = |&step: &TheftStep| {
-            let end = theft.end_of(step);
+            let end = theft.end_of(step).filter(|_| !is_undone || step != TheftStep::TenantKeys);
             let (state, advice) = match end.map(|end| &end.waiver) {
                 Some(Some(reason)) => {
                     (StepState::Waived, format!("{} The reason given: {reason}", risk_of(step)))
                 }
                 Some(None) => (StepState::Done, result_of(theft.stolen(), step).into()),
+                None if is_undone && step == TheftStep::TenantKeys => (
+                    StepState::Waiting,
+                    "A restore has brought back stolen keys that were destroyed. They are still revoked. \
+                     `keyfall status` says what their destruction needs."
+                        .into(),
+                ),
                 None => self.standing_of(theft, step),
             };
             let (ended_at, ended_by) = end.map(|end| (end.act.time, end.act.actor.clone())).unzip();
@@ -123,8 +130,8 @@ impl Reporter {
                 && (!theft.awaits(TheftStep::TenantKeys)
                     || self.state.tenants_to_reprotect(theft).is_empty()
                         && self.state.tenants_with_stolen_keys(theft).iter().all(is_fenced)),
-            closed: !theft.is_open(),
-            closed_at: theft.closed_at(),
+            closed: !theft.is_open() && !is_undone,
+            closed_at: theft.closed_at().filter(|_| !is_undone),
             steps: theft.steps().iter().map(step).collect(),
         }
     }

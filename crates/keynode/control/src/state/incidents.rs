@@ -6,7 +6,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{
     DiskOutcome, Order, StepWaiver, StolenKind, Tenants, TheftStatement,
 };
-use keyfall_proto::view::{Act, StepEnd, Stolen, Theft, TheftStep};
+use keyfall_proto::view::{Act, StepEnd, Stolen, Tenant, Theft, TheftStep};
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 
 use super::{About, CLUSTER_ACTOR, State, WhyOutstanding, invalid};
@@ -103,6 +103,17 @@ impl State {
     pub fn tenants_with_stolen_keys(&self, theft: &Theft) -> Vec<TenantId> {
         let has_one = |id: &TenantId| self.stolen_versions(theft, *id).next().is_some();
         self.view.tenants.keys().copied().filter(has_one).collect()
+    }
+
+    /// Whether a restore has brought back a stolen key after its step was done. Its job then runs again.
+    pub fn has_stolen_key_again(&self, theft: &Theft) -> bool {
+        let is_back = |(id, tenant): (&TenantId, &Arc<Tenant>)| {
+            let mut live = tenant.live_keys.keys().map(|it| &self.tenants[id].versions[it]);
+            live.any(|it| theft.may_have_key_from(it.created_revision))
+        };
+        self.was_restored()
+            && theft.end_of(TheftStep::TenantKeys).is_some_and(|end| end.waiver.is_none())
+            && self.view.tenants.iter().any(is_back)
     }
 
     /// Those for which the leader should begin a job now. A routine job lists no exposure, so it does not do.

@@ -6,7 +6,8 @@ use keyfall_control::state::{Command, KeyCommand, KeyOrder};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
 use keyfall_proto::operator::{
-    Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepWaiver, Tenants,
+    Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepState, StepWaiver,
+    Tenants,
 };
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
 use keyfall_types::{Fingerprint, NodeId};
@@ -138,5 +139,27 @@ fn an_incident_outlasts_a_restore_from_before_or_during_it() {
         assert!(
             world.reporter().cluster_status().problems.iter().any(|it| it.kind == "incident-open")
         );
+    }
+}
+
+#[test]
+fn a_stolen_key_that_a_restore_brings_back_does_not_pass_for_destroyed() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    administer(&mut world, Administration::OpenIncident(Stolen::Backup("lost".into())));
+    try_to_finish(&mut world);
+    world.reprotect();
+    let revision = world.state.view.revision;
+    world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
+    world.prove();
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    try_to_finish(&mut world);
+    let state = |world: &World| world.reporter().incidents()[0].steps[1].state;
+    assert_eq!(state(&world), StepState::Done);
+    let (later, last) = (world.state.clone(), world.state.view.clone());
+    for (backup, expected) in [(backup, StepState::Waiting), (later, StepState::Done)] {
+        world.lose_control(&backup);
+        (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        assert_eq!(state(&world), expected);
     }
 }
