@@ -49,15 +49,18 @@ Three nodes share two cores, and a quiet tenant sends 50 small requests a second
 |---|---|---|---|
 | 100 downloads of 64 MiB | Curbs | 13, **1,409** | 55, 2,556 |
 | | Two earlier forms of the window | 8, 31 and 14, 113 | 19, 78 and 53, 336 |
-| | As it stands | 19, **42** | 78, 92 |
+| | With the correction for deep queues | 19, 42 | 78, 92 |
+| | With a bound on bursts too | 9, **46** | 31, 102 |
 | 32 listings of 1,000 names | Curbs | 16, **1,212** | 53, 2,884 |
-| | Before the correction for deep queues | 25, **100** | 93, 410 |
+| | Before that correction | 25, 100 | 93, 410 |
+| | With it and the bound | 9, **80** | 28, 233 |
 | 24 uploads of 8 MiB | Curbs | 18, **1,376** | 80, 3,015 |
 | | Before that correction | 35, 1,409 | 108, 1,999 |
-| | As it stands | 66, 786 | 242, 1,933 |
-| | The same, at a raised priority | 17, **279** | 75, 934 |
+| | With it | 66, 786 | 242, 1,933 |
+| | The same, at a raised priority | 17, 279 | 75, 934 |
+| | With the bound too, at the usual priority | 9, **164** | 31, 754 |
 
-**The goal of three times the quiet p99 was met in one run of downloads, and missed for listings and uploads.** Unoptimised, one chunk's write is a long stretch of a core, and three gateways keep three at work. That may explain the uploads, but was not shown. An optimised build on idle cores has yet to be run.
+**The goal of three times the quiet p99 is nearly met for downloads (1.2 and 3.3 times), and missed for listings (8) and uploads (24).** Unoptimised, one chunk's write is a long stretch of a core, and three gateways keep three at work. That may explain the uploads, but was not shown. An optimised build on idle cores has yet to be run.
 
 With 512 small PUTs on twelve nodes and four cores, the machine was too busy to tell the two apart. The quiet median was 401 ms with curbs, and 418 and 270 with an earlier form of the window. In the first of those, ten of the quiet tenant's requests were refused. Since then a tenant with nothing queued waits the full 2 s while another's window is narrow.
 
@@ -65,5 +68,5 @@ With 512 small PUTs on twelve nodes and four cores, the machine was too busy to 
 
 - A gateway holds a tenant back only if another has used that gateway in the last ten seconds.
 - A tenant's usual load is not held back. A backlog begins at a cost of 24, plus a usual second's, up to 256.
-- Until the first slow turn has ended, a burst is let in whole.
+- Until its first slow turn has ended, a burst of steps may have four backlogs at work, which is eleven chunks for a new tenant. With no such bound, 216 MiB of uploads had to drain first.
 - Each gateway keeps one turn at work, so many gateways on few cores still form a queue.

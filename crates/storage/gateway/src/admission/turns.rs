@@ -24,6 +24,7 @@ const COST_OF_A_REQUEST: u64 = 2;
 const STALLED_AT_TIMES: u32 = 4;
 const STALLED_AT_LATEST: Duration = Duration::from_secs(8);
 const MOST_STRAGGLERS: usize = 2;
+const BACKLOGS_IN_A_BURST: f32 = 4.0;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
@@ -128,6 +129,9 @@ impl Turns {
         change(steps, now);
         steps.set_stalled_aside();
         let limit = steps.window.limit(steps.demand(now), has_neighbours);
+        // The window narrows only once a turn has ended, and a whole burst could take long to drain.
+        let burst = (steps.window.backlog_from() * BACKLOGS_IN_A_BURST) as u64;
+        let limit = limit.or(has_neighbours.then_some(burst));
         // Under the lock, or an older limit could replace this one.
         self.budget.resize(u64::MAX, tenant, limit.map(|limit| limit + steps.stalled));
     }

@@ -192,7 +192,7 @@ impl Window {
         now.as_secs() / SECONDS_BETWEEN_TIMINGS > self.timed.as_secs() / SECONDS_BETWEEN_TIMINGS
     }
 
-    fn backlog_from(&self) -> f32 {
+    pub fn backlog_from(&self) -> f32 {
         LEAST_BACKLOG + self.usual_rate.min(MOST_USUAL_BACKLOG)
     }
 

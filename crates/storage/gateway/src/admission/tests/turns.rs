@@ -81,6 +81,22 @@ async fn a_deep_queue_is_not_taken_for_the_time_that_a_chunk_needs() {
     assert!(p99 < ms(15), "{p99:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_chunks_is_let_in_whole_only_if_its_tenant_is_alone() {
+    for (tenant, let_in) in [(GREEDY, 300), (QUIET, 11)] {
+        let gate = gate();
+        drop(gate.admit(tenant).await.unwrap());
+        let (turns, begun) = (Turns::new(gate), std::cell::Cell::new(0));
+        let chunk = async || {
+            begun.set(begun.get() + 1);
+            std::future::pending::<()>().await;
+        };
+        let burst = join_all((0..300).map(|_| turns.take(GREEDY, CHUNK, chunk())));
+        _ = tokio::time::timeout(ms(100), burst).await;
+        assert_eq!(begun.get(), let_in);
+    }
+}
+
 /// The tenant has just been given one turn at a time.
 async fn turns_being_timed() -> Turns {
     let gate = gate();
