@@ -37,7 +37,7 @@ fn main() {
     }
 }
 
-/// Minutes for 800 GB (median and worst), and moves.
+/// Minutes for 800 GB (median and worst), and deputies.
 fn summary(case: Case) -> String {
     let outcomes = Vec::from_iter((0..5).map(|seed| run(case, seed)));
     let sorted = |figure: fn(&Outcome) -> f64| {
@@ -46,6 +46,6 @@ fn summary(case: Case) -> String {
         figures
     };
     let minutes = |rank: usize| sorted(|it| it.seconds)[rank] * 800e9 / case.tenant_bytes / 60.0;
-    let moves = sorted(|it| it.moves as f64)[2];
-    format!("{:.0} ({:.0}); {moves}", minutes(2), minutes(4))
+    let deputies = sorted(|it| it.deputies as f64)[2];
+    format!("{:.0} ({:.0}); {deputies}", minutes(2), minutes(4))
 }

@@ -49,7 +49,7 @@ const ORDER_HOLDS_FOR: Duration = Duration::from_secs(2);
 const FAILURE_LAPSES: Duration = Duration::from_secs(15);
 /// Longer than the pauses and the key call of the next try.
 const LACK_LAPSES: Duration = Duration::from_secs(25);
-const COUNT_GROUPS_EVERY: Duration = Duration::from_millis(250);
+const COUNT_COPIES_EVERY: Duration = Duration::from_millis(250);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -376,7 +376,7 @@ impl Sweep {
                 biased;
                 _ = join_all((0..workers).map(|_| self.work(is_limited))) => {}
                 // The runs have listed their copies, and would go on to rewrite the dropped ones.
-                () = self.many_groups_dropped() => continue,
+                () = self.many_copies_dropped() => continue,
                 // The runs have data keys, and may wait for a limit or for a disk that hangs.
                 () = self.keys_forbidden(&before) => continue,
             }
@@ -427,16 +427,14 @@ impl Sweep {
         _ = member.watch().wait_for(|view| is_forbidden(view)).await;
     }
 
-    /// Returns once a quarter of the groups that are on this disk now have been handed over.
-    async fn many_groups_dropped(&self) {
-        let (member, store) = (&self.opener().member, self.store());
-        let before = store.groups_in(&member.view());
+    /// Returns once a quarter of the copies that would be left have been dropped, as after a move.
+    async fn many_copies_dropped(&self) {
+        let count = || (live_amount(&self.segments_left()).copies, self.totals().copies);
+        let (left_before, done_before) = count();
         loop {
-            sleep(COUNT_GROUPS_EVERY).await;
-            let view = member.view();
-            let is_kept = |id| view.groups.get(id).is_some_and(|it| it.is_kept_on(member.me()));
-            let dropped = before.iter().filter(|id| !is_kept(*id) && !store.has_any(**id));
-            if dropped.count() * 4 > before.len() {
+            sleep(COUNT_COPIES_EVERY).await;
+            let (left, done) = count();
+            if (left_before + done_before).saturating_sub(left + done) > left / 3 {
                 return;
             }
         }

@@ -175,6 +175,20 @@ pub fn may_displace(old: ShardId, new: ShardId, elsewhere: &BTreeSet<ShardId>) -
     after >= before.clamp(new.code().needed(), new.code().safe())
 }
 
+/// The nodes on whose word a member may drop copies: its deputy, and the witnesses that have none.
+/// Two members with deputies could otherwise each drop on the other's word.
+pub fn vouchers(me: NodeId, group: &Group) -> impl Iterator<Item = NodeId> {
+    let witnesses = group.witnesses().filter(|node| group.deputy_for(*node).is_none());
+    witnesses.chain(group.deputy_for(me).map(|deputy| deputy.node))
+}
+
+/// Whether a member may drop a copy that `holders` list. The chunk stays safe without its deputy.
+pub fn may_shed(me: NodeId, group: &Group, holders: &BTreeSet<NodeId>) -> bool {
+    let holders = BTreeSet::from_iter(vouchers(me, group).filter(|node| holders.contains(node)));
+    group.deputy_for(me).is_some_and(|deputy| holders.contains(&deputy.node))
+        && may_drop(group, &holders)
+}
+
 #[cfg(test)]
 mod tests {
     use keyfall_proto::view::{GroupMember, Move};
@@ -265,6 +279,20 @@ mod tests {
         assert!(!may_give_up(Damaged, &[Absent, Absent]));
         assert!(!may_give_up(Headless, &[Damaged, Absent]));
         assert!(!may_give_up(Headless, &[Sound, Absent]));
+    }
+
+    #[test]
+    fn rule_10_a_member_sheds_a_copy_only_if_it_is_safe_on_the_others_and_its_deputy_has_it() {
+        let deputy = |member, node| {
+            let (member, node, since) = (NodeId(member), NodeId(node), Default::default());
+            keyfall_proto::view::Deputy { member, node, since }
+        };
+        let mut group = Group { deputies: vec![deputy(0, 3)], ..group([true; 3]) };
+        assert!(may_shed(NodeId(0), &group, &nodes([1, 2, 3])));
+        assert!(!may_shed(NodeId(0), &group, &nodes([0, 1, 3])));
+        assert!(!may_shed(NodeId(0), &group, &nodes([1, 2])));
+        group.deputies.push(deputy(1, 4));
+        assert!(!may_shed(NodeId(0), &group, &nodes([1, 2, 3, 4])));
     }
 
     #[test]

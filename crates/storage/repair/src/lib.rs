@@ -3,7 +3,7 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), makes its own seat's shard of it (`obtain`), and passes that through its store's door.
 //! `groups` decides when, for moves, new disks and anti-entropy, and `bulk` speeds up the first two.
-//! `shares` fetches for a deputy.
+//! `shares` fetches for a deputy, and `shed` drops what its member need not sweep.
 //! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
 //! while its key could not be had.
@@ -24,6 +24,7 @@ mod obtain;
 mod scrub;
 mod serve;
 mod shares;
+mod shed;
 mod unopened;
 mod unused;
 mod wire;
@@ -76,6 +77,8 @@ enum RepairError {
     NotTaken(ChunkId),
     #[error("{0} copies are damaged, and no peer has supplied them")]
     Damaged(usize),
+    #[error("node {0} has yet to drop the copies that its deputy has fetched")]
+    NotShed(NodeId),
 }
 
 #[derive(Clone)]

@@ -75,7 +75,10 @@ impl Repair {
     /// Tries each peer, and returns the chunks that none of them could supply with that digest.
     async fn mend(&self, group: GroupId, mut wanted: Vec<Content>) -> Vec<ChunkId> {
         let view = self.member.view();
-        let members = view.groups.get(&group).into_iter().flat_map(|group| group.nodes());
+        let members =
+            view.groups.get(&group).into_iter().flat_map(|group| {
+                group.nodes().chain(group.deputies.iter().map(|deputy| deputy.node))
+            });
         let is_lacking = |wanted: &Content| !self.store.has(group, wanted.chunk);
         wanted.retain(is_lacking);
         for peer in self.peers_among(members) {

@@ -11,7 +11,7 @@ use crate::Repair;
 use crate::copy::BYTES_PER_FETCH;
 use crate::wire::{
     CompareCopies, Comparison, DescribeCopies, DropCondemned, FetchCopies, InspectCopies,
-    ListCopies, ListedCopy, LocateCopies, LocatedCopy, MeasureShares, OfferCopies,
+    ListCopies, ListedCopy, LocateCopies, LocatedCopy, MeasureShares, OfferCopies, ShedShares,
 };
 
 /// Even if all such copies turn out to be full chunks, the reply stays well inside a frame.
@@ -35,6 +35,9 @@ impl Repair {
         self.answer(|this, _, request: LocateCopies| async move { this.locate(request) });
         self.answer(|this, _, MeasureShares { group, tenants }| async move {
             this.measure_shares(group, &tenants).await
+        });
+        self.answer(|this, peer, call: ShedShares| async move {
+            this.shed(peer.node, call).await.is_ok()
         });
         self.answer(|this, _, InspectCopies { group, chunks }| async move {
             stream::iter(chunks).then(|chunk| this.condition(group, chunk)).collect().await

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use crate::bulk::BulkCopy;
-use crate::wire::MeasureShares;
+use crate::wire::{MeasureShares, ShedShares};
 use crate::{MAX_FETCHES, Repair, RepairError, SLOW_CALL};
 
 /// Small shares go together, since each batch costs its sources a pass over their indexes.
@@ -172,7 +172,6 @@ impl Repair {
             self.member.update_load(|load| load.shares = ShareReport::default());
             return Ok(());
         }
-        let _first = self.precedence.claim();
         let mut lacking = Sizes::from_iter(tenants.iter().map(|id| (*id, 0)));
         let measured = groups.iter().map(|(id, group)| self.lacking_in(*id, group, &tenants));
         for (tenant, bytes) in try_join_all(measured).await?.into_iter().flatten() {
@@ -190,13 +189,14 @@ impl Repair {
             rest = &rest[batch.len()..];
             let bytes: u64 = batch.iter().map(|(_, bytes)| bytes).sum();
             let tenants = BTreeSet::from_iter(batch.iter().map(|(id, _)| *id));
+            let _first = (!tenants.is_subset(fetched)).then(|| self.precedence.claim());
             let copied = match bytes <= room {
                 true => self.copy_shares(&groups, &tenants).await,
                 // A part of it would take clients' space, and gain the job nothing.
                 false => Err(StoreError::DiskFull.into()),
             };
             match copied {
-                Ok(()) => fetched.extend(tenants),
+                Ok(()) => fetched.extend(&tenants),
                 Err(RepairError::Store(StoreError::DiskFull)) => {
                     report
                         .too_large
@@ -208,7 +208,7 @@ impl Repair {
             report.unfetched.retain(|id| !fetched.contains(id));
             self.member.update_load(|load| load.shares = report.clone());
         }
-        outcome
+        outcome.and(self.relieve_members(&groups, fetched).await)
     }
 
     /// The members to copy a share from. The slow and the leaving ones come only if no other is up.
@@ -273,6 +273,24 @@ impl Repair {
             outcome.unwrap_or(Err(RepairError::TooFewWitnesses))
         });
         join_all(copies).await.into_iter().collect()
+    }
+
+    /// Lets each member that is up drop its copies of these shares.
+    async fn relieve_members(
+        &self,
+        groups: &[(GroupId, &Group)],
+        tenants: &BTreeSet<TenantId>,
+    ) -> Result<(), RepairError> {
+        let calls = groups.iter().map(|&(id, group)| async move {
+            let terms = group.deputies.iter().filter(|deputy| deputy.node == self.net.me());
+            let member = self.peers_among(terms.map(|deputy| deputy.member)).pop();
+            let Some(member) = member else { return Ok(()) };
+            let call = ShedShares { group: id, epoch: group.epoch, tenants: tenants.clone() };
+            // A copy that has not been opened may be forged.
+            let has_shed = !self.has_unopened(id) && self.net.call(member, call, SLOW_CALL).await?;
+            has_shed.then_some(()).ok_or(RepairError::NotShed(member))
+        });
+        join_all(calls).await.into_iter().collect()
     }
 }
 

@@ -79,6 +79,14 @@ pub struct LocateCopies {
     pub tenants: Option<BTreeSet<TenantId>>,
 }
 
+/// From a deputy to its member, once it has fetched these tenants' shares.
+#[derive(Serialize, Deserialize)]
+pub struct ShedShares {
+    pub group: GroupId,
+    pub epoch: GroupEpoch,
+    pub tenants: BTreeSet<TenantId>,
+}
+
 /// The bytes that each of these tenants has in the group.
 #[derive(Serialize, Deserialize)]
 pub struct MeasureShares {
@@ -133,6 +141,7 @@ requests! {
     ListCopies => Vec<ListedCopy>, "repair.list", Background, [Storage];
     LocateCopies => Vec<LocatedCopy>, "repair.locate", Background, [Storage];
     MeasureShares => Sizes, "repair.measure", Background, [Storage];
+    ShedShares => bool, "repair.shed", Background, [Storage];
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
     InspectCopies => Vec<Condition>, "repair.inspect", Background, [Storage];
     DropCondemned => (), "repair.drop", Background, [Storage];

@@ -84,7 +84,7 @@ impl Store {
         }
     }
 
-    pub(crate) async fn unlink_empty_segments(&self) -> io::Result<()> {
+    pub async fn unlink_empty_segments(&self) -> io::Result<()> {
         for segment in self.segment_infos().into_iter().filter(|s| s.live_copies == 0) {
             if let Some(claim) = self.claim(segment.name.id) {
                 claim.unlink_if_empty().await?;

@@ -6,7 +6,7 @@ use keyfall_proto::view::{Deputy, Excuse, Group};
 use keyfall_types::{NodeId, TenantId};
 
 use super::{Loads, Outages};
-use crate::state::{Excuses, Stage, State, Step};
+use crate::state::{Excuses, JobRecord, Stage, State, Step};
 
 /// A step for each of thousands of jobs would make one large entry in the log.
 const SURVEYS_PER_PLAN: usize = 256;
@@ -29,10 +29,10 @@ pub fn has_work_for_deputies(state: &State) -> bool {
     may_await_deputies(state) || state.view.groups.values().any(|group| !group.deputies.is_empty())
 }
 
-/// Whether a job waits for the disk, or rests on its deputies.
-fn is_awaited(state: &State, id: NodeId) -> bool {
+/// The jobs that wait for the disk, or rest on its deputies.
+fn jobs_without_report(state: &State, id: NodeId) -> impl Iterator<Item = &JobRecord> {
     let incarnation = state.view.nodes[&id].incarnation;
-    state.jobs.values().any(|job| !job.has_report(id, incarnation))
+    state.jobs.values().filter(move |job| !job.has_report(id, incarnation))
 }
 
 /// The leaving disks that will not sweep. A drain waits out a restart.
@@ -42,7 +42,11 @@ pub(super) fn needing_deputies(state: &State, outages: &Outages) -> Vec<NodeId> 
         false => state.nodes[id].departure.is_some(),
     };
     let members = state.storage_members().map(|(id, _)| id).filter(cannot_sweep);
-    members.filter(|id| state.may_appoint_deputies() && is_awaited(state, *id)).collect()
+    members
+        .filter(|id| {
+            state.may_appoint_deputies() && jobs_without_report(state, *id).next().is_some()
+        })
+        .collect()
 }
 
 pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
@@ -103,7 +107,7 @@ pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
             || outages.outlasts_a_restart(deputy.node)
     };
     let steps = view.groups.iter().flat_map(|(&id, group)| {
-        let is_needless = move |&Deputy { member, .. }: &Deputy| {
+        let is_needless = move |&Deputy { member, since, .. }: &Deputy| {
             let (record, condition) = (&state.nodes[&member], view.condition(member));
             let has_compared = record.standing.as_ref().is_some_and(|it| it.groups_uncompared == 0);
             group.deputy_for(member).is_none()
@@ -114,6 +118,7 @@ pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
                     && has_compared
                     && !condition.groups_short.contains(&id)
                     && !condition.behind
+                    && !jobs_without_report(state, member).any(|job| job.revoked_revision <= since)
         };
         let ended = group.deputies.iter().filter(move |it| is_lost(it) || is_needless(it));
         ended.map(move |deputy| Step::ReleaseDeputy((id, group.epoch, deputy.member)))

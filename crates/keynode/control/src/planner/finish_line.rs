@@ -1,5 +1,5 @@
 //! A job ends with its slowest node. The median node's end is the *finish line*, and a node that will
-//! miss it is *behind*: others take its clients' work, and its groups if it crawls.
+//! miss it is *behind*: others take its clients' work, and its share of the job if it crawls.
 //!
 //! Only the leader keeps this, and the caller brings the time. Nothing here bears on a proof.
 
@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use keyfall_proto::control::SweepMeter;
-use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use keyfall_types::NodeId;
 
 use super::Loads;
 use super::relief::{self, Outlook};
@@ -24,16 +24,12 @@ const CATCHES_UP_AT: f64 = 1.1;
 const LEAST_SECONDS_BEHIND: f64 = 2.0;
 /// The rest must carry what these shed.
 const NODES_PER_NODE_BEHIND: usize = 4;
-/// A relieved node stays behind until the proof should be over too, or its groups would move back.
-const TIME_FOR_PROOF: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub struct FinishLine {
-    /// Moves would then only add to the load.
+    /// Relief would then only add to the load.
     pub is_cluster_congested: bool,
     sweeping: BTreeMap<NodeId, Sweeper>,
-    relieved_until: BTreeMap<NodeId, Duration>,
-    relief_moves: BTreeMap<GroupId, GroupEpoch>,
 }
 
 #[derive(Clone, Default)]
@@ -42,7 +38,7 @@ struct Sweeper {
     readings: VecDeque<SweepMeter>,
     first_reading_at: Duration,
     behind_since: Option<Duration>,
-    /// By the latest plan that has it shed its groups.
+    /// By the latest plan that gives it deputies.
     relief_ends_at: Option<Duration>,
 }
 
@@ -88,8 +84,8 @@ impl Sweeper {
 }
 
 impl FinishLine {
-    /// In how long the nodes that are to shed their groups should be rid of them.
-    /// A plan counts bytes alone, and moves may stall, so one that is overdue is given as long again.
+    /// In how long the nodes that get relief should be rid of their shares.
+    /// A plan counts bytes alone, and deputies may stall, so one that is overdue is given as long again.
     pub fn reliefs(&self, now: Duration) -> BTreeMap<NodeId, Duration> {
         let sweepers = self.sweeping.iter();
         sweepers.filter_map(|(id, it)| Some((*id, it.relief_ends_at?.abs_diff(now)))).collect()
@@ -110,12 +106,12 @@ impl FinishLine {
         let seconds_left = |id| self.sweeping.get(id).map_or(0.0, Sweeper::seconds_left);
         let line_s = median(meters.keys().map(seconds_left));
         self.find_nodes_behind(line_s, meters.len().div_ceil(NODES_PER_NODE_BEHIND), now);
-        let mut steps = self.needless_moves(state);
+        let mut steps = Vec::new();
         self.forget_lapsed_plans(state);
         if !self.is_cluster_congested {
             steps.extend(self.relieve(state, loads, line_s, now));
         }
-        steps.extend(self.marks(state, now));
+        steps.extend(self.marks(state));
         steps
     }
 
@@ -133,25 +129,11 @@ impl FinishLine {
         }
     }
 
-    /// Ends the moves off nodes that have caught up or finished, or were paused.
-    fn needless_moves(&mut self, state: &State) -> Vec<Step> {
-        let groups = &state.view.groups;
-        self.relief_moves.retain(|id, epoch| groups.get(id).is_some_and(|it| it.epoch == *epoch));
-        let is_behind = |id| self.sweeping.get(&id).is_some_and(|it| it.behind_since.is_some());
-        let needless = self.relief_moves.iter().filter(|(id, _)| {
-            let from = groups[*id].moving.map(|step| step.from);
-            from.is_some_and(|from| state.view.is_fit(from) && !is_behind(from))
-        });
-        needless.map(|(id, epoch)| Step::AbortMove(*id, *epoch)).collect()
-    }
-
     fn forget_lapsed_plans(&mut self, state: &State) {
-        let moves = self.relief_moves.keys().filter_map(|id| state.view.groups[id].moving);
-        let shedding = BTreeSet::from_iter(moves.map(|step| step.from));
-        for (id, sweeper) in &mut self.sweeping {
-            if !shedding.contains(id) && !self.relieved_until.contains_key(id) {
-                sweeper.relief_ends_at = None;
-            }
+        let deputies = state.view.groups.values().flat_map(|group| &group.deputies);
+        let relieved = BTreeSet::from_iter(deputies.map(|deputy| deputy.member));
+        for (_, sweeper) in self.sweeping.iter_mut().filter(|(id, _)| !relieved.contains(id)) {
+            sweeper.relief_ends_at = None;
         }
     }
 
@@ -160,30 +142,18 @@ impl FinishLine {
             let behind_for = now - sweeper.behind_since?;
             Some((*id, Outlook { seconds_left: sweeper.seconds_left(), behind_for }))
         });
-        let Some(plan) = relief::plan(state, loads, &behind.collect(), line_s) else {
-            return Vec::new();
-        };
-        for (_, sweeper) in self.sweeping.iter_mut().filter(|(id, _)| plan.nodes.contains(id)) {
-            sweeper.relief_ends_at = Some(now + plan.ends_in);
+        let plan = relief::plan(state, loads, &behind.collect(), line_s);
+        for (id, sweeper) in &mut self.sweeping {
+            let ends_at = plan.ends_in.get(id).map(|time| now + *time);
+            sweeper.relief_ends_at = ends_at.or(sweeper.relief_ends_at);
         }
-        let mut steps = Vec::new();
-        for (id, step) in plan.moves {
-            let epoch = state.view.groups[&id].epoch;
-            self.relieved_until.insert(step.from, now + plan.ends_in * 5 / 4 + TIME_FOR_PROOF);
-            self.relief_moves.insert(id, epoch.next());
-            steps.push(Step::StartMove(id, epoch, step));
-        }
-        steps
+        plan.steps
     }
 
     /// `None` if no mark changes.
-    fn marks(&mut self, state: &State, now: Duration) -> Option<Step> {
-        self.relieved_until.retain(|id, until| {
-            now < *until && !state.jobs.is_empty() && state.nodes.contains_key(id)
-        });
+    fn marks(&self, state: &State) -> Option<Step> {
         let trailing = self.sweeping.iter().filter(|(_, sweeper)| sweeper.behind_since.is_some());
-        let behind: BTreeSet<_> =
-            trailing.map(|(id, _)| id).chain(self.relieved_until.keys()).copied().collect();
+        let behind: BTreeSet<_> = trailing.map(|(id, _)| *id).collect();
         let conditions = &state.view.conditions;
         let marked = conditions.iter().filter(|(_, it)| it.behind).map(|(id, _)| id);
         (!marked.eq(&behind)).then_some(Step::SetBehind(behind))

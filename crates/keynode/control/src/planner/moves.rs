@@ -11,7 +11,7 @@ use std::time::Duration;
 use keyfall_proto::view::{Code, Group, GroupMember, Membership, Move, count_nodes};
 use keyfall_types::{GroupId, NodeId};
 
-pub(super) use self::deputies::appointments;
+pub(super) use self::deputies::{appointments, deputies_for_stragglers};
 use super::balance::{Balance, cohort_of};
 use super::space::Room;
 use super::zones::{GroupZones, most_in_a_zone, shuffle, without};
@@ -20,9 +20,9 @@ use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
 const MAX_REBUILDS_PER_NODE: u32 = 8;
-pub(super) const MAX_BALANCING_PER_NODE: u32 = 4;
+const MAX_BALANCING_PER_NODE: u32 = 4;
 /// At most one of a code's groups in this many is closed for a move, so that writes always have somewhere to go.
-pub(super) const GROUPS_PER_MOVE: usize = 3;
+const GROUPS_PER_MOVE: usize = 3;
 /// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
 const REFILL_ALONE: Duration = Duration::from_secs(30);
 /// With fewer to take them, that gains too little for closing the groups and moving them back.
@@ -52,7 +52,7 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
     if !mover.keeps_groups {
         mover.move_back();
     }
-    // Evening out would undo the relief of a node that is behind, and compete with it.
+    // Evening out would compete with the relief of a node that is behind.
     if !mover.keeps_groups && !state.view.conditions.values().any(|condition| condition.behind) {
         (1..=state.cohorts.len()).for_each(|cohort| mover.even_out(cohort));
     }

@@ -81,12 +81,16 @@ pub fn without_room(state: &State, loads: &Loads) -> BTreeSet<NodeId> {
     room.nodes().filter(|id| !state.view.codes().all(|code| room.has_one(*id, code))).collect()
 }
 
+pub(super) fn spare_beside_clients(load: &NodeLoad) -> u64 {
+    load.free_bytes.saturating_sub(capacity(load) / FREE_DIVISOR)
+}
+
 fn capacity(load: &NodeLoad) -> u64 {
     load.stored_bytes + load.free_bytes
 }
 
 /// For each code, what a member keeps of one group, by the mean of `nodes`.
-pub(super) fn seat_bytes(state: &State, loads: &Loads, nodes: &[NodeId]) -> BTreeMap<Code, u64> {
+fn seat_bytes(state: &State, loads: &Loads, nodes: &[NodeId]) -> BTreeMap<Code, u64> {
     let known = BTreeMap::from_iter(nodes.iter().filter_map(|id| Some((*id, loads.get(id)?))));
     let mean = |code| {
         let members = state.view.groups_with(code).flat_map(|(_, group)| group.nodes());

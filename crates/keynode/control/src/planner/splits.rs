@@ -11,7 +11,7 @@ const FEWEST_OF_EACH_COHORT: usize = 10;
 
 /// A cohort splits all at once, so that its groups stay of one size.
 pub(super) fn splits(state: &State) -> Option<Step> {
-    // The relief of a node that is behind follows its moves by their groups' ids.
+    // A split would have a straggler's deputies begin again.
     if state.view.conditions.values().any(|condition| condition.behind) {
         return None;
     }

@@ -4,6 +4,15 @@ use keyfall_proto::view::Excuse;
 
 use super::*;
 
+/// A member asks who else has a copy, so that it need not sweep its own.
+pub struct Shedding {
+    chunk: usize,
+    view: usize,
+    group: Group,
+    unasked: Vec<NodeId>,
+    holders: BTreeSet<NodeId>,
+}
+
 impl World<'_> {
     pub(super) fn plan_deputies(&mut self) -> Option<()> {
         let (view, to) = (self.state.view.clone(), self.any(false));
@@ -11,7 +20,9 @@ impl World<'_> {
         let step = match self.rng.random_range(0..40) {
             0 => Step::ReleaseDeputy((id, group.epoch, group.deputies.first()?.member)),
             1..20 => {
-                let lacks_one = |it: &NodeId| !view.is_up(*it) && group.deputy_for(*it).is_none();
+                let is_slow = self.chance(0.03);
+                let lacks_one =
+                    |it: &NodeId| (is_slow || !view.is_up(*it)) && group.deputy_for(*it).is_none();
                 let from = group.nodes().filter(lacks_one).choose(&mut self.rng)?;
                 view.is_up(to).then_some(Step::AppointDeputy((id, Move { from, to })))?
             }
@@ -22,6 +33,35 @@ impl World<'_> {
             }
         };
         self.post(Command::Plan(vec![step]));
+        Some(())
+    }
+
+    /// One step of repair/shed.rs.
+    pub(super) fn shed(&mut self, me: NodeId) -> Option<()> {
+        let (view, at) = (self.view_of(me)?, self.process(me)?.view);
+        let Some(mut shed) = self.process(me)?.shedding.take() else {
+            let is_revoked =
+                |n: &usize| self.entry(me, *n).is_some_and(|it| view.tenants[&T].is_fenced(it.0));
+            let revoked = Vec::from_iter((0..self.chunks.len()).filter(is_revoked));
+            let chunk = *revoked.iter().choose(&mut self.rng)?;
+            let group = self.chunks[chunk].group_in(&view).clone();
+            group.deputy_for(me)?;
+            let (unasked, holders) = (duty::vouchers(me, &group).collect(), BTreeSet::new());
+            self.process(me)?.shedding =
+                Some(Shedding { chunk, view: at, group, unasked, holders });
+            return Some(());
+        };
+        if let Some(peer) = shed.unasked.pop() {
+            let lists = self.catch_up(peer, shed.view).is_some() && self.has(peer, shed.chunk);
+            shed.holders.extend(lists.then_some(peer));
+            self.process(me)?.shedding = Some(shed);
+        } else if self.chunks[shed.chunk].group_in(&view).epoch == shed.group.epoch
+            && (duty::may_shed(me, &shed.group, &shed.holders)
+                || self.flag("no-list-before-shedding"))
+        {
+            self.seen.insert("shed");
+            self.put(me, shed.chunk, None);
+        }
         Some(())
     }
 
@@ -54,7 +94,7 @@ impl World<'_> {
         self.apply(Command::Plan(vec![Step::EvictSilent(id)]));
         self.wander(&[0, 5, 9, 15], 100, |world| !world.doomed.is_empty());
 
-        let work = [0, 0, 1, 1, 2, 3, 3, 3, 4, 4, 5, 6, 10, 12, 14, 18, 31, 31];
+        let work = [0, 0, 1, 1, 2, 3, 3, 3, 4, 4, 5, 6, 10, 12, 14, 18, 31, 31, 32];
         let mut actions = [work; 4].concat();
         actions
             .extend([7, 13, 16, 19, 21, 23, 26, 28, 30].into_iter().filter(|_| self.chance(0.2)));

@@ -157,7 +157,8 @@ impl World<'_> {
                 let node = self.node(any);
                 node.image.replace(node.disk.clone()).map(drop)
             }
-            _ => self.plan_deputies(),
+            31 => self.plan_deputies(),
+            _ => self.shed(storage),
         }
     }
 }

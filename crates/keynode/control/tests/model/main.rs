@@ -59,6 +59,7 @@ const RULES: [&str; 11] = [
     "no-epoch-check",
     "no-held-check",
     "no-lease-at-door",
+    "no-list-before-shedding",
     "no-majority-of-sources",
     "no-offer",
     "no-survey",
@@ -108,6 +109,7 @@ struct Process {
     minted: Option<KeyVersion>,
     tasks: BTreeMap<GroupId, Task>,
     erased: bool,
+    shedding: Option<deputies::Shedding>,
 }
 
 #[derive(Default)]
@@ -351,7 +353,7 @@ fn run(seed: u64, code: Code, without: &str, verbose: bool) -> World<'_> {
         weights.extend((12..19).map(|_| [0, 0, 3, 10, 30][rng.random_range(0..5)]));
         weights.extend((19..31).map(|_| [0, 0, 0, 0, 2, 12][rng.random_range(0..6)]));
         weights[28] *= 4;
-        weights.push([0, 20][rng.random_range(0..2)]);
+        weights.extend([[0, 0], [20, 120]][rng.random_range(0..2)]);
         rand::distr::weighted::WeightedIndex::new(weights).unwrap()
     };
     let mut actions = draw_weights(&mut rng);
@@ -427,7 +429,10 @@ fn no_order_of_events_breaks_a_proof() {
     let seen = search(Code::Copies, 3000);
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
     assert!(seen.contains("fill from the last source") && seen.contains("split in a move"));
-    assert!(seen.contains("destroyed without a disk"), "the search met only {seen:?}");
+    assert!(
+        seen.contains("destroyed without a disk") && seen.contains("shed"),
+        "the search met only {seen:?}"
+    );
     assert!(seen.contains("source passed over"), "the search met only {seen:?}");
     assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
 }

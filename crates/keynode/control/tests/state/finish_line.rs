@@ -3,8 +3,8 @@ use std::time::Duration;
 use keyfall_control::planner::FinishLine;
 use keyfall_control::state::Command;
 use keyfall_proto::control::{NodeLoad, SweepMeter};
-use keyfall_proto::view::Move;
-use keyfall_types::{GroupId, NodeId};
+use keyfall_proto::standing::Standing;
+use keyfall_types::NodeId;
 
 use crate::job_model::{Case, LONG, SHORT, run, run_watched};
 use crate::world::{TENANT, World};
@@ -13,7 +13,7 @@ use crate::world::{TENANT, World};
 fn relief_ends_a_job_soon_after_the_median_node_would() {
     for seed in 0..3 {
         let [with, without] = [true, false].map(|relieves| run(Case { relieves, ..SHORT }, seed));
-        let has_paid = with.seconds < without.seconds || with.moves == 0;
+        let has_paid = with.seconds < without.seconds || with.deputies == 0;
         assert!(with.seconds < 33.0 && has_paid, "{with:?}, {without:?}");
     }
 }
@@ -33,20 +33,21 @@ fn the_time_left_counts_on_relief_only_where_that_can_come() {
 }
 
 #[test]
-fn no_group_moves_where_the_sweep_is_quicker() {
-    assert_eq!(run(Case { other_bytes: 800e9, ..SHORT }, 0).moves, 0);
+fn relief_takes_no_longer_where_other_tenants_have_most_of_the_data() {
+    let [alone, beside] = [SHORT, Case { other_bytes: 800e9, ..SHORT }].map(|case| run(case, 0));
+    assert!(beside.deputies > 0 && beside.seconds <= alone.seconds * 1.1, "{alone:?}, {beside:?}");
 }
 
 #[test]
-fn slow_spells_in_a_long_job_move_few_groups() {
+fn slow_spells_in_a_long_job_need_few_deputies() {
     let outcome = run(Case { nodes: 30, spell_s: 10.0, ..LONG }, 0);
-    assert!(outcome.moves < 10 && outcome.seconds < 24.0 * 60.0, "{outcome:?}");
+    assert!(outcome.deputies < 10 && outcome.seconds < 24.0 * 60.0, "{outcome:?}");
 }
 
 #[test]
-fn slow_spells_in_a_short_job_move_few_groups() {
-    let moves = [0, 1, 2].map(|seed| run(Case { spell_s: 10.0, ..SHORT }, seed).moves);
-    assert!(moves.iter().all(|moves| *moves <= 60), "{moves:?}");
+fn slow_spells_in_a_short_job_need_few_deputies() {
+    let counts = [0, 1, 2].map(|seed| run(Case { spell_s: 10.0, ..SHORT }, seed).deputies);
+    assert!(counts.iter().all(|count| *count <= 60), "{counts:?}");
 }
 
 /// The megabytes that each node has left.
@@ -92,8 +93,10 @@ impl Job {
         self.report(megabytes_left)
     }
 
-    fn moves(&self) -> Vec<(GroupId, Move)> {
-        self.world.state.view.groups.iter().filter_map(|(id, it)| Some((*id, it.moving?))).collect()
+    /// The member of each deputy.
+    fn relieved(&self) -> Vec<u32> {
+        let groups = self.world.state.view.groups.values();
+        groups.flat_map(|group| &group.deputies).map(|deputy| deputy.member.0).collect()
     }
 }
 
@@ -106,79 +109,71 @@ fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
 }
 
 #[test]
-fn a_slow_spell_of_some_seconds_moves_nothing_however_small_the_groups_are() {
+fn a_slow_spell_of_some_seconds_brings_no_relief_however_small_the_groups_are() {
     let mut job = Job::begin();
     for _ in 0..3 {
         assert_eq!(job.report([30_000, 0, 0, 0, 0, 0, 0, 0]), [11]);
-        assert_eq!(job.moves(), []);
+        assert_eq!(job.relieved(), [0; 0]);
     }
 }
 
 #[test]
-fn a_node_that_is_somewhat_late_keeps_its_groups_beside_one_that_crawls() {
+fn a_node_that_is_somewhat_late_gets_no_relief_beside_one_that_crawls() {
     let mut job = Job::begin();
     let left = [300_000, 50_000, 30_000, 30_000, 30_000, 30_000, 30_000, 30_000];
-    assert_eq!(job.keep_reporting(left), [11, 12]);
-    while !job.moves().is_empty() {
-        for (id, step) in job.moves() {
-            assert_eq!(step.from, NodeId(11));
-            job.world.fill(id, step.to).unwrap();
-        }
-        job.report(left);
-    }
-    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
+    (0..5).for_each(|_| assert_eq!(job.keep_reporting(left), [11, 12]));
+    assert_eq!(job.relieved(), [11; 30]);
 }
 
 #[test]
-fn moves_end_if_their_node_finishes_or_catches_up_first() {
-    for megabytes_left in [0, 3000] {
-        let mut job = Job::begin();
-        job.keep_reporting(ONE_STRAGGLER);
-        assert!(job.moves().len() > 5 && job.moves().iter().all(|(_, it)| it.from == NodeId(11)));
-        job.report([megabytes_left; 8]);
-        assert_eq!(job.moves(), []);
-    }
-}
-
-#[test]
-fn a_straggler_sheds_every_group() {
+fn a_straggler_gets_a_deputy_in_every_group_and_no_group_closes() {
     let mut job = Job::begin();
-    for _ in 0..8 {
-        job.report(ONE_STRAGGLER);
-        job.moves().iter().for_each(|(id, step)| _ = job.world.fill(*id, step.to).unwrap());
-    }
-    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 0);
+    job.keep_reporting(ONE_STRAGGLER);
+    assert_eq!(job.relieved(), [11; 30]);
+    assert_eq!(job.world.finish_group_moves(), 0);
 }
 
 #[test]
-fn the_time_given_to_moves_that_stall_grows_until_they_are_called_off() {
+fn rule_4_a_relieved_node_is_never_excused() {
+    let mut job = Job::begin();
+    job.keep_reporting(ONE_STRAGGLER);
+    job.world.report_clean(&Vec::from_iter(12..19));
+    let as_of = job.world.state.view.revision;
+    let fetched = keyfall_proto::control::ShareReport { as_of, ..Default::default() };
+    job.world.shares = (11..19).map(|id| (NodeId(id), fetched.clone())).collect();
+    job.world.plan();
+    assert!(job.world.state.view.surveys.is_empty());
+}
+
+#[test]
+fn the_time_given_to_deputies_that_stall_grows() {
     let mut job = Job::begin();
     (0..30).for_each(|_| _ = job.keep_reporting(ONE_STRAGGLER));
-    let left = |job: &Job| job.line.reliefs(Duration::from_secs(job.second)).remove(&NodeId(11));
-    assert!(left(&job) > Some(Duration::from_mins(8)), "{:?}", left(&job));
-    job.report([3000; 8]);
-    job.line.is_cluster_congested = true;
-    job.keep_reporting(ONE_STRAGGLER);
-    assert_eq!(left(&job), None);
+    let left = job.line.reliefs(Duration::from_secs(job.second)).remove(&NodeId(11));
+    assert!(left > Some(Duration::from_mins(8)), "{left:?}");
 }
 
 #[test]
-fn no_group_moves_while_the_cluster_is_congested() {
+fn no_relief_begins_while_the_cluster_is_congested() {
     let mut job = Job::begin();
     job.line.is_cluster_congested = true;
     assert_eq!(job.keep_reporting(ONE_STRAGGLER), [11]);
-    assert_eq!(job.moves(), []);
+    assert_eq!(job.relieved(), [0; 0]);
+    assert!(job.line.reliefs(Duration::from_secs(job.second)).is_empty());
 }
 
 #[test]
-fn a_relieved_node_gets_its_share_back_only_after_the_job() {
+fn a_relieved_node_keeps_its_deputies_until_it_has_reported_and_has_its_copies_again() {
     let mut job = Job::begin();
     job.keep_reporting(ONE_STRAGGLER);
-    job.moves().into_iter().for_each(|(id, step)| _ = job.world.fill(id, step.to).unwrap());
-    assert_eq!(job.report([0; 8]), [11]);
-    assert_eq!(job.world.finish_group_moves(), 0);
-    job.world.prove();
     assert_eq!(job.report([0; 8]), [0; 0]);
-    job.world.finish_group_moves();
-    assert_eq!(job.world.state.groups_kept_on(NodeId(11)).count(), 30);
+    job.world.plan();
+    assert_eq!(job.relieved().len(), 30);
+    job.world.stand(11, Standing { groups_uncompared: 1, ..Standing::default() });
+    job.world.prove();
+    job.world.plan();
+    assert_eq!(job.relieved().len(), 30);
+    job.world.stand(11, Standing::default());
+    assert_eq!(job.world.finish_group_moves(), 0);
+    assert_eq!(job.relieved(), [0; 0]);
 }

@@ -10,7 +10,7 @@ use keyfall_control::planner::{FinishLine, Loads};
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, Step};
 use keyfall_proto::control::{NodeLoad, SweepMeter, SweepProgress};
-use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use keyfall_types::{GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -46,16 +46,16 @@ pub struct Case {
     pub speed: f64,
     /// The mean time for which a node keeps its speed.
     pub spell_s: f64,
-    /// Otherwise no node has space for another group.
+    /// Otherwise no node has space for a share.
     pub relieves: bool,
-    /// Otherwise a move copies from any one member, which may be the slow one.
+    /// Otherwise a deputy copies from any one member, which may be the slow one.
     pub copies_from_quick_members: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
     pub seconds: f64,
-    pub moves: usize,
+    pub deputies: usize,
 }
 
 #[derive(Default)]
@@ -75,7 +75,7 @@ struct Model {
     world: World,
     rng: SmallRng,
     nodes: BTreeMap<NodeId, Node>,
-    copied_bytes: BTreeMap<(GroupId, GroupEpoch), f64>,
+    copied_bytes: BTreeMap<GroupId, f64>,
     now_s: f64,
 }
 
@@ -94,20 +94,20 @@ impl Model {
     fn copy(&mut self) {
         let view = self.world.state.view.clone();
         let (mut flows, mut counts) = (Vec::new(), BTreeMap::<_, f64>::new());
-        self.copied_bytes.retain(|(id, epoch), _| view.groups[id].epoch == *epoch);
-        for (id, _) in self.copied_bytes.keys() {
+        let share_bytes = self.case.tenant_bytes / GROUPS_PER_NODE;
+        self.copied_bytes.retain(|_, copied| *copied < share_bytes);
+        for id in self.copied_bytes.keys() {
             let group = &view.groups[id];
-            let step = group.moving.expect("control has taken the step");
+            let deputy = group.deputies[0];
             let mut sources = Vec::from_iter(group.nodes().filter(|it| view.is_quick_source(*it)));
             if !self.case.copies_from_quick_members || sources.is_empty() {
                 sources = vec![group.members[id.0 as usize % 3].node];
             }
-            flows.extend(sources.into_iter().map(|it| ((*id, group.epoch), step, [it, step.to])));
+            flows.extend(sources.into_iter().map(|it| (*id, deputy.member, [it, deputy.node])));
         }
         flows.iter().flat_map(|flow| flow.2).for_each(|end| *counts.entry(end).or_default() += 1.0);
         self.nodes.values_mut().for_each(|node| node.copying_bytes_per_s = 0.0);
-        let group_bytes = (self.case.tenant_bytes + self.case.other_bytes) / GROUPS_PER_NODE;
-        for ((id, epoch), step, ends) in flows {
+        for (id, member, ends) in flows {
             let share = |end| {
                 let half_of_it = self.nodes[&end].most_bytes_per_s / COST_OF_COPYING / 2.0;
                 half_of_it.min(128e6) / counts[&end]
@@ -116,11 +116,10 @@ impl Model {
             for end in ends {
                 self.nodes.get_mut(&end).unwrap().copying_bytes_per_s += bytes_per_s;
             }
-            let copied = self.copied_bytes.entry((id, epoch)).or_default();
+            let copied = self.copied_bytes.entry(id).or_default();
             *copied += bytes_per_s * STEP_S;
-            if *copied >= group_bytes {
-                self.world.fill(id, step.to).unwrap();
-                let unswept = &mut self.nodes.get_mut(&step.from).unwrap().unswept;
+            if *copied >= share_bytes {
+                let unswept = &mut self.nodes.get_mut(&member).unwrap().unswept;
                 unswept.entry(id).and_modify(|dropped_at| *dropped_at = self.now_s + HAND_OVER_S);
             }
         }
@@ -164,7 +163,6 @@ impl Model {
             },
             stored_bytes: (node.part_left * tenant_bytes + node.bytes_done + other_bytes) as u64,
             free_bytes: if relieves { (tenant_bytes + other_bytes) as u64 } else { 0 },
-            stray_group: node.unswept.iter().find(|(_, at)| at.is_finite()).map(|(id, _)| *id),
             ..NodeLoad::default()
         }
     }
@@ -185,7 +183,7 @@ pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) 
     });
     let nodes = nodes.collect();
     let mut model = Model { case, world, rng, nodes, copied_bytes: BTreeMap::new(), now_s: 0.0 };
-    let (mut line, mut loads, mut moves) = (FinishLine::default(), Loads::new(), 0);
+    let (mut line, mut loads, mut deputies) = (FinishLine::default(), Loads::new(), 0);
     for step in 1.. {
         model.copy();
         model.sweep();
@@ -201,9 +199,9 @@ pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) 
             let now = Duration::from_secs_f64(model.now_s);
             let steps = line.advance(&model.world.state, &loads, now);
             for step in &steps {
-                if let Step::StartMove(id, epoch, _) = step {
-                    model.copied_bytes.insert((*id, epoch.next()), 0.0);
-                    moves += 1;
+                if let Step::AppointDeputy((id, _)) = step {
+                    model.copied_bytes.insert(*id, 0.0);
+                    deputies += 1;
                 }
             }
             if !steps.is_empty() {
@@ -216,5 +214,5 @@ pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) 
             }
         }
     }
-    Outcome { seconds: model.now_s, moves }
+    Outcome { seconds: model.now_s, deputies }
 }

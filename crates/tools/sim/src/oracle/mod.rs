@@ -166,15 +166,19 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");
     }
     for (id, group) in new.groups.iter().filter(|(_, group)| group.moving.is_some()) {
-        let is_relief = group.moving.is_some_and(|step| new.condition(step.from).behind);
-        if is_relief && old.groups.get(id) != Some(group) {
-            cluster.trace.note("relief", id);
-        }
         let has_forgetful_member =
             cluster.rolled_back.lock().is_some_and(|it| group.has_member(it));
         let are_few = moves::sources(new, group) < group.code().majority() || has_forgetful_member;
         if are_few && cluster.moved_from_few.lock().insert(*id) {
             cluster.trace.note("move-from-few", id);
+        }
+    }
+    for (id, group) in changes(&old.groups, &new.groups) {
+        let appointed =
+            group.into_iter().flat_map(|it| &it.deputies).filter(|it| it.since > old.revision);
+        for deputy in appointed {
+            let event = if new.condition(deputy.member).behind { "relief" } else { "deputy" };
+            cluster.trace.note(event, id);
         }
     }
     cluster.moves.note(cluster, old, new);

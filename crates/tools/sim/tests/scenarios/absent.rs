@@ -269,6 +269,51 @@ fn a_node_that_an_operator_evicted_stays_out_after_the_job_until_it_is_resumed()
 }
 
 #[test]
+fn a_running_node_that_is_being_evicted_drops_the_tenants_share_and_gives_its_own_walk() {
+    simulate(async {
+        let story = Story::begin().await;
+        let Story { scene, away, others, .. } = &story;
+        story.hold_up(&[]);
+        operator::change_node(&scene.cluster, away.id, NodeChange::Evict).await.unwrap();
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        let state = scene.cluster.state();
+        assert_eq!(state.last_destruction(tenant()).unwrap().outstanding().count(), 0);
+        assert!(others.iter().all(|chunk| has(away, chunk)));
+        operator::change_node(&scene.cluster, away.id, NodeChange::Resume).await.unwrap();
+        story.let_all_pass();
+        scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn rule_10_a_member_keeps_a_copy_that_only_it_and_its_deputy_have() {
+    simulate(async {
+        let story = Story::begin().await;
+        let Story { scene, away, leaked, .. } = &story;
+        let (cluster, chunk) = (&scene.cluster, &leaked[0]);
+        let (members, _) = scene.placement(chunk.group);
+        let lacker = members.iter().find(|node| node.id != away.id).unwrap().id;
+        let held = move |message: keyfall_net::memory::Message| {
+            let refetches = message.from == lacker && message.method == "repair.fetch";
+            let is_held =
+                !message.is_reply && (refetches || message.method == "control.group-filled");
+            LONG * 100 * u32::from(is_held)
+        };
+        cluster.network.watch(held);
+        lose(&cluster.node(lacker), chunk).await;
+        operator::change_node(cluster, away.id, NodeChange::Evict).await.unwrap();
+        scene.reprotect().await;
+        eventually("the deputy's copy", || {
+            story.deputy_of(chunk).is_some_and(|it| has(&it, chunk))
+        })
+        .await;
+        assert!(!until(LONG, || !has(away, chunk)).await);
+        assert!(leaked.iter().any(|chunk| !has(away, chunk)), "it has dropped the others");
+    });
+}
+
+#[test]
 fn a_job_whose_share_fits_nowhere_says_so_and_ends_once_the_node_is_abandoned() {
     simulate(async {
         let story = Story::begin().await;

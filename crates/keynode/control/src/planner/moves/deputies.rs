@@ -11,6 +11,7 @@ use super::Mover;
 use crate::planner::Loads;
 use crate::planner::balance::cohort_of;
 use crate::planner::deputies::may_deputize;
+use crate::planner::space::spare_beside_clients;
 use crate::planner::zones::{shuffle, without};
 use crate::state::{State, Step};
 
@@ -32,13 +33,7 @@ pub(in crate::planner) fn appointments(
     if members.is_empty() {
         return Vec::new();
     }
-    let (terms, swapping) = Default::default();
-    let mut appointer = Appointer { mover: Mover::new(state, loads), loads, terms, swapping };
-    for (id, group) in &state.view.groups {
-        for deputy in group.nodes().filter_map(|member| group.deputy_for(member)) {
-            appointer.note(*id, group, Move { from: deputy.member, to: deputy.node });
-        }
-    }
+    let mut appointer = Appointer::new(state, loads);
     // Each group gets one in a round, since a second depends on the first.
     let steps = state.view.groups.iter().filter_map(|(&id, group)| {
         let mut seats = group.nodes().filter(|node| members.contains(node));
@@ -50,7 +45,57 @@ pub(in crate::planner) fn appointments(
     steps.collect()
 }
 
-impl Appointer<'_> {
+/// For members whose sweeps crawl, each with the bytes of its share. No node that is `slow` takes part.
+///
+/// Relief can wait, so it leaves clients their space and keeps the zones apart.
+pub(in crate::planner) fn deputies_for_stragglers(
+    state: &State,
+    loads: &Loads,
+    shares: &BTreeMap<NodeId, u64>,
+    slow: &BTreeSet<NodeId>,
+) -> Vec<(GroupId, Move)> {
+    if shares.is_empty() {
+        return Vec::new();
+    }
+    let (mut appointer, view, mut steps) = (Appointer::new(state, loads), &state.view, Vec::new());
+    let is_quick = |node: NodeId| view.is_quick_source(node) && !slow.contains(&node);
+    for (&id, group) in view.groups.iter().filter(|(_, group)| group.deputies.is_empty()) {
+        let Some(from) = group.nodes().max_by_key(|node| shares.get(node)) else { continue };
+        let (code, staying) = (group.code(), without(group.nodes(), from));
+        let others = Vec::from_iter(view.witnesses_up(group).filter(|node| *node != from));
+        // The member may drop only what is safe on the others.
+        let is_of_use = others.len() >= code.safe()
+            && others.into_iter().filter(|node| is_quick(*node)).count() >= code.needed();
+        let Some(bytes) = shares.get(&from).filter(|_| is_of_use && group.moving.is_none()) else {
+            continue;
+        };
+        let bytes = bytes / state.groups_kept_on(from).count() as u64;
+        let is_able = |node| {
+            let spare_bytes = loads.get(&node).map_or(0, |load| spare_beside_clients(load));
+            is_quick(node)
+                && appointer.mover.zones.fits(code, &staying, node)
+                && spare_bytes / (appointer.terms_of(node) + 1) > bytes
+        };
+        if let Some(to) = appointer.best(id, group, from, None, is_able) {
+            appointer.note(id, group, Move { from, to });
+            steps.push((id, Move { from, to }));
+        }
+    }
+    steps
+}
+
+impl<'a> Appointer<'a> {
+    fn new(state: &'a State, loads: &'a Loads) -> Self {
+        let (terms, swapping) = Default::default();
+        let mut appointer = Self { mover: Mover::new(state, loads), loads, terms, swapping };
+        for (id, group) in &state.view.groups {
+            for deputy in group.nodes().filter_map(|member| group.deputy_for(member)) {
+                appointer.note(*id, group, Move { from: deputy.member, to: deputy.node });
+            }
+        }
+        appointer
+    }
+
     fn note(&mut self, id: GroupId, group: &Group, step: Move) {
         *self.terms.entry(step.to).or_default() += 1;
         if group.moving != Some(step) {
@@ -94,7 +139,7 @@ impl Appointer<'_> {
         group: &Group,
         from: NodeId,
         target: Option<NodeId>,
-        has_space: impl Fn(NodeId) -> bool,
+        is_able: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let Mover { state, zones, balance, .. } = &self.mover;
         let staying = without(group.nodes(), from);
@@ -102,7 +147,7 @@ impl Appointer<'_> {
             may_deputize(state, to)
                 && group.has_place_for(Move { from, to })
                 && !group.has_deputy_on(to)
-                && has_space(to)
+                && is_able(to)
         });
         able.min_by_key(|&node| {
             let takes_group =
