@@ -54,6 +54,7 @@ pub(crate) struct Reports {
     replicas_waiting: bool,
     awaited: BTreeSet<NodeId>,
     empty_at: Option<Revision>,
+    no_destroyed_keys_at: Option<Revision>,
     cut_off_since: Option<Instant>,
     clock_checked: Option<Instant>,
 }
@@ -188,6 +189,11 @@ impl Member {
         self.shared.reports.lock().awaited = awaited;
     }
 
+    /// A walk has found no file under any key that was destroyed at `revision`.
+    pub fn report_no_destroyed_keys(&self, revision: Revision) {
+        self.shared.reports.lock().no_destroyed_keys_at = Some(revision);
+    }
+
     /// The node was leaving at `revision`, and has since found no segment file on its disk.
     pub fn report_empty(&self, revision: Revision) {
         if self.shared.reports.lock().empty_at.replace(revision).is_none() {
@@ -297,6 +303,7 @@ impl Shared {
             replicas_waiting: reports.replicas_waiting,
             awaited: reports.awaited.clone(),
             empty_at: reports.empty_at,
+            no_destroyed_keys_at: reports.no_destroyed_keys_at,
             catalog_only: reports.catalog_only,
             log_handed_over_at: reports.log_handed_over_at,
             lacks_log: reports.lacks_log,

@@ -107,6 +107,9 @@ pub struct Standing {
     pub segments_depth: Option<u32>,
     #[serde(default, with = "keyfall_types::since_v7")]
     pub place: Option<crate::lease::Place>,
+    /// A walk has found no file under any key that was destroyed at this revision.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub no_destroyed_keys_at: Option<Revision>,
 }
 
 impl Standing {

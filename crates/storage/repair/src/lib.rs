@@ -20,6 +20,7 @@ mod fills;
 mod groups;
 mod last_copies;
 mod mend;
+mod missed;
 mod obtain;
 mod scrub;
 mod serve;
@@ -139,6 +140,7 @@ impl Repair {
             scheduler.run(shares::Shares::new(self.clone())),
             scheduler.run(scrub::Scrub::new(self.clone())),
             self.keep_opening(),
+            self.walk_for_missed_destructions(),
             self.drop_unused(take_unused),
             self.drop_orphans()
         );

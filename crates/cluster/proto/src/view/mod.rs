@@ -376,6 +376,9 @@ pub struct Condition {
     /// Where it last ran, or where an operator has let it start.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub place: Option<crate::lease::Place>,
+    /// A key was destroyed without this disk's walk, and it has yet to show its erasure and to refill.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub missed_destruction: bool,
 }
 
 impl Condition {

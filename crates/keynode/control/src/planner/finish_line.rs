@@ -24,12 +24,16 @@ const CATCHES_UP_AT: f64 = 1.1;
 const LEAST_SECONDS_BEHIND: f64 = 2.0;
 /// The rest must carry what these shed.
 const NODES_PER_NODE_BEHIND: usize = 4;
+/// Most nodes may have ended before this leader saw two of their readings.
+const RATE_IF_UNSEEN: f64 = 500e6;
 
 #[derive(Clone, Default)]
 pub struct FinishLine {
     /// Relief would then only add to the load.
     pub is_cluster_congested: bool,
     sweeping: BTreeMap<NodeId, Sweeper>,
+    /// The median node's, when most were last seen to sweep.
+    usual_rate: Option<f64>,
 }
 
 #[derive(Clone, Default)]
@@ -105,6 +109,9 @@ impl FinishLine {
 
         let seconds_left = |id| self.sweeping.get(id).map_or(0.0, Sweeper::seconds_left);
         let line_s = median(meters.keys().map(seconds_left));
+        let rate = |id| self.sweeping.get(id).map_or(0.0, |it| it.rate(*RATE_WINDOW.end()));
+        let usual_rate = Some(median(meters.keys().map(rate))).filter(|rate| *rate > 0.0);
+        self.usual_rate = usual_rate.or(self.usual_rate).filter(|_| !self.sweeping.is_empty());
         self.find_nodes_behind(line_s, meters.len().div_ceil(NODES_PER_NODE_BEHIND), now);
         let mut steps = Vec::new();
         self.forget_lapsed_plans(state);
@@ -142,7 +149,8 @@ impl FinishLine {
             let behind_for = now - sweeper.behind_since?;
             Some((*id, Outlook { seconds_left: sweeper.seconds_left(), behind_for }))
         });
-        let plan = relief::plan(state, loads, &behind.collect(), line_s);
+        let usual_rate = self.usual_rate.unwrap_or(RATE_IF_UNSEEN);
+        let plan = relief::plan(state, loads, &behind.collect(), line_s, usual_rate);
         for (id, sweeper) in &mut self.sweeping {
             let ends_at = plan.ends_in.get(id).map(|time| now + *time);
             sweeper.relief_ends_at = ends_at.or(sweeper.relief_ends_at);

@@ -149,7 +149,7 @@ impl<'a> Mover<'a> {
             let refills_slowly = || {
                 state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE
                     // Such a disk has all but the destroyed copies, so no other would end sooner.
-                    && (!state.nodes[node].missed_destruction || view.condition(*node).full)
+                    && (!view.condition(*node).missed_destruction || view.condition(*node).full)
             };
             view.nodes[node].membership != Membership::Member
                 || view.condition(*node).catalog_only
@@ -166,6 +166,11 @@ impl<'a> Mover<'a> {
         });
         let mut going: Vec<_> = going.collect();
         going.sort_by_key(|(_, group, _)| group.members.into_iter().filter(serves).count());
+        // Disks that took a part of a lost zone up to the brim would have no space for any job's share.
+        let lost = going.iter().filter(|(_, _, from)| !view.is_up(from.node));
+        let unmoved = lost.clone().filter(|(_, group, _)| group.moving.is_none());
+        let leaves_space = count_nodes(lost.map(|(_, _, from)| from.node)) > 1
+            && !self.room.fits_all(unmoved.map(|(_, group, _)| group.code()));
         for (id, group, member) in going {
             if group.moving.is_some() || !outages.has_sources(group, member.node) {
                 continue;
@@ -177,7 +182,13 @@ impl<'a> Mover<'a> {
                 let taker = view.condition(node).groups_due_back.get(id);
                 taker.is_some_and(|taker| group.code() == Code::Copies || *taker == from)
             };
-            let has_room = |node| self.room_on(node, group.code()) > 0 || has_copies(node);
+            // A group that could not bear a further loss takes any space.
+            let is_sparing = leaves_space
+                && group.members.into_iter().filter(serves).count() >= group.code().majority();
+            let has_room = |node| {
+                let is_spared = is_sparing && fitting.groups_on(node, group.code()) == Some(0);
+                self.room_on(node, group.code()) > 0 && !is_spared || has_copies(node)
+            };
             let free = self.ready.iter().copied().filter(|node| {
                 group.has_place_for(Move { from, to: *node })
                     && has_room(*node)

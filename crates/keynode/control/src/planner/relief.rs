@@ -16,8 +16,8 @@ use crate::state::{State, Step};
 const CRAWLS_AT: f64 = 4.0;
 /// Sound machines have slow spells this long (journal/writes-beside-a-job.md).
 const LEAST_PATIENCE_S: f64 = 15.0;
-/// What the pace leaves to copying on four busy cores.
-const COPIED_BYTES_PER_S: f64 = 128e6;
+/// Beside its own sweep, a node copies at about this part of the sweep's rate.
+const RATE_OF_COPYING: f64 = 0.5;
 /// For the appointments, the lists and the drops.
 const OVERHEAD_S: f64 = 1.5;
 /// A node's partners are about so many, however large the cluster is.
@@ -36,20 +36,21 @@ pub(super) struct Plan {
     pub ends_in: BTreeMap<NodeId, Duration>,
 }
 
-/// The median node ends in `line_s`.
+/// The median node ends in `line_s`, and has swept `usual_rate` bytes a second.
 pub(super) fn plan(
     state: &State,
     loads: &Loads,
     behind: &BTreeMap<NodeId, Outlook>,
     line_s: f64,
+    usual_rate: f64,
 ) -> Plan {
     if !state.may_appoint_deputies() || keeps_groups_for_backup(state) {
         return Plan::default();
     }
-    let copy_s = |id: &NodeId| seconds_to_copy(state, share_bytes(loads, *id));
+    let copy_s = |id: &NodeId| seconds_to_copy(state, share_bytes(loads, *id), usual_rate);
     // Once the median node has ended, every other needs four times as long. The copying must also pay.
     let crawling = behind.iter().filter(|(id, outlook)| {
-        outlook.seconds_left > (line_s * CRAWLS_AT).max((OVERHEAD_S + copy_s(id)) * 2.0)
+        outlook.seconds_left > (line_s * CRAWLS_AT).max((OVERHEAD_S + copy_s(id)) * 1.5)
     });
     let shares = BTreeMap::from_iter(crawling.map(|(id, _)| (*id, share_bytes(loads, *id))));
     let slow = BTreeSet::from_iter(behind.keys().copied());
@@ -57,7 +58,7 @@ pub(super) fn plan(
     let ends_in = |id| Duration::from_secs_f64((OVERHEAD_S + copy_s(&id)).max(line_s));
     let ends_in = appointments.iter().map(|(_, step)| (step.from, ends_in(step.from))).collect();
     appointments.retain(|(_, step)| {
-        let patience_s = LEAST_PATIENCE_S.max(copy_s(&step.from) / 8.0);
+        let patience_s = LEAST_PATIENCE_S.max(copy_s(&step.from) / 2.0);
         behind[&step.from].behind_for.as_secs_f64() >= patience_s
     });
     Plan { steps: appointments.into_iter().map(Step::AppointDeputy).collect(), ends_in }
@@ -70,10 +71,10 @@ fn share_bytes(loads: &Loads, id: NodeId) -> u64 {
     })
 }
 
-fn seconds_to_copy(state: &State, bytes: u64) -> f64 {
+fn seconds_to_copy(state: &State, bytes: u64, usual_rate: f64) -> f64 {
     // Each stream has a source and a deputy.
     let streams = (state.staying_disks().count() / 2).clamp(1, MOST_STREAMS);
     // A shard that is not taken from the straggler is decoded from several others.
     let needed = state.view.codes().map(|code| code.needed()).max().unwrap_or(1);
-    bytes as f64 * needed as f64 / (COPIED_BYTES_PER_S * streams as f64)
+    bytes as f64 * needed as f64 / (usual_rate * RATE_OF_COPYING * streams as f64)
 }

@@ -124,7 +124,7 @@ impl State {
         }
     }
 
-    fn confirm_erasure(&mut self, id: NodeId, serial: u64) {
+    pub(super) fn confirm_erasure(&mut self, id: NodeId, serial: u64) {
         self.addenda.unconfirmed.remove(&(id, serial));
         let (record, revision) = (&self.nodes[&id], self.destructions[&serial].revision);
         // A node that runs on an empty directory has erased nothing.

@@ -305,7 +305,7 @@ impl State {
         let is_exact = self.format() >= FormatVersion::V6;
         let left_empty = is_exact && self.is_present_disk_empty(id);
         let was_abandoned = self.view.is_abandoned(id);
-        self.change_condition(id, |condition| condition.abandoned = false);
+        self.change_condition(id, |it| (it.abandoned, it.missed_destruction) = (false, false));
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         let is_member = node.membership != Membership::Evicted;
         let mut resumed = None;
@@ -342,7 +342,6 @@ impl State {
             resumed.unwrap_or(if is_ahead { on_disk } else { highest.max(on_disk).next() });
         record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
         (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
-        record.missed_destruction = false;
         if disk.is_some() && !is_member {
             // This may be a disk from before the erasure, which no proof since has covered.
             record.unerased_since.get_or_insert(revision);

@@ -7,18 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_proto::view::{Excuse, Group};
 use keyfall_types::{NodeId, TenantId};
 
-use super::{NodeRecord, Stage, State};
+use super::{Stage, State};
 
 pub type Excuses = BTreeMap<NodeId, Excuse>;
 
-impl NodeRecord {
-    /// A key was destroyed without its walk, and the start that has ended may be from before that.
-    pub(super) fn may_have_destroyed_copies(&self) -> bool {
-        self.closed && self.missed_destruction
-    }
-}
-
 impl State {
+    /// A key was destroyed without its walk, and the start that has ended may be from before that.
+    pub(super) fn may_have_destroyed_copies(&self, id: NodeId) -> bool {
+        self.nodes[&id].closed && self.view.condition(id).missed_destruction
+    }
+
     /// Whether the disk is leaving, and its lease has run out.
     pub fn may_be_excused(&self, id: NodeId) -> bool {
         self.may_appoint_deputies() && self.nodes[&id].departure.is_some() && !self.is_up(id)
@@ -83,12 +81,31 @@ impl State {
     /// The disk has copies under a key that is being destroyed, and a summary would not tell them
     /// from good ones. So it must start again, which removes them, and then refill (rule 11).
     pub(super) fn bar_excused_disk(&mut self, id: NodeId) {
-        let record = &mut self.nodes[&id];
-        let has_not_started_since = record.may_have_destroyed_copies();
-        (record.closed, record.missed_destruction) = (true, true);
+        let has_not_started_since = self.may_have_destroyed_copies(id);
+        self.nodes[&id].closed = true;
+        self.change_condition(id, |condition| condition.missed_destruction = true);
         let is_witness = |group: &Group| group.witnesses().any(|node| node == id);
         if !has_not_started_since || self.view.groups.values().any(is_witness) {
             self.unfill_seats(id);
+        }
+    }
+
+    /// After each standing. The mark stays until the certificates are issued and the disk has refilled.
+    pub(super) fn note_return_of_excused(&mut self, id: NodeId) {
+        let walked_at = self.nodes[&id].standing.as_ref().and_then(|it| it.no_destroyed_keys_at);
+        let is_unfilled =
+            |group: &Group| group.members.iter().any(|it| it.node == id && !it.filled);
+        let is_uncertified = |serial| self.destructions[serial].excused.contains_key(&id);
+        if let Some(walked_at) = walked_at.filter(|_| self.view.condition(id).missed_destruction)
+            && !self.view.groups.values().any(is_unfilled)
+            && !self.uncertified.iter().any(is_uncertified)
+        {
+            self.change_condition(id, |condition| condition.missed_destruction = false);
+            for (serial, facts) in self.destructions.clone() {
+                if facts.excused.contains_key(&id) && facts.revision <= walked_at {
+                    self.confirm_erasure(id, serial);
+                }
+            }
         }
     }
 }

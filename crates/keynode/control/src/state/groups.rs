@@ -142,7 +142,7 @@ impl State {
         else {
             return invalid(format!("group {id} has changed since epoch {}", filled.epoch));
         };
-        if self.nodes[&node].may_have_destroyed_copies() {
+        if self.may_have_destroyed_copies(node) {
             return invalid("the node has copies under a destroyed key, and must start again");
         }
         // The group would take writes on stand-ins alone, and lose them when the disks return.
@@ -229,7 +229,7 @@ impl State {
         });
         // A fill of the earlier start may have counted copies that this one removes.
         let refilled = self.groups_kept_on(node).filter(|(_, group)| {
-            self.nodes[&node].may_have_destroyed_copies() && group.witnesses().all(|it| it != node)
+            self.may_have_destroyed_copies(node) && group.witnesses().all(|it| it != node)
         });
         for id in open.chain(refilled).map(|(id, _)| id).collect::<Vec<_>>() {
             self.change_group(id);

@@ -83,6 +83,7 @@ impl State {
         let handed_over_at = standing.log_handed_over_at;
         let earlier = record.standing.replace(standing).and_then(|it| it.log_handed_over_at);
         self.note_log_hand_over(id);
+        self.note_return_of_excused(id);
         let is_empty = format >= FormatVersion::V6 && self.has_emptied_disk(id);
         self.change_condition(id, |condition| condition.has_emptied_disk = is_empty);
         // Departures wait for no node that is sick.

@@ -111,9 +111,6 @@ pub struct NodeRecord {
     /// When it came with an empty disk and left its last one elsewhere, by control's uptime.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub(super) left_disk_behind: Option<Duration>,
-    /// A key was destroyed without this disk's walk. A refill then brings only what it has missed.
-    #[serde(default, with = "keyfall_types::since_v7")]
-    pub missed_destruction: bool,
 }
 
 impl State {

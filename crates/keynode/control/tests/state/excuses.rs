@@ -6,6 +6,7 @@ use keyfall_control::report;
 use keyfall_control::state::{Command, Stage, Step};
 use keyfall_proto::control::{GroupFilled, ShareReport};
 use keyfall_proto::operator::{Destruction, NodeChange};
+use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership::{Leaving, Member};
 use keyfall_proto::view::{Deputy, Excuse, Group, KeyState};
 use keyfall_types::{FormatVersion, GroupId, NodeId};
@@ -237,6 +238,34 @@ fn rule_4_no_fill_counts_from_the_start_that_missed_a_destruction() {
     assert!(world.apply(Command::GroupFilled(NodeId(DEAD), filled())).is_err());
     assert!(!is_witness(&world, DEAD));
     world.fill(id, NodeId(DEAD)).unwrap();
+}
+
+#[test]
+fn a_disk_that_returns_gets_an_addendum_only_for_its_own_walk_after_the_destruction() {
+    for (is_same_disk, has_walked_since) in [(true, true), (true, false), (false, true)] {
+        let mut world = surveying();
+        let before = world.state.view.revision;
+        world.pass_surveys();
+        outstanding(&mut world);
+        _ = if is_same_disk { world.start(DEAD) } else { world.wipe(DEAD) };
+        world.refill(DEAD);
+        let walked_at = if has_walked_since { world.state.view.revision } else { before };
+        world
+            .stand(DEAD, Standing { no_destroyed_keys_at: Some(walked_at), ..Standing::default() });
+        assert_eq!(world.state.addenda_of(1).len(), usize::from(is_same_disk && has_walked_since));
+    }
+}
+
+#[test]
+fn a_rebuild_that_cannot_end_leaves_space_for_shares() {
+    let mut world = World::in_zones(9, 3);
+    world.disk_bytes = 40;
+    [11, 14, 17].into_iter().for_each(|id| world.kill(id));
+    world.pass(Duration::from_mins(10));
+    assert!(world.finish_group_moves() > 0);
+    let most =
+        world.live_storage().into_iter().map(|id| world.state.groups_kept_on(NodeId(id)).count());
+    assert_eq!(most.max(), Some(36));
 }
 
 #[test]

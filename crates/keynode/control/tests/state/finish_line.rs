@@ -121,7 +121,7 @@ fn a_slow_spell_of_some_seconds_brings_no_relief_however_small_the_groups_are() 
 fn a_node_that_is_somewhat_late_gets_no_relief_beside_one_that_crawls() {
     let mut job = Job::begin();
     let left = [300_000, 50_000, 30_000, 30_000, 30_000, 30_000, 30_000, 30_000];
-    (0..5).for_each(|_| assert_eq!(job.keep_reporting(left), [11, 12]));
+    (0..40).for_each(|_| assert_eq!(job.keep_reporting(left), [11, 12]));
     assert_eq!(job.relieved(), [11; 30]);
 }
 

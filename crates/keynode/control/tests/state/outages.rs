@@ -303,8 +303,8 @@ fn rule_15_both_halves_of_a_group_are_due_back() {
 
 #[test]
 fn a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits() {
-    // Each node has 30 groups, and would have 45. The smallest disk is nearly full with 41.
-    for (disk_bytes, moves, later) in [(43, 0, 88), (48, 0, 120), (50, 120, 0)] {
+    // Each node has 30 groups, and would have 45. The smallest disk keeps a tenth free with 39.
+    for (disk_bytes, moves, later) in [(43, 0, 72), (48, 0, 120), (50, 120, 0)] {
         let mut world = World::in_zones(12, 3);
         world.disk_bytes = disk_bytes;
         world.reprotect();

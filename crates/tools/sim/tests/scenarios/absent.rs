@@ -226,6 +226,10 @@ async fn return_at(moment: Return, keeps_running: bool) {
     eventually("its refill", is_filled).await;
     assert_eq!(groups(), groups_before, "{moment:?}");
     assert_eq!(cluster.control.view().nodes[&away.id].incarnation, incarnation);
+    if moment == Return::AfterTheDestruction {
+        let serial = *cluster.state().destructions.get_max().map(|(serial, _)| serial).unwrap();
+        eventually("the addendum", || cluster.state().addenda_of(serial).len() == 1).await;
+    }
     assert_eq!(story.places(), places, "copies were dropped and fetched again");
     story.let_all_pass();
     scene.come_to_rest().await;

@@ -11,7 +11,7 @@ impl State {
     /// Call this as a move starts.
     pub(super) fn expect_return(&mut self, id: GroupId, Move { from, to }: Move) {
         let has_copies = self.view.groups[&id].witnesses().any(|node| node == from)
-            || self.nodes[&from].missed_destruction;
+            || self.view.condition(from).missed_destruction;
         let may_return = !self.is_up(from) && !self.nodes[&from].stays_out;
         if self.format() >= FormatVersion::V5 && has_copies && may_return {
             self.change_condition(from, |it| _ = it.groups_due_back.insert(id, to));
