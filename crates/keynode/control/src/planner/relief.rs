@@ -48,11 +48,14 @@ pub(super) fn plan(
         return Plan::default();
     }
     let copy_s = |id: &NodeId| seconds_to_copy(state, share_bytes(loads, *id), usual_rate);
-    // Once the median node has ended, every other needs four times as long. The copying must also pay.
+    // Once the median node has ended, every other needs four times as long. The copying must also
+    // gain more than a slow spell would cost.
     let crawling = behind.iter().filter(|(id, outlook)| {
-        outlook.seconds_left > (line_s * CRAWLS_AT).max((OVERHEAD_S + copy_s(id)) * 1.5)
+        outlook.seconds_left > (line_s * CRAWLS_AT).max(LEAST_PATIENCE_S + copy_s(id) * 1.5)
     });
-    let shares = BTreeMap::from_iter(crawling.map(|(id, _)| (*id, share_bytes(loads, *id))));
+    let mut crawling = Vec::from_iter(crawling);
+    crawling.sort_by(|(_, a), (_, b)| b.seconds_left.total_cmp(&a.seconds_left));
+    let shares = Vec::from_iter(crawling.iter().map(|(id, _)| (**id, share_bytes(loads, **id))));
     let slow = BTreeSet::from_iter(behind.keys().copied());
     let mut appointments = deputies_for_stragglers(state, loads, &shares, &slow);
     let ends_in = |id| Duration::from_secs_f64((OVERHEAD_S + copy_s(&id)).max(line_s));

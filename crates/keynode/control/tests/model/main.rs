@@ -52,7 +52,7 @@ const STEPS_PER_SEAT: usize = 1000;
 const MOST_CHUNKS: usize = 3;
 const MOST_VERSIONS: u32 = 5;
 /// What the models of the nodes can be made to leave out, to show that the search would notice.
-const RULES: [&str; 11] = [
+const RULES: [&str; 12] = [
     "no-all-copies",
     "no-erasure-at-start",
     "no-door",

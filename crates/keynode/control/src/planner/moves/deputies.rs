@@ -45,13 +45,13 @@ pub(in crate::planner) fn appointments(
     steps.collect()
 }
 
-/// For members whose sweeps crawl, each with the bytes of its share. No node that is `slow` takes part.
+/// For members whose sweeps crawl, slowest first, each with the bytes of its share. No node that is `slow` takes part.
 ///
 /// Relief can wait, so it leaves clients their space and keeps the zones apart.
 pub(in crate::planner) fn deputies_for_stragglers(
     state: &State,
     loads: &Loads,
-    shares: &BTreeMap<NodeId, u64>,
+    shares: &[(NodeId, u64)],
     slow: &BTreeSet<NodeId>,
 ) -> Vec<(GroupId, Move)> {
     if shares.is_empty() {
@@ -60,15 +60,18 @@ pub(in crate::planner) fn deputies_for_stragglers(
     let (mut appointer, view, mut steps) = (Appointer::new(state, loads), &state.view, Vec::new());
     let is_quick = |node: NodeId| view.is_quick_source(node) && !slow.contains(&node);
     for (&id, group) in view.groups.iter().filter(|(_, group)| group.deputies.is_empty()) {
-        let Some(from) = group.nodes().max_by_key(|node| shares.get(node)) else { continue };
+        // Only one member of a group can drop its copies on the others' word.
+        let Some(&(from, bytes)) = shares.iter().find(|it| group.has_member(it.0)) else {
+            continue;
+        };
         let (code, staying) = (group.code(), without(group.nodes(), from));
         let others = Vec::from_iter(view.witnesses_up(group).filter(|node| *node != from));
         // The member may drop only what is safe on the others.
         let is_of_use = others.len() >= code.safe()
             && others.into_iter().filter(|node| is_quick(*node)).count() >= code.needed();
-        let Some(bytes) = shares.get(&from).filter(|_| is_of_use && group.moving.is_none()) else {
+        if !is_of_use || group.moving.is_some() {
             continue;
-        };
+        }
         let bytes = bytes / state.groups_kept_on(from).count() as u64;
         let is_able = |node| {
             let spare_bytes = loads.get(&node).map_or(0, |load| spare_beside_clients(load));
