@@ -28,3 +28,8 @@ granting one for a plain POST gives away nothing. It is granted to every origin,
 a destroy waits until the setting reads as absent, and 0.3.0 promised 404 for a setting that was never made. So the
 home row keeps both settings (format 7). Tags in `CreateBucket` are a second command, which needs no new format. A failure
 between the two answers 503, and in `us-east-1` a repeat finishes it.
+
+**Ceph's s3-tests** went from 468 passes of 886 to 485. That flatters forms: the suite signs them with Version 2, and 13 tests pass only
+because they expect the 400 that Version 2 gets. So its 40 tests of forms were also run through a shim that signs them again with
+Version 4, and 30 pass. Nine need an absent feature, and one sends a checksum field that its policy does not cover. That run showed that a form
+for another bucket got 400 where S3 gives 403. An earlier whole run passed 481, as the clean-up of three tests of retention failed on a busy machine.
