@@ -1,6 +1,6 @@
 # Erasure coding
 
-Only the arithmetic and the cryptography are built (`crates/cluster/crypto/src/shards/`). Nothing writes a coded chunk yet, so every figure for a cluster below comes from a calculation or a model.
+This file has the choice of design, the arithmetic and the cryptography (`crates/cluster/crypto/src/shards/`). Its figures for a cluster come from a calculation or a model. [Shards on the data path](shards.md) has the store, the gateway and repair.
 
 ## The problem
 
@@ -85,15 +85,3 @@ We took out eleven safeguards, one at a time, and a test failed for each:
 - in the digest: its mode, its length and its code;
 - in the decoder: the checks of a decoded shard and of rebuilt parity, and the other choices of shards;
 - the zeroes of the padding.
-
-## What the later steps must mind
-
-| Step | Trap |
-|---|---|
-| Store | A record's header names no shard yet, so callers pass `ShardId::WHOLE`. Two of them are oracles, which would pass emptily for shards: `leaked_key.rs`, and the simulation's `oracle/keys.rs` |
-| Store | `since_v7` would silently drop a shard's number in format 6. Refuse it there, as `Seats` does. A body can be longer than its chunk, so size buffers by `body_len` |
-| Gateway | No node calls `check_known_answers` yet. It takes 13 to 27 ms, so keep it off the async threads |
-| Gateway | Take the code from the view and the chunk from the catalog, never from a holder. A reply must name its shard, since a former member may have another seat's |
-| Gateway | `DecodeError::Mismatch` means that one more shard is needed. It blames no holder, and must never count as a missing chunk |
-| Repair | Seal a rebuilt shard only with `seal_rebuilt`, under the key of the source with the newest version. Keep one decoder for each digest among the sources, since a forger can make a whole set |
-| Exposure | A data shard is plaintext, so one shard under a leaked key exposes its chunk |

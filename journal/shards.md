@@ -1,0 +1,64 @@
+# Shards on the data path
+
+How the store, the gateway and repair handle [coded chunks](coding.md). Three copies are the 1+2 case of each mechanism here.
+
+## One shard of a chunk on a disk
+
+A node can leave a group and return to another seat while it still has its old shards. The design's model lost data when the old shard passed for the new one.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Key the index by shard number too | Every call of the store that names a chunk gains an argument, for a rare case | Not built |
+| The target first hands its old shards over | Under 4+2 a drop needs all six members, so a move off a dead one would never begin | Deadlocks |
+| One record for each chunk, which names its shard | Five spare bits of an entry, and 8 bytes for each leaf of 64 entries | Chosen |
+
+`Store::has`, a summary and a confirmation count only the shard of the node's own seat. So the survey, fills and comparisons needed no new rule for it. The old shard still serves readers and rebuilds.
+
+The new shard takes the old one's place, which is a drop. It is allowed if the witnesses and this node then have `safe` different shards, or as many as before, and never fewer than `needed`. We considered also counting the source of the new shard among those before. Two nodes that have swapped seats would then wait for each other for good.
+
+## Writes
+
+A write needs five of six members under 3+3, and all six under 4+2. On machines, waiting for all six had given a p99 of 3 s beside a job.
+
+- **A hedge at a quantile of all writes** would repeat a tenth of them, most of all when every disk is busy.
+- **A fixed 20 ms** left up to a tenth of chunks uncoded in the model, which misses the target for space.
+- **Chosen: late compared with the other members.** Once a majority has synced, the rest get 100 ms or twice that time. A busy cluster then codes everything, and one stalled disk costs a write about 100 ms. For copies the majority is already safe, so the rule never applies.
+
+The next try shuns the late members, and takes copies if no coded group is left. The 100 ms and the thresholds of 64 and 128 KiB come from the model. They have not been tuned on machines.
+
+## Reads
+
+The reply to a read does not name its shard. The gateway hashes the shard anyway, and finds its number in the list. So the call is unchanged, and a holder with the wrong number cannot mislead anyone.
+
+A read asks one more holder than it needs. Taken simply, that has two costs:
+
+- The first answers include parity in three reads of four under 3+3, and decoding costs 0.3 to 1.1 ms. So parity waits 1 to 3 ms for data shards that are on their way.
+- A long download would fetch a third more bytes. So a gateway has at most 512 KiB of spare shards under way, and other reads rely on the hedge.
+
+A holder that is being evicted cannot open its shard. The gateway's own node used to fetch from any such holder, but only if it lacked the chunk itself, which fails for shards. The gateway names the holder instead, as it already did for former members.
+
+## Repair
+
+Fills, comparisons, offers, mending and deputies all ask one peer for the chunks that it lists. If its record is this seat's shard, that is all. Otherwise `obtain.rs` asks further members until the shard can be decoded. A drain takes its bulk from the seat's old holder, and so decodes nothing.
+
+A failed write leaves fewer shards than a read needs. A fill passes over a chunk that fewer than `needed` of its sources list: if a majority has answered, it was never acknowledged. With `needed` at one, that is the old rule for copies.
+
+The shards that are left of a written-off chunk can never be safe, and would have held up a drain until the object was deleted. Such a shard goes once its seat's member has it.
+
+## Measured
+
+One run each, of an unoptimised build, with eight storage nodes as processes on a machine at a load of about 100. Only the space is to be trusted. The data was 96 objects of 1 MiB and one of 64 MiB, and no chunk fell back to copies.
+
+| | Copies | 3+3 | 4+2 |
+|---|---|---|---|
+| Space, in times the data | 3.012 | 2.015 | 1.523 |
+| The same after a job | 3.001 | 2.003 | 1.503 |
+| PUT of 64 MiB, s | 0.68 | 0.62 | 0.73 |
+| GET of 64 MiB, s | 0.32 | 0.40 | 0.37 |
+| Median GET of 1 MiB, ms | 19.9 | 18.1 | 36.1 |
+| The same with two nodes killed | 15.0 | 20.7 | 28.4 |
+
+## What is left
+
+- A shard whose writer computed it wrongly is listed, but can never be rebuilt. Under 4+2 its loss blocks a proof until the object is written again.
+- A rebuild unwraps the data key of each source, though the sources mostly share one.
