@@ -1,12 +1,15 @@
 //! Computes a shard that no node has from other shards of its chunk, and seals it (rule 3).
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use keyfall_crypto::{DecodeError, Decoder, seal_rebuilt};
 use keyfall_disk::Queue;
 use keyfall_proto::chunk::{Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, KeyError};
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::ShardId;
+use keyfall_proto::view::{ClusterView, KeyState, ShardId};
 use keyfall_sched::Class;
 use keyfall_store::SegmentKey;
 use tokio::task::yield_now;
@@ -63,11 +66,26 @@ impl Opener {
                 Some(Err(_)) | None => {}
             }
         }
-        let mut rebuilt = Vec::new();
-        for sources in sources {
-            rebuilt.push(self.rebuild_one(shard, &sources).await);
+        let rebuild_all = async {
+            let mut rebuilt = Vec::new();
+            for sources in sources {
+                rebuilt.push(self.rebuild_one(shard, &sources).await);
+            }
+            rebuilt
+        };
+        // A disk may hang for good, and must not keep keys or plaintext here past a revocation.
+        let in_use = BTreeSet::from_iter(envelopes.iter().map(|it| (it.tenant, it.version)));
+        let is_forbidden = |view: &Arc<ClusterView>| {
+            let is_revoked =
+                |&(tenant, version): &_| view.key_state(tenant, version) >= Some(KeyState::Revoked);
+            view.is_denied_keys(self.member.me()) || in_use.iter().any(is_revoked)
+        };
+        let mut views = self.member.watch();
+        tokio::select! {
+            biased;
+            rebuilt = rebuild_all => Ok(rebuilt),
+            _ = views.wait_for(is_forbidden) => Err(refused(KeyError::Revoked)),
         }
-        Ok(rebuilt)
     }
 
     async fn rebuild_one(&self, shard: ShardId, sources: &[Source<'_>]) -> Option<Record> {
@@ -80,11 +98,13 @@ impl Opener {
         // Decoding is paced by the bytes that were fetched for it (rule 12).
         let bytes = sources.iter().map(|source| source.body.len()).sum();
         let turn = self.store.scheduler().turn(Class::Rebuild, bytes).await;
+        let decoder = Arc::new(decoder);
+        let lent = Arc::downgrade(&decoder);
         let decode = move || {
             let _turn = turn;
-            decoder.rebuild(shard)
+            Some(lent.upgrade()?.rebuild(shard))
         };
-        match self.store.disk().run(Queue::Background, decode).await {
+        match self.store.disk().run(Queue::Background, decode).await? {
             Ok(body) => seal_rebuilt(key, RecordHeader::clone(header), shard, &body).ok(),
             Err(DecodeError::TooFew) => None,
             Err(error @ DecodeError::Mismatch) => {

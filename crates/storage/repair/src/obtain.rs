@@ -47,10 +47,13 @@ impl<'a> Obtainer<'a> {
     /// Whether it is in vain to read `peer`'s shards, since too few nodes are up to decode them.
     pub fn is_hopeless(&self, peer: NodeId) -> bool {
         let is_other = |node| self.group.shard_of(node).is_some_and(|it| it != self.shard);
+        if !is_other(peer) {
+            return false;
+        }
         let up = self.repair.peers_among(self.group.nodes());
         // This node may have another seat's shard itself.
         let most = up.len() + usize::from(self.repair.store.has_other_shards(self.id));
-        is_other(peer) && most < self.shard.code().needed() && up.into_iter().all(is_other)
+        most < self.shard.code().needed() && up.into_iter().all(is_other)
     }
 
     /// Begins with what `peer` has answered for each chunk. Returns those that it lists in vain.

@@ -534,3 +534,18 @@ async fn rule_10_a_power_cut_at_any_step_of_a_hand_over_finds_the_shard_kept_or_
     }
     assert!(!is_kept());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_on_a_disk_that_hangs_gives_up_its_keys_at_a_revocation() {
+    let rig = Rig::new(Code::ThreePlusThree).await;
+    let (shards, target) = (rig.shards(1, 1000, 1), &rig.nodes[&node(5)]);
+    target.disk.hold_jobs();
+    let sources = [&shards[..3]];
+    let mut rebuild =
+        std::pin::pin!(target.repair.opener.rebuild(shards[5].header.shard, &sources));
+    assert!(tokio::time::timeout(Duration::from_mins(1), &mut rebuild).await.is_err());
+    let tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
+    target.control.publish(ClusterView { tenants, ..rig.view.clone() });
+    let ended = tokio::time::timeout(Duration::from_secs(1), rebuild).await;
+    assert!(matches!(ended, Ok(Err(StoreError::Key(_)))));
+}
