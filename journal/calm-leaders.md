@@ -49,8 +49,9 @@ The other columns are handovers in ten minutes where **all nodes stall alike,** 
 | **The hold grows fourfold, and keeps the upper bound** | 4% | 0 to 19 | 244 to 258, then 76 to 203 |
 | Not taken: a lower bound of 1.5 standard errors | 14% | 0 | 65 to 93, then 8 to 80 |
 | Not taken: that, and a ratio of 1.5 for 2 | 14% | 10 to 64 | 116 to 151, then 56 to 173 |
+| Not taken: an upper bound of two standard errors, and a ratio of 1.5 | 4% | 45 to 118 | 300 to 341, then 76 to 248 |
 
-So the first design, which looked sound, moved every range about once a minute. Rare long stalls remain the hard case: two in ten seconds look like the start of a bad spell, and a range then moves about every three minutes. I chose speed over the last of that.
+So the first row, which looked sound, moved every range about once a minute. Rare long stalls remain the hard case: two in ten seconds look like the start of a bad spell, and a range then moves about every three minutes. I chose speed over the last of that.
 A node that stalls five times as often as the rest loses its ranges within a minute. At twice as often it mostly keeps them.
 
 ## The gain by itself
@@ -68,6 +69,10 @@ On real processes, five of twelve nodes were stopped for 6% of the time, in spel
 
 | Ranges led by the five | Before | After 10 s | After 25 s | Handovers by the calm seven, for stalls |
 |---|---|---|---|---|
-| Before bursts were counted | 26 of 65 | 16 of 85 | 1 of 102 | 0 |
+| Calm nodes waited 0.1 ms; before bursts were counted | 26 of 65 | 16 of 85 | 1 of 102 | 0 |
+| Calm nodes waited 0.5 to 1.1 ms, at a load average of 140 | 32 of 77 | 34 of 85 | **22 of 98** | 0 |
 
-**Not shown:** the write p99 on a quiet machine, or on rented ones.
+In the second run the stalling nodes waited about 2 ms, which was hardly twice the others' upper bound. So where every machine is noisy, only the far worse lose their ranges.
+The last row of the model's table would act on more of those: with short stalls ten times a second, and three times the wait, it left 14 of 160 ranges after 15 s, against 60. It also flaps more, and only rented machines can say which matters.
+
+**Not shown:** the write p99 on a quiet machine, or on rented ones. Four runs on the busy one had 33 to 1,835 ms before any stall.
