@@ -62,7 +62,7 @@ Three nodes share two cores, and a quiet tenant sends 50 small requests a second
 
 **The goal of three times the quiet p99 is nearly met for downloads (1.2 and 3.3 times), and missed for listings (8) and uploads (24).** Unoptimised, one chunk's write is a long stretch of a core, and three gateways keep three at work. That may explain the uploads, but was not shown. An optimised build on idle cores has yet to be run.
 
-With 512 small PUTs on twelve nodes and four cores, the machine was too busy to tell the two apart. The quiet median was 401 ms with curbs, and 418 and 270 with an earlier form of the window. In the first of those, ten of the quiet tenant's requests were refused. Since then a tenant with nothing queued waits the full 2 s while another's window is narrow.
+With 512 small PUTs on twelve nodes and four cores, the machine was too busy to tell the two apart. The quiet median was 401 ms with curbs, and 418 and 270 with an earlier form of the window. In the first of those, ten of the quiet tenant's requests were refused. Since then a tenant with nothing queued waits the full 2 s while another's window is narrow. A last run, at a raised priority, had a median of 242 ms, a p99 of 1,343 and no refusal. At 588 PUTs a second the backlog itself is nearly a second long, so the floor under the window probably set its size.
 
 ## Limits
 
