@@ -64,6 +64,6 @@ limit_disks() {
     local device
     [[ -d $GROUP ]] || return 0
     for device in "${@:2}"; do
-        echo "$device $(($1 * 1000000))" | tee "$GROUP"/blkio.throttle.{read,write}_bps_device >/dev/null
+        awk -v device="$device" -v mb="$1" 'BEGIN {printf "%s %d\n", device, mb * 1e6}' | tee "$GROUP"/blkio.throttle.{read,write}_bps_device >/dev/null
     done
 }
