@@ -39,6 +39,7 @@ These were compared by reading, and only the last was built.
 - Two members with deputies could each drop on the other's word. So a member with a deputy vouches for nobody, and a release raises the epoch.
 - One batch of renewals can bring a disk back and complete a proof. So the destruction checks the excuses itself.
 - A late report of a refill could make the disk a witness again. So the destruction raises the epoch of its moving groups too. A running fill then has to report its progress under the new epoch, or control would take it for stalled.
+- A disk that is only cut off follows the view with no lease. It saw its seats unfilled, found its summaries equal to its peers', and reported them filled. The model found that after the change was made. Control now refuses a fill from that start.
 
 ## What was measured
 
@@ -62,6 +63,7 @@ All with unoptimised builds, nine nodes and a busy machine, one run each. Reads 
 
 - A write that was open during the survey, or came later, has the copies that any write has beside a dead node.
 - Two dead members of a group of copies leave no majority, so the job waits for one whole move of that group.
+- Of two slow members of one group, only the slower is relieved.
 - A 4+2 group gets no relief, since its chunks are safe only on all six seats.
 - A disk that returns after a destruction is no witness until it has refilled. If a second member is down meanwhile, that group takes no writes.
-- A rebuild of several nodes that cannot end now leaves a tenth of each disk free, not a twentieth. Otherwise a share would have about a sixtieth.
+- A rebuild of several nodes that cannot end now leaves a tenth of each disk free, not a twentieth. Otherwise a share would have about a sixtieth. In one run each, the lost zone's rebuild sent 1.85 times its data before that, and 1.09 after.
