@@ -34,6 +34,13 @@ async fn every_promise_holds_through_faults_of_single_disks() {
     assert!(report.covered["single disks with a fault"] > 0, "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_for_shards() {
+    let faults = "kill,freeze,empty-disk,old-disk --code 3+3 --nodes 8 --large-percent 10";
+    let report = assert_round_passes(faults).await;
+    assert!(report.covered["coded chunks"] > 0, "{report}");
+}
+
 async fn assert_round_passes(faults: &str) -> Report {
     let ports = common::eventually("free ports", common::reserve_ports);
     let mut dir = tempfile::TempDir::with_prefix("keyfall-faults-").unwrap();

@@ -33,6 +33,15 @@ fn every_promise_holds_for_the_first_seeds() {
 }
 
 #[test]
+fn every_promise_holds_for_the_first_seeds_of_each_code() {
+    for code in ["3+3", "4+2"] {
+        let text = sim(&["--seeds", "0..12", "--code", code]);
+        assert!(text.lines().last().unwrap().starts_with("seeds 0..12: 12 passed, 0 failed"));
+        assert!(text.contains(" coded-chunk="), "no seed of {code} stored shards: {text}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_with_or_without_its_log() {
     let traces = ["1", "2", "3"].map(|seed| {
         let logged = || sim(&["--seed", seed, "--trace", "info"]);
