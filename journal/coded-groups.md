@@ -38,8 +38,16 @@ Most of the work was in rules that never named a number. Each said "a witness", 
 | A survey excuses a written-off chunk that every seat denies | The shards that are left block the job | Every seat has answered, and too few confirm |
 | A dry run takes a fourth record of a chunk for garbage | It reports deleted data that does not exist | The catalog counts shards |
 
+A job may end on a deputy's shard in place of a dead member's. Repair at first decoded from members alone, so two more losses left a chunk unrepaired until the moves ended, though its certificate counted six shards. A scenario showed it, and repair now asks deputies last.
+
 Exposure lists needed no change. They go by the key versions in an object's row, so they never asked how many shards can be read.
 
 ## The oracle
 
 A shard does not say which bytes a client wrote. The simulation's oracle therefore decodes each chunk from the records on the disks, encodes the result again, and counts a record only if it has exactly those bytes. A member counts only with the shard of its own seat.
+
+## What the searches found
+
+Control's model runs with each code. Its seed 399 under 3+3 found a fault that copies had too (`bugs/fill-from-a-start-that-missed-a-destruction.md`). It does not notice a missing check of seats within 400 seeds, so that rule has its own tests in the store.
+
+In an unoptimised build, a coded seed of the simulation takes about 50 s of CPU. Six of the first 48 reached the limit of 120 s and were ended. With a higher limit, none of the later ones failed.

@@ -50,7 +50,7 @@ impl<'a> Obtainer<'a> {
         if !is_other(peer) {
             return false;
         }
-        let up = self.repair.peers_among(self.group.nodes());
+        let up = self.repair.peers_among(self.holders());
         // This node may have another seat's shard itself.
         let most = up.len() + usize::from(self.repair.store.has_other_shards(self.id));
         most < self.shard.code().needed() && up.into_iter().all(is_other)
@@ -87,6 +87,11 @@ impl<'a> Obtainer<'a> {
         Ok(withheld)
     }
 
+    /// A proof may have counted a deputy's shard in place of its member's.
+    fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.group.nodes().chain(self.group.deputies.iter().map(|deputy| deputy.node))
+    }
+
     fn is_of(&self, wanted: Content, Record { header, .. }: &Record) -> bool {
         Content::from(header.chunk) == wanted
             && header.chunk.group == self.id.origin()
@@ -103,7 +108,7 @@ impl<'a> Obtainer<'a> {
     fn helpers(&self, peer: NodeId, pending: &[Gathered]) -> Vec<NodeId> {
         let net = &self.repair.net;
         let Some(first) = pending.first() else { return Vec::new() };
-        let mut helpers = self.repair.peers_among(self.group.nodes().filter(|node| *node != peer));
+        let mut helpers = self.repair.peers_among(self.holders().filter(|node| *node != peer));
         let spread = usize::from(first.wanted.chunk.0[15]) % helpers.len().max(1);
         helpers.rotate_left(spread);
         helpers.sort_by_cached_key(|&node| {

@@ -231,7 +231,8 @@ fn empty_disks_do_not_join_a_group_that_has_too_few_shards_without_an_order() {
         emptied.iter().for_each(|node| _ = world.wipe(node.0));
         world.pass(HOUR);
         assert!(world.state.awaits_disk_for_group(emptied[0]));
-        assert!(world.fill(id, emptied[0]).is_err());
+        let refusal = world.fill(id, emptied[0]).unwrap_err().to_string();
+        assert!(refusal.contains("too many of its members"), "{refusal}");
         world.change_node(emptied[0].0, NodeChange::Resume).unwrap();
         world.fill(id, emptied[0]).unwrap();
     }

@@ -159,6 +159,13 @@ fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
                 let deputy = group.deputy_for(node.id).unwrap().node;
                 assert_eq!(BTreeSet::from_iter(copies.shards_on(deputy, chunk)), [shard].into());
             }
+
+            // The certificate counts the deputies' shards, so the chunk must bear two more losses.
+            let alive = coded.members().into_iter().filter(|node| node.storage().is_some());
+            let losers = Vec::from_iter(alive.take(2));
+            cluster.rotted.lock().insert(chunk.id);
+            futures::future::join_all(losers.iter().map(|node| lose(node, chunk))).await;
+            eventually("their repair", || losers.iter().all(|node| has(node, chunk))).await;
             dead.iter().for_each(|node| node.start(cluster));
             scene.clients.read_everything(&scene.gateway()).await.unwrap();
         }
