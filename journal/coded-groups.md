@@ -50,4 +50,4 @@ A shard does not say which bytes a client wrote. The simulation's oracle therefo
 
 Control's model runs with each code. Its seed 399 under 3+3 found a fault that copies had too (`bugs/fill-from-a-start-that-missed-a-destruction.md`). It does not notice a missing check of seats within 400 seeds, so that rule has its own tests in the store.
 
-In an unoptimised build, a coded seed of the simulation takes about 50 s of CPU. Six of the first 48 reached the limit of 120 s and were ended. With a higher limit, none of the later ones failed.
+In an unoptimised build, a coded seed of the simulation takes about 50 s of CPU. Six of the first 48 reached the limit of 120 s and were ended. With a higher limit, none of the later ones failed. One of 19 nodes had not ended after ten minutes, so a coded seed has at most 12.

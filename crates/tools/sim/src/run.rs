@@ -26,6 +26,8 @@ pub struct Report {
 
 fn random_shape(code: Code) -> Shape {
     let mut shape = Shape::of(match rand::random_range(0..100) {
+        // More would outlast a seed's limit of CPU.
+        0 if code != Code::Copies => 12,
         0 => rand::random_range(16..=20),
         // Six are too few, until a node joins.
         _ if code != Code::Copies => one_of([6, 7, 7, 7, 7, 8, 8, 9]),
