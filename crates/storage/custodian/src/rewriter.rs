@@ -270,8 +270,8 @@ impl Rewriter {
         let store = &self.opener.store;
         for span in sorted.spans(store.scheduler().block_bytes()) {
             let _at_disk = self.during(Activity::Pace, steered.place_for_block()).await;
-            // The turns of the reads have paid for these bytes.
-            let turn = self.during(Activity::Pace, store.scheduler().turn(class, 0)).await;
+            let turn = store.scheduler().turn(class, span.len() / 2);
+            let turn = self.during(Activity::Pace, turn).await;
             let (sorted, output) = (sorted.clone(), output.clone());
             let base = span.start - span.start % BLOCK_BYTES;
             let write = move || output.write(&mut sorted.image.lock()[base..], span, &turn);
@@ -300,8 +300,9 @@ impl Rewriter {
             allowed => allowed.map(|()| false)?,
         };
         let at_disk = self.during(Activity::Pace, pending.steered.place_for_block()).await;
-        let turn =
-            self.during(Activity::Pace, store.scheduler().turn(class, block.span.len())).await;
+        // A turn pays for a read and a write, and a sorted output's write takes a turn of its own.
+        let paid_bytes = if is_sorted { block.span.len() / 2 } else { block.span.len() };
+        let turn = self.during(Activity::Pace, store.scheduler().turn(class, paid_bytes)).await;
         let (mut buffers, reader) = (self.buffers.take(), store.clone());
         let (turn, outcome, mut buffers) = if is_skipped {
             buffers.block[start % BLOCK_BYTES..][..amount.bytes as usize].fill(0);
