@@ -24,7 +24,7 @@ pub mod store;
 pub mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket, proven_outcomes};
-pub use leader::{find_lacking, higher_floors};
+pub use leader::higher_floors;
 pub use server::Ranges;
 pub use wire::Warrant;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request};
+use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{ClusterView, Code, Survey};
@@ -46,19 +47,29 @@ pub async fn find_lacking(
     chunks: &[ChunkRef],
     excused: &mut BTreeSet<ChunkId>,
 ) -> Vec<(usize, u8)> {
-    // One view throughout, so that a chunk's confirmations all come from one set of members.
     let view = member.view();
-    let tallies = vec![Tally::default(); chunks.len()];
-    let mut poll = Poll { net, view: &view, survey, chunks, tallies };
-    poll.confirm().await;
-    if poll.mend().await {
-        poll.confirm().await;
-    }
+    let poll = Poll::take(net, &view, survey, chunks).await;
     let written_off = LazyCell::new(|| view.written_off_chunks());
     let is_excused = |index| poll.is_lost_to_all(index) && written_off.contains(&chunks[index].id);
     excused.extend(poll.short().filter(|index| is_excused(*index)).map(|index| chunks[index].id));
     let lacking = poll.short().filter(|index| !is_excused(*index));
     lacking.map(|index| (index, poll.copies_worth(index))).collect()
+}
+
+/// Whether an open write's chunks are as safe as a committed one's would be.
+///
+/// `safe` seats synced each of them. One of those that is silent now lacks its shard only if its own
+/// disk has failed, so the write need not wait for it while the rest bear another loss, as two copies do.
+pub async fn may_commit(net: &Net, member: &Member, chunks: &[ChunkRef]) -> bool {
+    // A job's survey begins only once no member has a copy under its keys. Before that, a copy
+    // under a revoked key is as good as any other, and a later survey will see it.
+    let copies_needed = Code::Copies.safe() as u8;
+    let (view, survey) = (member.view(), Survey::new(Span::everything(), copies_needed, true));
+    let poll = Poll::take(net, &view, &survey, chunks).await;
+    poll.short().all(|index| {
+        let Tally { confirmed, denied, .. } = poll.tallies[index];
+        denied & !confirmed == 0 && poll.copies_worth(index) >= copies_needed
+    })
 }
 
 struct Poll<'a> {
@@ -69,7 +80,23 @@ struct Poll<'a> {
     tallies: Vec<Tally>,
 }
 
-impl Poll<'_> {
+impl<'a> Poll<'a> {
+    /// One view throughout, so that a chunk's confirmations all come from one set of members.
+    async fn take(
+        net: &'a Net,
+        view: &'a ClusterView,
+        survey: &'a Survey,
+        chunks: &'a [ChunkRef],
+    ) -> Self {
+        let tallies = vec![Tally::default(); chunks.len()];
+        let mut poll = Self { net, view, survey, chunks, tallies };
+        poll.confirm().await;
+        if poll.mend().await {
+            poll.confirm().await;
+        }
+        poll
+    }
+
     fn short(&self) -> impl Iterator<Item = usize> + '_ {
         (0..self.chunks.len()).filter(|index| self.missing(*index) > 0)
     }

@@ -107,6 +107,31 @@ async fn rule_4_a_survey_and_an_open_write_need_the_safe_seats_of_a_coded_chunk(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_open_write_commits_beside_dead_members_while_its_shards_bear_one_more_loss() {
+    for (code, least) in [(Code::ThreePlusThree, 4), (Code::FourPlusTwo, 5)] {
+        let mut cluster = Cluster::in_memory(6, 3, Settings::default()).await;
+        let (catalog, group) = (cluster.catalog.clone(), code.group_ids().start);
+        let members = [1, 2, 3, 4, 5, 6].map(|id| GroupMember { node: NodeId(id), filled: true });
+        let seats = Seats::new(code, &members).unwrap();
+        cluster.change_view(|view| _ = view.groups.insert(group, Group::new(seats)));
+        let [first, second] = [(); 2].map(|()| catalog.begin_write());
+        let commit = async |ticket: keyfall_catalog::WriteTicket| {
+            let command = put_command_in(group, "slow", ticket.id(), ChunkId::random());
+            catalog.write(command).await.map(drop)
+        };
+        cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+        eventually("a clean finding", || lacking(&cluster) == Some(Vec::new())).await;
+        for node in least + 1..=6 {
+            cluster.kill(NodeId(node)).await;
+        }
+        assert_eq!(commit(first).await, Ok(()));
+        cluster.kill(NodeId(least)).await;
+        assert_eq!(commit(second).await, Err(CatalogError::CopiesLost));
+        cluster.stop().await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
     let mut cluster = Cluster::start(3, 3, Settings::default()).await;
