@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::{LackingChunk, NodeLoad};
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{Code, NodeKind};
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
@@ -192,7 +192,12 @@ impl Reporter {
                 (node, "key-not-spread", advice)
             }
             Gap::TooFewNodes(node) if self.state.view.nodes[&node].kind == NodeKind::Storage => {
-                let advice = "Three storage nodes must remain. First add one: `keyfall node add`.";
+                let advice = if self.state.most_seats() > Code::Copies.seats() {
+                    "Six storage nodes must remain, since the cluster has used an erasure code. \
+                     First add one: `keyfall node add`."
+                } else {
+                    "Three storage nodes must remain. First add one: `keyfall node add`."
+                };
                 (node, "too-few-nodes", advice)
             }
             Gap::TooFewNodes(node) => {

@@ -159,6 +159,8 @@ fn six_nodes_and_their_zones_must_stay_once_there_are_shards() {
         world.change_node(11, NodeChange::Drain).unwrap();
         assert_eq!(world.state.gaps(Without::Member(NodeId(12))), [Gap::TooFewNodes(NodeId(12))]);
         assert!(world.change_node(12, NodeChange::Drain).is_err());
+        let blockers = world.reporter().departure_blockers(NodeId(12));
+        assert!(blockers[0].advice.starts_with("Six storage nodes must remain"));
     }
     // Node 16 is in the only zone that has one node.
     let is_refused = |code| coded(code, 11, 6).change_node(16, NodeChange::Drain).is_err();
