@@ -38,6 +38,29 @@ def test_a_cap_refuses_a_longer_retention_by_every_route(tenant: Tenant, s3: S3C
         )
 
 
+def test_a_cap_refuses_the_retention_of_an_upload_from_before_it(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    late = datetime.now(UTC) + timedelta(days=31)
+    upload = s3.create_multipart_upload(
+        Bucket="data", Key="a", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=late
+    )["UploadId"]
+    part = s3.upload_part(Bucket="data", Key="a", UploadId=upload, PartNumber=1, Body=b"junk")
+
+    def complete_under(cap: str) -> None:
+        tenant.cluster.admin("tenant", "max-retention", tenant.name, cap)
+        s3.complete_multipart_upload(
+            Bucket="data",
+            Key="a",
+            UploadId=upload,
+            MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]},
+        )
+
+    with refused("AccessDenied"):
+        complete_under("30d")
+    complete_under("31d")
+
+
 def test_a_successor_finishes_an_upload_of_the_key_that_it_replaces(
     tenant: Tenant, s3: S3Client
 ) -> None:

@@ -30,7 +30,9 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
             );
         }
         Refusal::LockNotEnabled | Refusal::IdTaken => S3ErrorCode::InvalidRequest,
-        Refusal::Locked | Refusal::DefaultRetentionTooLong => S3ErrorCode::AccessDenied,
+        Refusal::Locked | Refusal::DefaultRetentionTooLong | Refusal::RetentionTooLong => {
+            S3ErrorCode::AccessDenied
+        }
         Refusal::NoSuchKey | Refusal::ChunksGone => S3ErrorCode::NoSuchKey,
         Refusal::NoSuchVersion => S3ErrorCode::NoSuchVersion,
         Refusal::DeleteMarker(_) => S3ErrorCode::MethodNotAllowed,

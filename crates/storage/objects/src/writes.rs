@@ -105,7 +105,7 @@ impl<'a> Writer<'a> {
         self.check_lockable(attributes.lock)?;
         let current = self.current_for_write(commit)?;
         self.check_not_deleted_early(commit, attributes.lock)?;
-        self.check_default_retention(commit, attributes.lock)?;
+        self.check_retention_cap(commit, attributes.lock)?;
         extents::adopt(self.rows, &self.at, &body.written);
         let object = Object {
             size: body.written.size(),
@@ -124,7 +124,7 @@ impl<'a> Writer<'a> {
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly)?;
         let current = self.current_for_write(commit)?;
         self.check_not_deleted_early(commit, upload.attributes.lock)?;
-        self.check_default_retention(commit, upload.attributes.lock)?;
+        self.check_retention_cap(commit, upload.attributes.lock)?;
         self.close(id, &upload, &parts);
         let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
         let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
@@ -308,11 +308,16 @@ impl<'a> Writer<'a> {
         allowed.then_some(()).ok_or(Refusal::LockNotEnabled)
     }
 
-    /// The default may be from before the cap.
-    fn check_default_retention(&self, commit: &Commit, own: Lock) -> Result<(), Refusal> {
-        let applies = own.retention.is_none() && commit.origin.is_none();
-        match self.bucket.default_retention.zip(commit.max_retention) {
-            Some((default, most)) if applies && default.length() > most => {
+    /// The bucket's default, or the retention that an upload began with, may be from before the cap.
+    fn check_retention_cap(&self, commit: &Commit, own: Lock) -> Result<(), Refusal> {
+        /// The gateway has judged the date by its own clock, which may be ahead of this one.
+        const CLOCK_SLACK: std::time::Duration = std::time::Duration::from_mins(15);
+        let Some(most) = commit.max_retention else { return Ok(()) };
+        match (own.retention, self.bucket.default_retention) {
+            (Some(own), _) if own.until.since(self.clock.now) > most + CLOCK_SLACK => {
+                Err(Refusal::RetentionTooLong)
+            }
+            (None, Some(default)) if commit.origin.is_none() && default.length() > most => {
                 Err(Refusal::DefaultRetentionTooLong)
             }
             _ => Ok(()),

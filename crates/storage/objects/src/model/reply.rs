@@ -57,6 +57,8 @@ pub enum Refusal {
         "The bucket's default retention is longer than the operator allows. Shorten it, or give the object its own."
     )]
     DefaultRetentionTooLong,
+    #[error("The upload's retention is longer than the operator allows.")]
+    RetentionTooLong,
 }
 
 macro_rules! answers {
