@@ -334,12 +334,19 @@ impl ClusterDir {
     }
 
     /// A folder from an earlier release has none, and its nodes serve S3 with their identities.
-    pub fn s3_authority(&self) -> Result<Option<Authority>> {
-        Ok(existing([self.s3_authority_path()])?
-            .pop()
-            .as_deref()
-            .map(Authority::load)
-            .transpose()?)
+    pub fn has_s3_authority(&self) -> Result<bool> {
+        Ok(!existing([self.s3_authority_path(), self.path.join("s3-ca.pem")])?.is_empty())
+    }
+
+    fn s3_authority(&self) -> Result<Authority> {
+        let path = existing([self.s3_authority_path()])?.pop().with_context(|| {
+            format!(
+                "{} is missing, and storage nodes' S3 certificates come from it; bring it back, or if it \
+                 is lost, run `keyfall pki new-s3-ca`",
+                self.s3_authority_path().display()
+            )
+        })?;
+        Ok(Authority::load(&path)?)
     }
 
     pub fn make_s3_authority(&self) -> Result<()> {
@@ -349,10 +356,10 @@ impl ClusterDir {
     }
 
     fn issue_for_s3(&self, authority: &Authority, node: &NodeEntry) -> Result<Option<String>> {
-        let Some(for_s3) = self.s3_authority()?.filter(|_| node.is_storage()) else {
+        if !node.is_storage() || !self.has_s3_authority()? {
             return Ok(None);
-        };
-        Ok(Some(for_s3.issue_for_s3(&self.hosts_of(node), authority)?.to_string()))
+        }
+        Ok(Some(self.s3_authority()?.issue_for_s3(&self.hosts_of(node), authority)?.to_string()))
     }
 
     fn new_bundle(

@@ -119,7 +119,7 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
 fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
     let cluster = ClusterDir::open_to_change(&at.dir)?;
     ensure!(
-        cluster.s3_authority()?.is_some(),
+        cluster.has_s3_authority()?,
         "this cluster has no CA for S3, so replacing the nodes' CA replaces its S3 certificates too"
     );
     cluster.make_s3_authority()?;
