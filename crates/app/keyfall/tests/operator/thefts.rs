@@ -83,6 +83,22 @@ async fn a_stolen_storage_node_stays_out_and_its_disk_is_recorded_as_stolen() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
+    let cluster = Cluster::up(4);
+    fill(&cluster.tenant("acme")[0]).await;
+    cluster.wait_until_settled();
+    cluster.dev("stop storage-4 --kill");
+    cluster.run("incident open --storage-node storage-4 --yes");
+    let waive = "incident waive s3-ca ca access-keys sealing-keys --reason Drill --yes";
+    assert_eq!(cluster.json(waive)["closed"], true);
+    cluster.run("key rekey acme --yes");
+    assert_says(cluster.try_run("certificate show acme"), 0, &["STOLEN: incident 1"]);
+    cluster.run("node resume storage-4");
+    cluster.run("key rekey acme --yes");
+    assert!(!cluster.run("certificate show acme").contains("STOLEN"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stolen_backup_gets_no_new_key() {
     let cluster = Cluster::up(3);
     fill(&cluster.tenant("acme")[0]).await;
@@ -124,6 +140,8 @@ async fn s3_clients_outlast_a_new_ca_for_the_nodes_but_not_one_for_s3() {
     replace_ca(&cluster);
     await_refusal(&for_nodes).await;
     assert!(is_served(&read("ca.pem")).await && is_served(&for_s3).await);
+    std::fs::remove_file(cluster.dir().join("s3-ca.key")).unwrap();
+    assert_says(cluster.try_run("pki renew --dir ."), 1, &["s3-ca.key is missing"]);
     cluster.run("pki new-s3-ca --dir .");
     cluster.run("pki renew --dir .");
     cluster.dev("reload");

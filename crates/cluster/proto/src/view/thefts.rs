@@ -1,6 +1,7 @@
 //! The theft of a node or a backup, and how far the answer to it has come.
 //!
-//! It is in the view, so that it outlasts a restore. Everything in it only ever moves forward.
+//! It is in the view, so that it outlasts a restore. Everything in it only ever moves forward,
+//! except that the steps which replace secrets begin again once further secrets count as stolen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -71,6 +72,8 @@ pub struct Theft {
     tokens: BTreeSet<String>,
     /// The backups that may be under the key of a stolen one.
     backups: BTreeSet<String>,
+    /// An operator has let the node back in.
+    has_returned: bool,
 }
 
 fn token_mark(entry: &str) -> String {
@@ -89,12 +92,30 @@ impl Stolen {
 impl Theft {
     pub fn new(stolen: Stolen, opened: Act, mut backups: BTreeSet<String>) -> Self {
         backups.retain(|_| stolen.node().is_none());
-        let (ended, tokens) = Default::default();
-        Self { stolen, opened, ended, containment: None, ca: CaStage::Stolen, tokens, backups }
+        let (ended, tokens, has_returned) = Default::default();
+        Self {
+            stolen,
+            opened,
+            ended,
+            containment: None,
+            ca: CaStage::Stolen,
+            tokens,
+            backups,
+            has_returned,
+        }
     }
 
     pub fn stolen(&self) -> &Stolen {
         &self.stolen
+    }
+
+    /// The node that the thief still has, as far as anybody has said.
+    pub fn missing_node(&self) -> Option<NodeId> {
+        self.stolen.node().filter(|_| !self.has_returned && !self.is_waived(TheftStep::ShutOut))
+    }
+
+    pub fn note_return(&mut self) {
+        self.has_returned = true;
     }
 
     pub fn opened(&self) -> &Act {
@@ -160,6 +181,16 @@ impl Theft {
         self.containment.is_none_or(|it| version <= it.credential_version)
     }
 
+    /// The thief may have been shown the secrets that derive from this version too.
+    pub fn suspect_secrets_of(&mut self, version: KeyVersion) {
+        if let Some(it) = self.containment.as_mut().filter(|it| it.credential_version < version) {
+            it.credential_version = version;
+            self.ended.retain(|step, end| {
+                end.waiver.is_some() || !matches!(step, TheftStep::AccessKeys | TheftStep::Webhook)
+            });
+        }
+    }
+
     pub fn suspect_tokens<'a>(&mut self, entries: impl Iterator<Item = &'a String>) {
         if self.steps().contains(&TheftStep::AdminTokens) {
             self.tokens.extend(entries.map(|entry| token_mark(entry)));
@@ -169,6 +200,12 @@ impl Theft {
     /// A waiver of the step says that the node saw no token.
     pub fn may_have_token(&self, entry: &str) -> bool {
         !self.is_waived(TheftStep::AdminTokens) && self.tokens.contains(&token_mark(entry))
+    }
+
+    /// Any known one may be it, if the operator gave a place that control did not know.
+    pub fn may_be_stolen_backup(&self, place: &str) -> bool {
+        matches!(&self.stolen, Stolen::Backup(stolen)
+            if stolen == place || self.may_open_backup(place) && !self.may_open_backup(stolen))
     }
 
     pub fn may_open_backup(&self, place: &str) -> bool {
@@ -196,10 +233,16 @@ impl Theft {
     pub fn merge(&mut self, other: &Self) -> bool {
         let is_same = (&self.stolen, &self.opened) == (&other.stolen, &other.opened);
         if is_same {
+            let mut other = other.clone();
+            for it in [self.containment, other.containment].into_iter().flatten() {
+                self.suspect_secrets_of(it.credential_version);
+                other.suspect_secrets_of(it.credential_version);
+            }
             other.ended.iter().for_each(|(step, end)| self.end(*step, end.clone()));
             self.containment = self.containment.max(other.containment);
             self.ca = self.ca.max(other.ca);
-            self.tokens.extend(other.tokens.iter().cloned());
+            self.has_returned |= other.has_returned;
+            self.tokens.extend(other.tokens);
         }
         is_same
     }

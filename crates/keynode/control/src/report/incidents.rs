@@ -37,7 +37,10 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
              certificates list as outstanding, and any copy of a disk from before. `keyfall evidence \
              export` saves the certificates."
         }
-        TheftStep::AdminTokens => "No admin token that the node may have been sent still works.",
+        TheftStep::AdminTokens => {
+            "No admin token that the node may have been sent still works, nor any that the thief added \
+             with one. `keyfall audit list` shows what else they ordered."
+        }
         TheftStep::Ca => {
             "No member trusts the CA of the stolen identity. Give the new ca.pem to everybody who \
              has the old one. Auditors also need the file from `keyfall pki attest`."
@@ -192,9 +195,11 @@ impl Reporter {
             TheftStep::TenantKeys => self.tenant_keys_standing(theft),
             TheftStep::AdminTokens => waiting(format!(
                 "Whoever was in the node while it ran has seen the tokens that it was sent, and an admin's \
-                 can show any new S3 secret. Replace those of {} with `keyfall admin-token add` and `keyfall \
-                 admin-token remove`. Its files have only hashes, so if only those were taken, waive this step.",
-                first_few(self.state.stolen_tokens(theft).collect())
+                 can add tokens and show any new S3 secret. Take the node's address out of `endpoints` in every \
+                 admin config. Make one new admin token with `keyfall admin-token add`, and `keyfall admin-token \
+                 remove` all others. There are {}. Add further ones once this step is done. The node's files \
+                 have only hashes, so if only those were taken, waive this step.",
+                first_few(self.state.token_names().collect())
             )),
             TheftStep::S3Ca => waiting(
                 "The node's S3 certificate lets the thief pose as it to S3 clients. Before the step ca, run \

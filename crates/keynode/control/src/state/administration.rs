@@ -41,7 +41,11 @@ impl State {
                 check_name("token", &name)?;
                 let action = if token_hash.is_some() { "add" } else { "remove" };
                 let detail = with_limits(&name, token_hash.as_deref().unwrap_or_default());
+                let is_removal = token_hash.is_none();
                 self.set_admin(&name, token_hash);
+                if is_removal {
+                    self.note_token_removal();
+                }
                 (format!("{action}-admin-token"), detail)
             }
             Administration::GiveUpDisks { nodes, detail } => {

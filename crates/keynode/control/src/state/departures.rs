@@ -222,6 +222,7 @@ impl State {
             return invalid("an evicted key node cannot come back; add a new one");
         }
         self.audit(actor, "node-resume", About::Cluster, node.name.clone());
+        self.note_return_of_stolen(id);
         let record = &mut self.nodes[&id];
         record.stays_out = false;
         if let Some(DepartureStage::Verifying(survey)) =

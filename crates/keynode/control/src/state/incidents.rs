@@ -129,11 +129,33 @@ impl State {
         self.view.tenants.keys().copied().filter(needs_job).collect()
     }
 
-    pub fn stolen_tokens(&self, theft: &Theft) -> impl Iterator<Item = &str> {
+    fn stolen_tokens(&self, theft: &Theft) -> impl Iterator<Item = &str> {
         let admins = self.view.admins.iter();
         admins
             .filter(|(_, entry)| entry.as_ref().is_some_and(|it| theft.may_have_token(it)))
             .map(|it| &**it.0)
+    }
+
+    pub fn token_names(&self) -> impl Iterator<Item = &str> {
+        self.view.admins.iter().filter(|(_, entry)| entry.is_some()).map(|it| &**it.0)
+    }
+
+    /// The thief's last token may have gone just now. It could show every secret that was made so far.
+    pub(super) fn note_token_removal(&mut self) {
+        let step = TheftStep::AdminTokens;
+        let ending =
+            self.open_thefts().filter(|(_, it)| it.awaits(step) && self.is_step_met(it, step));
+        for number in Vec::from_iter(ending.map(|(number, _)| number)) {
+            let version = self.leak_credential_key();
+            self.theft_mut(number).suspect_secrets_of(version);
+        }
+    }
+
+    fn leak_credential_key(&mut self) -> KeyVersion {
+        let version = self.view.credential_version();
+        self.view.leaked_credential_version =
+            self.view.leaked_credential_version.max(Some(version));
+        version
     }
 
     /// The places at which voters may go on putting new keys under a stolen backup's key.
@@ -155,7 +177,10 @@ impl State {
             TheftStep::TenantKeys => {
                 self.tenants_with_stolen_keys(theft).is_empty() && self.uncertified.is_empty()
             }
-            TheftStep::AdminTokens => self.stolen_tokens(theft).next().is_none(),
+            // A stolen token can add others, so only a sole one is known to be the operator's.
+            TheftStep::AdminTokens => {
+                self.stolen_tokens(theft).next().is_none() && self.token_names().nth(1).is_none()
+            }
             TheftStep::Ca => theft.has_dropped_old_ca(),
             TheftStep::AccessKeys => {
                 !self.is_credential_key_leaked() && self.access_keys_at_risk(self.now).is_empty()
@@ -228,10 +253,8 @@ impl State {
 
     /// Whatever was made until now counts as stolen, and so is replaced from now on.
     fn contain(&mut self, number: u64) {
-        let (revision, version) = (self.next_revision(), self.view.credential_version());
+        let (revision, version) = (self.next_revision(), self.leak_credential_key());
         let admins = self.view.admins.clone();
-        self.view.leaked_credential_version =
-            self.view.leaked_credential_version.max(Some(version));
         let theft = self.theft_mut(number);
         theft.suspect_tokens(admins.values().flatten());
         theft.contain(revision, version);
@@ -243,21 +266,27 @@ impl State {
         }
     }
 
+    /// Closed ones too, since the disk stays with the thief.
     fn thefts_of_node(&self, disk: NodeId) -> impl Iterator<Item = (u64, &Theft)> {
-        self.open_thefts().filter(move |(_, it)| {
-            it.stolen().node() == Some(disk.with_disk(0)) && !it.is_waived(TheftStep::ShutOut)
-        })
+        let all = self.view.thefts.iter().map(|(number, it)| (*number, &**it));
+        all.filter(move |(_, it)| it.missing_node() == Some(disk.with_disk(0)))
+    }
+
+    pub(super) fn note_return_of_stolen(&mut self, disk: NodeId) {
+        let closed = self.thefts_of_node(disk).filter(|(_, it)| !it.is_open());
+        for number in Vec::from_iter(closed.map(|(number, _)| number)) {
+            self.theft_mut(number).note_return();
+        }
     }
 
     pub(super) fn is_reported_stolen(&self, disk: NodeId) -> bool {
-        self.thefts_of_node(disk).next().is_some()
+        self.thefts_of_node(disk).any(|(_, it)| it.is_open())
     }
 
     /// A voter goes on with the key in its config, even if the place is forgotten or the incident closed.
     pub(super) fn refuse_stolen_backup(&self, place: &str, is_by_voter: bool) -> ControlResult<()> {
         let is_it = |theft: &Theft| {
-            let is_stolen = matches!(theft.stolen(), Stolen::Backup(stolen) if stolen == place);
-            (is_stolen || is_by_voter && theft.may_open_backup(place))
+            (theft.may_be_stolen_backup(place) || is_by_voter && theft.may_open_backup(place))
                 && !theft.is_waived(TheftStep::BackupKey)
         };
         match self.view.thefts.iter().find(|(_, theft)| is_it(theft)) {

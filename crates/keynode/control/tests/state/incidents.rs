@@ -163,3 +163,60 @@ fn a_stolen_key_that_a_restore_brings_back_does_not_pass_for_destroyed() {
         assert_eq!(state(&world), expected);
     }
 }
+
+fn set_token(world: &mut World, name: &str, digit: Option<&str>) {
+    let token_hash = digit.map(|it| it.repeat(64));
+    administer(world, Administration::SetAdmin { name: name.into(), token_hash });
+}
+
+fn with_stolen_token() -> World {
+    let mut world = with_stolen_key_node();
+    set_token(&mut world, "old", Some("1"));
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    set_token(&mut world, "new", Some("2"));
+    world
+}
+
+#[test]
+fn a_token_that_a_stolen_one_may_have_added_keeps_the_step_open() {
+    let mut world = with_stolen_token();
+    set_token(&mut world, "thief", Some("3"));
+    set_token(&mut world, "old", None);
+    assert!(try_to_finish(&mut world).contains(&TheftStep::AdminTokens));
+    assert!(world.reporter().incidents()[0].steps[2].advice.contains("new, thief"));
+    set_token(&mut world, "thief", None);
+    assert!(!try_to_finish(&mut world).contains(&TheftStep::AdminTokens));
+}
+
+#[test]
+fn secrets_that_a_stolen_token_could_show_are_replaced_again() {
+    let mut world = with_stolen_token();
+    rotate(&mut world, Duration::ZERO).unwrap();
+    assert!(!try_to_finish(&mut world).contains(&TheftStep::AccessKeys));
+    let earlier = theft(&world);
+    set_token(&mut world, "old", None);
+    assert!(try_to_finish(&mut world).contains(&TheftStep::AccessKeys));
+    for (mut mine, theirs) in [(theft(&world), earlier.clone()), (earlier, theft(&world))] {
+        assert!(mine.merge(&theirs) && mine.awaits(TheftStep::AccessKeys));
+    }
+    rotate(&mut world, Duration::ZERO).unwrap();
+    assert!(!try_to_finish(&mut world).contains(&TheftStep::AccessKeys));
+    assert!(!theft(&world).is_waived(TheftStep::AccessKeys));
+}
+
+#[test]
+fn a_stolen_backup_under_an_unknown_name_may_be_any_known_one() {
+    for (stolen, other_is_refused) in [("key-1:/a", false), ("./a/", true)] {
+        let mut world = World::new(3);
+        let begin = |world: &mut World, place: &str| {
+            let (place, step) = (place.into(), BackupStep::Begin);
+            let record = RecordBackup { order: order(), place, step };
+            world.apply(Command::Keys(KeyCommand::Backup(record))).is_ok()
+        };
+        assert!(begin(&mut world, "key-1:/a") && begin(&mut world, "key-1:/b"));
+        administer(&mut world, Administration::OpenIncident(Stolen::Backup(stolen.into())));
+        assert!(!begin(&mut world, "key-1:/a") && begin(&mut world, "key-1:/new"));
+        assert_eq!(!begin(&mut world, "key-1:/b"), other_is_refused);
+    }
+}
