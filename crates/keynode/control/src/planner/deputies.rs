@@ -2,7 +2,7 @@
 //!
 //! What deputies report only says when a survey is worth starting. The survey is the proof.
 
-use keyfall_proto::view::{Deputy, Excuse, Group};
+use keyfall_proto::view::{Deputy, Excuse, Group, Move};
 use keyfall_types::{NodeId, TenantId};
 
 use super::{Loads, Outages};
@@ -35,18 +35,28 @@ fn jobs_without_report(state: &State, id: NodeId) -> impl Iterator<Item = &JobRe
     state.jobs.values().filter(move |job| !job.has_report(id, incarnation))
 }
 
-/// The leaving disks that will not sweep. A drain waits out a restart.
+/// Whether one of the dead disk's groups has too few seats left for any survey, and enough for one
+/// with deputies. Only a coded group can. A job then needs them even if it has the disk's walk.
+fn lacks_seats_without(state: &State, id: NodeId) -> bool {
+    state.may_be_excused(id)
+        && state.groups_kept_on(id).any(|(_, group)| {
+            let (code, up) = (group.code(), state.view.witnesses_up(group).count());
+            (code.majority()..code.safe()).contains(&up)
+        })
+}
+
+/// The leaving disks that will not sweep, or whose seats a survey needs. A drain waits out a restart.
 pub(super) fn needing_deputies(state: &State, outages: &Outages) -> Vec<NodeId> {
     let cannot_sweep = |id: &NodeId| match state.view.condition(*id).draining {
         true => outages.outlasts_a_restart(*id),
         false => state.nodes[id].departure.is_some(),
     };
     let members = state.storage_members().map(|(id, _)| id).filter(cannot_sweep);
-    members
-        .filter(|id| {
-            state.may_appoint_deputies() && jobs_without_report(state, *id).next().is_some()
-        })
-        .collect()
+    let is_awaited = |id: &NodeId| {
+        jobs_without_report(state, *id).next().is_some()
+            || !state.jobs.is_empty() && lacks_seats_without(state, *id)
+    };
+    members.filter(|id| state.may_appoint_deputies() && is_awaited(id)).collect()
 }
 
 pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
@@ -56,16 +66,21 @@ pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
 pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) -> Share {
     let revoked_at = state.jobs[&tenant].revoked_revision;
     let in_group = |group: &Group| {
+        // A node that is down or sick may have space, so the share waits until it is fit or leaving.
+        let mut takers = state.staying_disks().map(|(id, _)| id).filter(|&to| {
+            !state.view.condition(to).full && group.has_place_for(Move { from: member, to })
+        });
         let Some(deputy) = group.deputy_for(member) else {
-            let mut nodes = state.staying_disks().map(|(id, _)| id);
-            let step = |to| keyfall_proto::view::Move { from: member, to };
-            let has_taker =
-                nodes.any(|id| may_deputize(state, id) && group.has_place_for(step(id)));
-            return if has_taker { Share::Fetching } else { Share::DoesNotFit };
+            return if takers.next().is_some() { Share::Fetching } else { Share::DoesNotFit };
         };
         let report = loads.get(&deputy.node).map(|load| &load.shares);
         match report.filter(|report| report.as_of >= deputy.since.max(revoked_at)) {
-            Some(report) if report.too_large.contains_key(&tenant) => Share::DoesNotFit,
+            Some(report)
+                if report.too_large.contains_key(&tenant)
+                    && takers.all(|id| state.view.is_fit(id)) =>
+            {
+                Share::DoesNotFit
+            }
             Some(report) if !report.unfetched.contains(&tenant) => Share::Fetched,
             _ => Share::Fetching,
         }
@@ -78,9 +93,9 @@ pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) 
 pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
     let mut dead = needing_deputies(state, outages);
     dead.retain(|id| state.may_be_excused(*id));
+    let needed = Vec::from_iter(dead.iter().copied().filter(|id| lacks_seats_without(state, *id)));
     let jobs = state.jobs.iter().filter(|(_, job)| {
         !dead.is_empty()
-            && job.stage == Stage::Sweeping
             && !state.awaits_fence(job)
             && state.unreported(job).all(|id| dead.contains(&id))
     });
@@ -90,8 +105,17 @@ pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<St
             Share::DoesNotFit => Some((id, Excuse::SafeCopies)),
             Share::Fetching => None,
         };
-        let excuses: Excuses = state.unreported(job).map(excuse).collect::<Option<_>>()?;
-        (!excuses.is_empty() && state.are_valid(&excuses))
+        let further = match job.stage {
+            Stage::Sweeping => Vec::from_iter(state.unreported(job)),
+            // Until it finds a chunk lacking, the survey may pass as it is.
+            Stage::Verifying(survey) if state.surveys[&survey].lacking().next().is_some() => {
+                Vec::from_iter(needed.iter().copied().filter(|id| !job.excused.contains_key(id)))
+            }
+            Stage::Verifying(_) | Stage::Proven(_) => return None,
+        };
+        let mut excuses: Excuses = further.iter().copied().map(excuse).collect::<Option<_>>()?;
+        excuses.extend(&job.excused);
+        (!further.is_empty() && state.are_valid(&excuses))
             .then_some(Step::SurveyWithout((tenant, excuses)))
     });
     steps.take(SURVEYS_PER_PLAN).collect()

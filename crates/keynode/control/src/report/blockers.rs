@@ -263,13 +263,13 @@ impl Reporter {
             && !state.view.is_abandoned(node)
             && planner::share_of(state, &self.loads, tenant, node) == Share::DoesNotFit;
         let subject = self.name_of_what_is_down(node);
-        // To abandon it would not help, since a proof needs every seat of such a group.
+        // To abandon it would not help, since such a group has too few seats left for any proof.
         let is_needed = || {
-            let mut codes = state.groups_kept_on(node).map(|(_, group)| group.code());
-            codes.any(|code| code.safe() == code.seats())
+            let mut groups = state.groups_kept_on(node).map(|(_, group)| group);
+            groups.any(|group| state.view.witnesses_up(group).count() < group.code().safe())
         };
         let way_out = match waits && is_needed() {
-            true => "Under 4+2, the job cannot end until each chunk has all six shards.".into(),
+            true => "The job cannot end without those, since its chunks would not be safe.".into(),
             false => format!(
                 "To end the job while its chunks lack those copies, run `keyfall node abandon {}`. \
                  The certificate then says so.",

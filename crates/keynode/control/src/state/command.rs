@@ -283,7 +283,7 @@ pub enum Step {
     /// The deputy of this member.
     #[serde(with = "keyfall_types::only_v7")]
     ReleaseDeputy((GroupId, GroupEpoch, NodeId)),
-    /// Begins the job's survey, though these disks have not reported.
+    /// Begins the job's survey with deputies in place of these disks, which need not have reported.
     #[serde(with = "keyfall_types::only_v7")]
     SurveyWithout((TenantId, super::Excuses)),
 }

@@ -40,11 +40,20 @@ impl State {
 
     pub(super) fn survey_without(&mut self, tenant: TenantId, excuses: Excuses) {
         let Some(job) = self.jobs.get(&tenant) else { return };
-        if job.stage == Stage::Sweeping
-            && !self.awaits_fence(job)
-            && self.unreported(job).eq(excuses.keys().copied())
+        let is_due = match job.stage {
+            Stage::Sweeping => !self.awaits_fence(job),
+            // A survey begins again only to ask further deputies.
+            Stage::Verifying(_) => {
+                job.excused.keys().all(|id| excuses.contains_key(id))
+                    && excuses.len() > job.excused.len()
+            }
+            Stage::Proven(_) => false,
+        };
+        if is_due
+            && self.unreported(job).all(|id| excuses.contains_key(&id))
             && self.are_valid(&excuses)
         {
+            self.void_catalog_proof(tenant);
             self.jobs[&tenant].excused = excuses;
             self.verify(tenant);
         }
@@ -71,10 +80,13 @@ impl State {
         }
     }
 
-    /// The job's excuses, but for the disks that have been evicted since.
+    /// The job's excuses, but for the disks that had given their walks or have been evicted since.
     pub(super) fn excused_members(&self, tenant: TenantId) -> Excuses {
-        let mut excuses = self.jobs[&tenant].excused.clone();
-        excuses.retain(|id, _| !self.view.is_evicted(*id));
+        let job = &self.jobs[&tenant];
+        let mut excuses = job.excused.clone();
+        excuses.retain(|id, _| {
+            !self.view.is_evicted(*id) && !job.has_report(*id, self.view.nodes[id].incarnation)
+        });
         excuses
     }
 

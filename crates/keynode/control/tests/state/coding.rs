@@ -22,7 +22,7 @@ use crate::world::{TENANT, World, order};
 const SHARDED: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
 const HOUR: Duration = Duration::from_hours(1);
 
-fn coded(code: Code, nodes: u32, zones: u32) -> World {
+pub fn coded(code: Code, nodes: u32, zones: u32) -> World {
     let mut world = World::in_zones(nodes, zones);
     world.set_code(code);
     assert_eq!(world.state.view.write_code(), code);

@@ -5,12 +5,13 @@ use std::time::Duration;
 use keyfall_control::report;
 use keyfall_control::state::{Command, Stage, Step};
 use keyfall_proto::control::{GroupFilled, ShareReport};
-use keyfall_proto::operator::{Destruction, NodeChange};
+use keyfall_proto::operator::{Blocker, Destruction, NodeChange};
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership::{Leaving, Member};
-use keyfall_proto::view::{Deputy, Excuse, Group, KeyState};
+use keyfall_proto::view::{Code, Deputy, Excuse, Group, KeyState};
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
+use crate::coding::coded;
 use crate::outages::abandon;
 use crate::world::{KEY_NODES, TENANT, World};
 
@@ -310,6 +311,45 @@ fn an_abandoned_disks_share_is_copied_in_full_where_it_fits() {
     assert_eq!(stage(&world), Stage::Sweeping);
     report_shares(&mut world, ShareReport::default());
     assert_eq!(world.state.jobs[&TENANT].excused[&NodeId(DEAD)], Excuse::AllCopies);
+}
+
+#[test]
+fn a_node_that_is_down_for_a_while_does_not_pass_for_one_without_space() {
+    // Some of the dead node's groups have only one node to go to.
+    let mut world = World::new(4);
+    world.reprotect();
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&[12, 13, 14]);
+    world.kill(DEAD);
+    world.change_node(DEAD, NodeChange::Evict).unwrap();
+    world.kill(14);
+    settle_plans(&mut world);
+    report_shares(&mut world, ShareReport::default());
+    let reporter = report::Reporter { loads: world.loads(), ..world.reporter() };
+    assert_eq!(reporter.destruction_blockers(TENANT)[0].kind, "node-down");
+    abandon(&mut world, &[DEAD]);
+    settle_plans(&mut world);
+    assert_eq!(stage(&world), Stage::Sweeping);
+
+    world.start(14);
+    settle_plans(&mut world);
+    report_shares(&mut world, ShareReport::default());
+    assert_eq!(world.state.jobs[&TENANT].excused[&NodeId(DEAD)], Excuse::AllCopies);
+}
+
+#[test]
+fn nobody_is_advised_to_abandon_a_zone_without_which_shards_are_not_safe() {
+    let mut world = coded(Code::ThreePlusThree, 9, 3);
+    [14, 17].into_iter().for_each(|id| world.kill(id));
+    let mut world = awaiting_shares(world);
+    let (unfetched, too_large) = ([TENANT].into(), [(TENANT, u64::MAX)].into());
+    report_shares(&mut world, ShareReport { unfetched, too_large, ..Default::default() });
+    let reporter = report::Reporter { loads: world.loads(), ..world.reporter() };
+    let blockers = reporter.destruction_blockers(TENANT);
+    assert_eq!(blockers.len(), 3);
+    for Blocker { kind, advice, .. } in blockers {
+        assert!(kind == "no-space-for-share" && !advice.contains("abandon"), "{advice}");
+    }
 }
 
 #[test]

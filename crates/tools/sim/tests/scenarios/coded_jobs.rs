@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_control::report;
-use keyfall_control::state::Without;
+use keyfall_control::state::{Stage, Without};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{DryRun, NodeChange};
 use keyfall_proto::view::{Code, Excuse};
-use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape};
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::oracle::{self, Copies};
 use keyfall_sim::runbook::{abandon, order_to_abandon};
 use keyfall_sim::{operator, simulate};
@@ -168,6 +169,44 @@ fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
             eventually("their repair", || losers.iter().all(|node| has(node, chunk))).await;
             dead.iter().for_each(|node| node.start(cluster));
             scene.clients.read_everything(&scene.gateway()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn deputies_also_stand_in_for_members_that_die_after_their_walks() {
+    simulate(async {
+        for (code, zones) in CODES.into_iter().zip([3, 6]) {
+            let coded = Coded::shaped(code, Shape { zones: Some(zones), ..Shape::of(9) }).await;
+            let (Coded { scene, chunk }, cluster) = (&coded, &coded.scene.cluster);
+            let hold_up = |method| {
+                cluster.network.watch(move |message| {
+                    LONG * 100 * u32::from(!message.is_reply && message.method == method)
+                });
+            };
+            hold_up("store.confirm");
+            scene.reprotect().await;
+            let has_walks = || cluster.state().jobs[&tenant()].stage != Stage::Sweeping;
+            eventually("every walk", has_walks).await;
+            let mut dead = coded.members();
+            let zone = cluster.zone_around(dead[0].id);
+            dead.retain(|node| zone.iter().any(|it| it.id == node.id));
+            dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+            // No move ends, as if the other tenants had terabytes.
+            hold_up("control.group-filled");
+            assert!(until(LONG * 2, || scene.is_destroyed()).await, "{code}");
+            let (state, copies) = (cluster.state(), Copies::of(cluster));
+            let group = state.view.group_of(chunk).unwrap();
+            for node in &dead {
+                let deputy = group.deputy_for(node.id).unwrap().node;
+                let shards = Vec::from_iter(copies.shards_on(deputy, chunk));
+                assert_eq!(shards, [group.shard_of(node.id).unwrap()]);
+                assert!(group.witnesses().any(|it| it == node.id), "its disk is clean");
+            }
+            assert_eq!(state.last_destruction(tenant()).unwrap().outstanding().count(), 0);
+            dead.iter().for_each(|node| node.start(cluster));
+            cluster.network.watch(|_| Duration::ZERO);
+            scene.come_to_rest().await;
         }
     });
 }
