@@ -77,6 +77,21 @@ def test_a_form_stores_its_file_and_no_more(tenant: Tenant, s3: S3Client, size: 
         assert stored["VersionId"] == answer.headers["x-amz-version-id"]
 
 
+def test_a_file_name_that_does_not_read_is_refused_if_the_key_needs_it(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    def status(key: str, parameter: bytes) -> int:
+        headers, body = encode(presign(tenant, key), b"file")
+        body = body.replace('; filename="é +%2F.bin"'.encode(), parameter)
+        return raw.send(tenant, "POST", "/data", headers, body).status
+
+    latin = b'; filename="caf\xe9"'
+    assert status("in/${filename}", latin) == 400
+    assert status("in/${filename}", b"; filename*=UTF-8''caf%C3%A9") == 400
+    assert status("fixed", latin) == status("nameless${filename}", b"") == 204
+    assert keys(s3) == ["fixed", "nameless"]
+
+
 def test_fields_describe_the_object_and_choose_the_answer(tenant: Tenant, s3: S3Client) -> None:
     described = {
         "Content-Type": "image/png",

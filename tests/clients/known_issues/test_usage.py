@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from contextlib import closing
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -154,3 +155,67 @@ def test_an_hour_that_was_closed_while_the_clocks_were_ahead_is_closed_again(lab
     expected = work(bucket)
     close_all_before(2)
     assert sums(hours(lab, "acme")[:-1]) == expected
+
+
+def pass_an_hour_twice(lab: Lab, closed_at: int, read_at: int) -> tuple[Counter[str], list[Any]]:
+    """Works in an hour that is closed already. Both times are in minutes after that hour's end."""
+    clock = WallClock(lab)
+    # The hour must not end during the test. Clients may be some minutes off.
+    behind = 420 if time.time() % HOUR > HOUR - 420 else 0
+    end = (int(time.time() - behind) // HOUR + 1) * HOUR
+
+    def restart(at: float) -> None:
+        lab.dev("down")
+        clock.shift(int(at - time.time()))
+        lab.up(clock.env)
+
+    def close(minutes: int) -> None:
+        restart(end + minutes * 60)
+        assert within(120, lambda: all(it["closed"] for it in hours(lab, "acme")[:-1]), every=2)
+
+    def sheets() -> set[Path]:
+        return {it for name in STORAGE for it in (lab.data(name) / "access-log").glob("0-*")}
+
+    clock.shift(-behind)
+    lab.plan()
+    lab.up(clock.env)
+    bucket = lab.bucket("acme")
+    close(closed_at)
+    first_sheets = sheets()
+    restart(time.time() - behind)
+    expected = work(bucket)
+    assert within(90, lambda: len(first_sheets - sheets()) > 1), "the hour was not reopened"
+    close(read_at)
+    return expected, hours(lab, "acme")
+
+
+@pytest.mark.time_limit(400)
+def test_an_hour_that_was_closed_punctually_gets_the_traffic_of_its_second_passing(
+    lab: Lab,
+) -> None:
+    expected, (hour, _) = pass_an_hour_twice(lab, closed_at=5, read_at=15)
+    assert (sums([hour]), hour["byte_hours"], hour["complete"]) == (expected, 3 * MIB, True)
+
+
+@pytest.mark.time_limit(400)
+def test_clocks_that_go_back_and_return_leave_an_incomplete_hour_and_a_right_count(
+    lab: Lab,
+) -> None:
+    _, (hour, _, running) = pass_an_hour_twice(lab, closed_at=75, read_at=90)
+    assert not hour["complete"]
+    assert running["byte_hours"] > MIB
+
+
+def test_a_tenants_deletion_leaves_its_earlier_hours_their_bytes(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env)
+    lab.bucket("acme").must("PUT", "kept", bytes(MIB))
+    lab.dev("down")
+    # An hour closes at five past, so the one before stays open during the test.
+    clock.shift(int(2 * HOUR + 30 - time.time() % HOUR))
+    lab.up(clock.env)
+    assert within(120, lambda: hours(lab, "acme")[-3]["closed"], every=2)
+    lab.order("tenant", "delete", "acme", "--yes")
+    last = [(it["byte_hours"], it["complete"]) for it in hours(lab, "acme")[-2:]]
+    assert last == [(MIB, True), (0, True)]

@@ -36,6 +36,11 @@ const FIRST_REACH: Duration = Duration::from_hours(7 * 24);
 /// Of the three holders.
 const MAJORITY: usize = 2;
 
+/// The clocks do not come to this date while the hour's figures are kept.
+fn date_of_reopened(hour: Hour) -> Timestamp {
+    hour.start().plus(SHEETS_KEPT)
+}
+
 /// The sheets that the storage nodes had at one moment.
 pub(crate) struct Sheets<'a> {
     net: &'a Net,
@@ -75,9 +80,26 @@ impl<'a> Sheets<'a> {
     }
 
     /// A sheet that is dated in the future was made while the clocks were ahead, so it is made again.
+    fn is_past(&self, sheet: Extent) -> bool {
+        sheet.to <= self.now.plus(CLOSING_DELAY / 2)
+    }
+
     fn last_closed(&self) -> Option<Hour> {
-        let is_past = |extent: Extent| extent.to <= self.now.plus(CLOSING_DELAY / 2);
-        self.copies.iter().rfind(|(_, copies)| is_past(copies[0].0)).map(|(hour, _)| *hour)
+        self.copies.iter().rfind(|(_, copies)| self.is_past(copies[0].0)).map(|(hour, _)| *hour)
+    }
+
+    /// Whether the hour has a sheet from the future that has yet to be [reopened](Self::reopen).
+    fn was_closed_early(&self, hour: Hour) -> bool {
+        let newest = self.copies.get(&hour).map(|copies| copies[0].0);
+        newest.is_some_and(|it| !self.is_past(it) && it.to != date_of_reopened(hour))
+    }
+
+    /// The clocks went back into a closed hour, and then past it. What changed meanwhile is in no
+    /// later sheet, until each tenant's daily count.
+    fn has_skipped_a_reopened_hour(&self) -> bool {
+        let first_open = self.first_open();
+        let last_day = Hour(first_open.0.saturating_sub(RECOUNT_EVERY_HOURS))..first_open;
+        self.copies.range(last_day).any(|(hour, copies)| copies[0].0.to == date_of_reopened(*hour))
     }
 
     fn founded(&self) -> Hour {
@@ -124,11 +146,18 @@ impl<'a> Sheets<'a> {
         let logged = logged_traffic(self.net, member, gateways, (first, running), tenant).await;
         let view = member.view();
         let asked = view.tenants.iter().filter(|(id, _)| tenant.is_none_or(|it| it == **id));
-        let tenants = asked.map(|(id, it)| (*id, it.is_emptied().then_some(0))).collect();
+        let tenants = asked.clone().map(|(id, it)| (*id, it.is_emptied().then_some(0))).collect();
         let mut open = OpenHours { first, running, previous, logged, tenants };
+        for (id, deleted) in asked.filter(|(_, it)| it.is_emptied()) {
+            // Its deletion revoked its last key.
+            let revoked = deleted.history.values().next_back().and_then(|it| it.revoked.as_ref());
+            revoked.inspect(|act| open.note_deletion(*id, Hour::of(act.time)));
+        }
+        let are_all_due = self.has_skipped_a_reopened_hour();
         let mut names = Names::of(&view).tenants;
         names.retain(|id, _| {
-            open.tenants.get(id) == Some(&None) && (open.needs_count(*id) || is_due(*id))
+            open.tenants.get(id) == Some(&None)
+                && (are_all_due || open.needs_count(*id) || is_due(*id))
         });
         let count = |(id, tenant)| async move {
             (id, member.call_control_for(GetUsage { tenant }, patience).await.ok())
@@ -149,12 +178,20 @@ impl<'a> Sheets<'a> {
         let open = self.open_hours(None, is_turn, COUNTING_TIME).await;
         for (hour, sheet) in open.sheets().take_while(|(hour, _)| *hour < due).take(SHEETS_PER_TICK)
         {
-            self.store(hour, sheet).await?;
+            self.close(hour, sheet).await?;
         }
         Ok(())
     }
 
-    async fn store(&self, hour: Hour, mut sheet: Sheet) -> ControlResult<()> {
+    /// For an hour that passes a second time. The clocks would reach its sheet's date before it is
+    /// due, and the sheet would pass for final without the new traffic.
+    async fn reopen(&self, hour: Hour) -> ControlResult<()> {
+        let unread = || ControlError::Unavailable("no copy of the sheet reads".into());
+        let sheet = self.read(hour, None).await.ok_or_else(unread)?;
+        self.store(hour, Sheet { has_gap: true, ..sheet }, date_of_reopened(hour)).await
+    }
+
+    async fn close(&self, hour: Hour, mut sheet: Sheet) -> ControlResult<()> {
         // Clocks that have gone far back must not put an hour whose log has expired in a sheet's place.
         let requests =
             |it: &Sheet| it.rows.iter().map(|it| it.1.traffic.requests.total()).sum::<u64>();
@@ -163,9 +200,13 @@ impl<'a> Sheets<'a> {
         {
             sheet = earlier;
         }
+        self.store(hour, sheet, self.now).await
+    }
+
+    async fn store(&self, hour: Hour, sheet: Sheet, date: Timestamp) -> ControlResult<()> {
         let batches = self.copies.get(&hour).map_or(0, |copies| copies[0].0.batches) + 1;
         let (id, from, lead) = (hour.sheet_id(), hour.start(), Duration::ZERO);
-        let extent = Extent { id, batches, from, to: self.now, is_last: true, lead };
+        let extent = Extent { id, batches, from, to: date, is_last: true, lead };
         let store = |node| self.net.call(node, StoreSheet(extent, sheet.clone()), CALL_TIMEOUT);
         let outcomes = join_all(Vec::from_iter(self.holders.iter().copied().map(store))).await;
         match outcomes.iter().filter(|it| matches!(it, Ok(Ok(())))).count() {
@@ -186,12 +227,17 @@ pub(crate) async fn keep_closing_hours(net: Net, member: Member, name: String) {
         if closed_before == Some(due) || member.view().restoration.awaits_disks {
             continue;
         }
+        closed_before = None;
         let round = async {
             let sheets = Sheets::list(&net, &member).await?;
-            if sheets.first_open() >= due {
+            let is_behind = sheets.first_open() < due;
+            if !is_behind && !sheets.was_closed_early(due) {
                 closed_before = Some(due);
             } else if member.call_control(GetClusterStatus).await?.leader == name {
-                sheets.close_due_hours().await?;
+                match is_behind {
+                    true => sheets.close_due_hours().await?,
+                    false => sheets.reopen(due).await?,
+                }
             }
             ControlResult::Ok(())
         };

@@ -39,6 +39,13 @@ impl OpenHours {
         logged.max(self.logged.gaps.last().copied())
     }
 
+    /// A tenant's deletion changes its data with no request. Without this, every open hour before it
+    /// would get the count of nothing.
+    pub fn note_deletion(&mut self, tenant: TenantId, hour: Hour) {
+        let hours = self.logged.tenants.entry(tenant).or_default();
+        hours.entry(hour.min(self.running)).or_default().may_change_data = true;
+    }
+
     pub fn needs_count(&self, tenant: TenantId) -> bool {
         self.row_before(tenant).is_estimate || self.last_change(tenant).is_some()
     }
@@ -122,6 +129,15 @@ mod tests {
         assert_eq!(stored(&crashed), [100, 500, 500, 500]);
         let gaps = Vec::from_iter(crashed.sheets().map(|(_, sheet)| sheet.has_gap));
         assert_eq!(gaps, [false, true, false, false]);
+    }
+
+    #[test]
+    fn a_deleted_tenant_keeps_its_figure_until_its_deletion() {
+        for (hour, expected) in [(0, [0; 4]), (3, [100, 100, 0, 0]), (9, [100, 100, 100, 0])] {
+            let mut deleted = hours(&[], &[], Some(0));
+            deleted.note_deletion(ACME, Hour(hour));
+            assert_eq!(stored(&deleted), expected);
+        }
     }
 
     #[test]

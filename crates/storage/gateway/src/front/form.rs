@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, HOST, LOCATION};
+use http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HOST, LOCATION};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use http_body_util::StreamBody;
@@ -153,8 +153,7 @@ impl Form {
         {
             return Err(s3_error!(AccessDenied, "The form and its URL name different buckets."));
         }
-        let name = file.file_name().and_then(|path| path.rsplit(['/', '\\']).next());
-        let key = fields.get("key").map(|key| with_file_name(key, name.unwrap_or_default()));
+        let key = fields.get("key").map(|key| with_file_name(key, name_of(&file)));
         let key = key.transpose()?.filter(|key| !key.is_empty());
         let key =
             key.ok_or_else(|| s3_error!(InvalidArgument, "A form needs a key before its file."))?;
@@ -287,9 +286,32 @@ async fn read_fields(
     Err(s3_error!(InvalidArgument, "The form has no field named file."))
 }
 
-fn with_file_name(key: &str, name: &str) -> S3Result<String> {
+/// Empty if the file has no name, and `None` if it has one that does not read.
+fn name_of<'a>(file: &'a multer::Field<'_>) -> Option<&'a str> {
+    const PARAMETER: &[u8] = b"filename";
+    let disposition = file.headers().get(CONTENT_DISPOSITION)?.as_bytes();
+    match file.file_name() {
+        Some(path) => path.rsplit(['/', '\\']).next(),
+        None if disposition
+            .windows(PARAMETER.len())
+            .any(|it| it.eq_ignore_ascii_case(PARAMETER)) =>
+        {
+            None
+        }
+        None => Some(""),
+    }
+}
+
+fn with_file_name(key: &str, name: Option<&str>) -> S3Result<String> {
     const VARIABLE: &str = "${filename}";
     let uses = key.matches(VARIABLE).count();
+    // Files whose names were dropped would all get one key, and replace each other.
+    let name = name.or((uses == 0).then_some("")).ok_or_else(|| {
+        s3_error!(
+            InvalidArgument,
+            "The key needs the file's name. Send it as `filename`, in UTF-8."
+        )
+    })?;
     if key.len() - uses * VARIABLE.len() + uses * name.len() > MAX_KEY_BYTES {
         return Err(s3_error!(KeyTooLongError, "A key has at most {MAX_KEY_BYTES} bytes."));
     }
