@@ -128,7 +128,8 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
   const progress = await page.locator("#attention .job p").first().innerText();
   await page.locator("#attention").getByText(progress).waitFor({ state: "detached" });
   assert.equal(await page.evaluate(() => String(getSelection())), "keyfall node evict storage-7");
-  assert.match(progress, /to go on the nodes that are sweeping/);
+  // The time left counts the wait until the dead node's eviction begins.
+  assert.match(progress, /about \d+ min to go/);
   // On a busy machine another node may truly be limping.
   assert.match(await page.locator(".node.bad", { hasNotText: "limping" }).innerText(), /storage-7\s+down/);
   await page.getByLabel("Kind of entry").selectOption("all");

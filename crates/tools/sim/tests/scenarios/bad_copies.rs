@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::{LackingChunk, SweepProgress};
-use keyfall_proto::operator::Destruction;
+use keyfall_proto::operator::{Destruction, NodeChange};
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Storage, until};
 use keyfall_sim::{operator, oracle, simulate};
 use keyfall_store::Admission;
@@ -333,6 +333,8 @@ fn a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened() {
         let (scene, chunk, [leaver, members @ ..], keys_are_late) = move_a_forgery_unopened().await;
         let good = leaver.storage().unwrap().store.read(chunk.group, chunk.id).await.unwrap();
         scene.cluster.network.heal();
+        // Or the planner might even out by moving this very group back.
+        operator::change_node(&scene.cluster, leaver.id, NodeChange::Drain).await.unwrap();
         assert!(!until(LONG, || !has(&leaver, &chunk)).await, "the only good copy is gone");
 
         keys_are_late.store(false, Ordering::Relaxed);
