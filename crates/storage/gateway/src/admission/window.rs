@@ -15,6 +15,9 @@ const MOST_GROWTH_A_ROUND: f32 = 2.0;
 const LEAST_TARGET: Duration = Duration::from_millis(3);
 /// A backlog whose turns are quicker than this holds nobody up.
 const SLOW: Duration = Duration::from_millis(20);
+/// A window grows once a round, and each timing narrows it. With turns that take this long by
+/// themselves, as while stores fail, it would never grow back, so it opens.
+const TOO_SLOW_TO_GROW: Duration = Duration::from_secs(1);
 /// A demand is a backlog once it passes this, and the cost of a usual second besides.
 const LEAST_BACKLOG: f32 = 24.0;
 const MOST_USUAL_BACKLOG: f32 = 256.0;
@@ -137,6 +140,10 @@ impl Window {
         let began = now.saturating_sub(took);
         if self.slow_turn_from.take_if(|from| (*from..self.timed).contains(&began)).is_some() {
             self.unqueued = took;
+            if took >= TOO_SLOW_TO_GROW {
+                self.phase = Phase::Open;
+                return;
+            }
         }
         match self.phase {
             Phase::Open => {

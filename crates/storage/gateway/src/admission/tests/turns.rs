@@ -127,3 +127,42 @@ async fn small_chunks_and_other_tenants_wait_for_no_turn() {
     turns.take(QUIET, CHUNK, async {}).await;
     assert_eq!(began.elapsed(), Duration::ZERO);
 }
+
+/// After two seconds, each of the tenant's writes takes `stall` ms, as when stores are full or fail.
+async fn longest_page(writers: u32, stall: u64) -> Duration {
+    let site = Site::new(1, |_| ms(1));
+    let turns = Turns::new(site.gates[0].clone());
+    let goes_on = || site.began.elapsed() < ms(90_000);
+    let writer = async |_| {
+        while goes_on() {
+            let time = if site.began.elapsed() < ms(2000) { 30 } else { stall };
+            turns.take(GREEDY, CHUNK, async { sleep(ms(time)).await }).await;
+        }
+    };
+    let lister = async {
+        let mut longest = Duration::ZERO;
+        while goes_on() {
+            let began = Instant::now();
+            turns.take(GREEDY, PAGE, async { sleep(ms(5)).await }).await;
+            longest = longest.max(began.elapsed());
+            sleep(ms(100)).await;
+        }
+        longest
+    };
+    let (_, longest, _) =
+        tokio::join!(join_all((0..writers).map(writer)), lister, site.steady(QUIET, 5, 90));
+    longest
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_that_turn_slow_by_themselves_do_not_end_up_going_one_at_a_time() {
+    let longest = longest_page(24, 3000).await;
+    assert!(longest < ms(10_000), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: reads-wait-behind-stalled-writes"]
+async fn a_page_does_not_wait_long_behind_its_tenants_stalled_writes() {
+    let longest = longest_page(64, 7000).await;
+    assert!(longest < ms(10_000), "open bug: reads-wait-behind-stalled-writes: {longest:?}");
+}
