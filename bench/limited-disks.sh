@@ -4,7 +4,7 @@
 # shellcheck source=bench/common.sh
 source "$(dirname "$0")/common.sh"
 
-GROUP=/sys/fs/cgroup/blkio/keyfall-bench.$$
+GROUP=/sys/fs/cgroup/blkio/${SCRATCH##*/}
 DIR=$SCRATCH/keyfall
 MOUNTS=()
 DEVICES=()
