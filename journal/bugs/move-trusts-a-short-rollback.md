@@ -26,10 +26,12 @@ But reads of the chunk fail until that member has offered it, and control does n
 `catch_up` had the same gap: it counted this node as one of its two witnesses, and so called it settled without the chunk.
 
 **Fix.** The first option. Each start lists the groups that the node has, and takes one off that list once it has compared it with all other witnesses and lacks nothing.
-Until then `covers_a_rollback` counts the node only together with all of them, in a fill and in its own comparisons. In format 4 a source cannot say, so every fill without the third member ends in doubt.
+Until then `covers_a_rollback` counts the node only together with all of them, in a fill, and `is_comparison_enough` does so in its own comparisons. In format 4 a source cannot say, so every fill without the third member ends in doubt.
 
 Neither a clean stop nor the restart proof exempts a start. A node can go back, start, and stop cleanly before it has compared, so the list would have to be stored. The proof covers only the Raft log, and `segments/` may be another volume.
 The cost is small: the eviction of a dead node needs a survey anyway, and the docs already say to wait until every member is up and settled. But a node that restarts beside a dead one now stays unsettled until that one returns or their groups have moved.
 
 **Tests.** The two scenarios in `short_rollbacks.rs`. With `covers_a_rollback` made to ignore restarts, the first fails with "P1: [..] lack" and the second finds no blocker.
 The simulation's check of P1 now also accepts a chunk that a move left behind after a short rollback, and as in the other such cases only if control holds the group in doubt and a disk still has the chunk.
+
+**With shards.** Its own comparisons first asked only for a majority beside itself, which is every peer under copies but four of five under a code. With two disks gone back and a third member down, those four listed too few shards, so the node passed the chunk over as never acknowledged. It then called itself recovered and settled, and did not compare again until `compare_every`. It needs every witness under any code. The test is `rule_11_a_restarted_member_recovers_only_once_it_has_heard_every_witness`.

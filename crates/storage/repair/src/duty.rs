@@ -43,13 +43,24 @@ pub fn covers_every_write(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
 /// Whether `nodes` cover every write even if a disk among those of `restarted` went back (rule 11).
 ///
 /// A short rollback leaves no trace, so such a member counts only together with all other witnesses.
-pub fn covers_a_rollback(
+fn covers_a_rollback(
     group: &Group,
     nodes: &BTreeSet<NodeId>,
     restarted: &BTreeSet<NodeId>,
 ) -> bool {
     covers_every_write(group, &(nodes - restarted))
         || group.witnesses().all(|node| nodes.contains(&node))
+}
+
+/// Whether a member that has `heard` these, itself included, knows of every acknowledged write.
+///
+/// Its first comparison after a start needs every witness (rule 11). In a coded group a second disk
+/// may have gone back too, and a majority may then list too few shards of a chunk.
+pub fn is_comparison_enough(group: &Group, heard: &BTreeSet<NodeId>, has_recovered: bool) -> bool {
+    match has_recovered {
+        true => covers_every_write(group, heard),
+        false => group.witnesses().all(|node| heard.contains(&node)),
+    }
 }
 
 /// The chunks that `needed` of the peers list. If those are a majority, no other was ever

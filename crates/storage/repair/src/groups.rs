@@ -16,7 +16,7 @@ use tokio::time::{Instant, interval, sleep};
 use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
-    Duty, Fill, Sources, awaits_unread_segments, covers_a_rollback, duty, judge_fill,
+    Duty, Fill, Sources, awaits_unread_segments, duty, is_comparison_enough, judge_fill,
     may_be_acknowledged, may_drop,
 };
 use crate::last_copies::{LastCopies, is_remnant, is_sought, last_copies};
@@ -338,8 +338,7 @@ impl Repair {
         let mut missing = may_be_acknowledged(group.code(), &withheld);
         missing.extend(self.damaged_in(id));
         missing.retain(|chunk| !self.store.has(id, *chunk));
-        let restarted = BTreeSet::from_iter((!self.has_recovered(id)).then(|| self.net.me()));
-        let is_known = covers_a_rollback(group, &heard, &restarted);
+        let is_known = is_comparison_enough(group, &heard, self.has_recovered(id));
         if is_known && missing.is_empty() {
             self.recovered.lock().insert(id);
         }

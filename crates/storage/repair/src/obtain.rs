@@ -62,7 +62,7 @@ impl<'a> Obtainer<'a> {
         peer: NodeId,
         answers: impl Iterator<Item = (Content, Result<Record, StoreError>)>,
     ) -> Result<Vec<ChunkId>, RepairError> {
-        let (mut pending, mut withheld) = (Vec::new(), Vec::new());
+        let (mut pending, mut withheld, mut failure) = (Vec::new(), Vec::new(), None);
         for (wanted, answer) in answers {
             match answer {
                 Ok(record) if self.is_of(wanted, &record) => {
@@ -70,7 +70,8 @@ impl<'a> Obtainer<'a> {
                 }
                 Ok(_) | Err(StoreError::Damaged) => withheld.push(wanted.chunk),
                 Err(StoreError::NotHere) => {}
-                Err(error) => return Err(error.into()),
+                // It may fail at every try, and must not hold up the others.
+                Err(error) => failure = failure.or(Some(error)),
             }
         }
         let mut ready = self.take_ready(&mut pending).await?;
@@ -84,7 +85,7 @@ impl<'a> Obtainer<'a> {
         }
         withheld.extend(pending.iter().map(|chunk| chunk.wanted.chunk));
         withheld.extend(self.admit(ready).await?);
-        Ok(withheld)
+        failure.map_or(Ok(withheld), |error| Err(error.into()))
     }
 
     /// A proof may have counted a deputy's shard in place of its member's.

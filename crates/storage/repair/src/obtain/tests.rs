@@ -549,3 +549,38 @@ async fn a_rebuild_on_a_disk_that_hangs_gives_up_its_keys_at_a_revocation() {
     let ended = tokio::time::timeout(Duration::from_secs(1), rebuild).await;
     assert!(matches!(ended, Ok(Err(StoreError::Key(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_restarted_member_recovers_only_once_it_has_heard_every_witness() {
+    for code in CODED {
+        let mut rig = Rig::new(code).await;
+        let shards = rig.shards(1, 1000, 1);
+        rig.put(&shards[..code.safe()]).await;
+        // Two disks go back, and then the chunk needs the member that is down.
+        for seat in [0, 1] {
+            rig.lose(seat, &shards[0]).await;
+            rig.repair(seat).recovered.lock().clear();
+        }
+        rig.set_up(&[2], false).await;
+        assert!(!rig.repair(0).catch_up(rig.id, rig.group()).await.unwrap(), "{code}");
+        assert!(!rig.repair(0).has_recovered(rig.id));
+        rig.set_up(&[2], true).await;
+        assert!(rig.repair(0).catch_up(rig.id, rig.group()).await.unwrap());
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_a_peer_cannot_give_holds_up_no_other_of_its_fetch() {
+    let mut rig = Rig::new(Code::ThreePlusThree).await;
+    let own = [1, 2, 3].map(|number| rig.shards(number, 1000, 1).remove(0));
+    rig.change_group(|it| it.moving = Some(Move { from: node(0), to: node(SPARE) })).await;
+    let answers = vec![Ok(own[0].clone()), Err(StoreError::Busy), Ok(own[2].clone())];
+    rig.repair(0).net.handle(move |_, _: FetchCopies| std::future::ready(answers.clone().into()));
+    let wanted = own.each_ref().map(|record| Content::from(record.header.chunk));
+    let copied = rig.repair(SPARE).copy_from(node(0), rig.id, &wanted, Admission::Repair).await;
+    assert!(matches!(copied, Err(RepairError::Store(StoreError::Busy))));
+    for record in [&own[0], &own[2]] {
+        assert_eq!(rig.held(SPARE, record).await.as_ref(), Some(record));
+    }
+}
