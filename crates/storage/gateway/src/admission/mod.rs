@@ -53,6 +53,8 @@ const USUAL_KEPT_A_CALM_TICK: f32 = 0.99;
 /// It halves in a minute, so a queue that lasts for long is no longer put down to a slow spell.
 const USUAL_KEPT_A_CROWDED_TICK: f32 = 0.9994;
 const UNUSUAL_FROM_TIMES: f32 = 1.5;
+/// What arrives at once after a gateway has stalled looks unusual for `TICKS`, and is no surge.
+const LEAST_SURGE_TICKS: u64 = TICKS as u64 + 2;
 /// A tenant that sends nothing for ten seconds is forgotten.
 const TENANT_STAYS_TICKS: u64 = 200;
 
@@ -85,6 +87,8 @@ struct Load {
     waiting: u64,
     /// In `TICKS`, while it was not crowded.
     usual_arrivals: f32,
+    /// For how long it has been crowded by unusual arrivals.
+    surge_ticks: u64,
     /// Requests that end in a tick, of late.
     served: f32,
 }
@@ -105,6 +109,8 @@ impl Load {
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             self.learn_usual_arrivals();
+            let surges = self.is_crowded() && self.has_unusual_arrivals();
+            self.surge_ticks = if surges { self.surge_ticks + 1 } else { 0 };
             let ended = self.tick(number - 1).ended as f32;
             self.served = ended + (self.served - ended) * SERVED_KEPT_A_TICK;
             // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
@@ -292,7 +298,8 @@ impl Gate {
         let (its, window) = loads.tenants.entry(tenant).or_default();
         its.advance_to(tick);
         change(its);
-        let demand = Demand { now, at_work: its.working(), waiting: its.waiting };
+        let is_surge = its.surge_ticks >= LEAST_SURGE_TICKS;
+        let demand = Demand { now, at_work: its.working(), waiting: its.waiting, is_surge };
         if let Some(work) = work {
             window.note_turn(1, work.min(WINDOW), demand);
         }

@@ -400,3 +400,15 @@ async fn clients_that_connect_as_fast_as_a_flood_are_still_held_back() {
     let p99 = p99(quiet[200..].to_vec());
     assert!(p99 < ms(25), "{p99:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_surge_is_held_back_though_its_backlog_is_under_a_usual_seconds_work() {
+    let site = Site::new(12, |_| ms(2));
+    let greedy = async {
+        site.steady(GREEDY, 600, 10).await;
+        site.rate_of_clients(512, 30).await
+    };
+    let (rate, mut quiet) = tokio::join!(greedy, site.steady(QUIET, 100, 30));
+    let p99 = p99(quiet.split_off(1200));
+    assert!(p99 < ms(20) && rate * 30 / 20 > 3500, "{p99:?}, {rate}");
+}

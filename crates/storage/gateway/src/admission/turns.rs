@@ -73,7 +73,7 @@ struct Turn<'a> {
 
 impl Steps {
     fn demand(&self, now: Duration) -> Demand {
-        Demand { now, at_work: self.at_work, waiting: self.waiting }
+        Demand { now, at_work: self.at_work, waiting: self.waiting, is_surge: false }
     }
 
     fn set_stalled_aside(&mut self) {

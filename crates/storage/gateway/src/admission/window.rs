@@ -42,6 +42,9 @@ pub(super) struct Demand {
     /// Of the turns that are under way, and have not stalled.
     pub at_work: u64,
     pub waiting: u64,
+    /// Far more than usual has kept arriving. Clients that wait for their answers fill the cluster
+    /// so with a small backlog, which soon passes for part of a usual second.
+    pub is_surge: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -148,7 +151,7 @@ impl Window {
         match self.phase {
             Phase::Open => {
                 self.learn_usual_rate(cost, now);
-                if took >= SLOW && demand.total() > self.backlog_from() {
+                if took >= SLOW && (demand.is_surge || demand.total() > self.backlog_from()) {
                     self.latest = took;
                     let rate = (demand.at_work + cost) as f32 / took.as_secs_f32();
                     match self.is_timing_due(now) {
