@@ -301,3 +301,27 @@ fn once_every_node_is_settled_each_chunk_bears_the_loss_of_all_its_parity() {
         }
     });
 }
+
+/// Whether a job ends while the range's leader cannot reach one member of the chunk's group.
+async fn ends_beside_a_cut_link(code: Code) -> bool {
+    let coded = Coded::new(code).await;
+    let (scene, leader) = (&coded.scene, crate::limping::busiest_leader(&coded.scene));
+    let member = coded.members().into_iter().find(|member| member.id != leader.id).unwrap();
+    scene.cluster.network.cut(leader.id, member.id);
+    scene.reprotect().await;
+    until(3 * LONG, || scene.is_destroyed()).await
+}
+
+#[test]
+fn under_3_plus_3_a_job_ends_beside_a_cut_link() {
+    simulate(async { assert!(ends_beside_a_cut_link(Code::ThreePlusThree).await) });
+}
+
+#[test]
+#[should_panic = "open bug: cut-link-holds-a-coded-job"]
+fn under_4_plus_2_a_job_ends_beside_a_cut_link() {
+    simulate(async {
+        let has_ended = ends_beside_a_cut_link(Code::FourPlusTwo).await;
+        assert!(has_ended, "open bug: cut-link-holds-a-coded-job");
+    });
+}

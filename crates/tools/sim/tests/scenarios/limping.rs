@@ -33,7 +33,7 @@ fn ranges_led(node: &Node) -> usize {
     hosted.iter().filter(|(_, status)| status.is_leader).count()
 }
 
-fn busiest_leader(scene: &Scene) -> Arc<Node> {
+pub fn busiest_leader(scene: &Scene) -> Arc<Node> {
     scene.nodes.iter().max_by_key(|node| ranges_led(node)).unwrap().clone()
 }
 
