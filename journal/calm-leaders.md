@@ -75,4 +75,18 @@ On real processes, five of twelve nodes were stopped for 6% of the time, in spel
 In the second run the stalling nodes waited about 2 ms, which was hardly twice the others' upper bound. So where every machine is noisy, only the far worse lose their ranges.
 The last row of the model's table would act on more of those: with short stalls ten times a second, and three times the wait, it left 14 of 160 ranges after 15 s, against 60. It also flaps more, and only rented machines can say which matters.
 
-**Not shown:** the write p99 on a quiet machine, or on rented ones. Four runs on the busy one had 33 to 1,835 ms before any stall.
+**Not shown:** the write p99 on rented machines. Four runs on the busy one had 33 to 1,835 ms before any stall.
+
+## On a quiet machine
+
+The same five of twelve nodes stalled, and the clients used the other seven. f5124ea0 and f3ca9c4c took turns, as release builds without link-time optimisation, on 18 cores of their own. No request failed.
+
+| p99, ms | 0.3.0 | With calm leaders |
+|---|---|---|
+| Writes before the stalls | 8.4 / 8.4 / 8.2 | 7.8 / 7.3 / 8.4 |
+| In their first 10 s | 52 / 56 / 49 | 35 / 36 / 58 |
+| In the next 15 s | 60 / 62 / 58 | **7.3 / 6.9 / 8.2** |
+| Reads before the stalls | 5.1 / 5.0 / 4.9 | 5.1 / 4.6 / 5.2 |
+| In those 15 s | 9.5 / 9.5 / 9.2 | 9.0 / 9.0 / 9.7 |
+
+The target was a p99 within 15 ms of what it had been, after ten seconds. It was met in all three runs.

@@ -52,6 +52,31 @@ At the reference rates a node calls each peer a few times a second, so there is 
 This is by reading version 0.23.49. Its `encrypt` still seals each record in a new buffer, and then copies that into the caller's, which is one copy more than today. `next_record` still hands out a copy of the plaintext.
 It would save one copy on receipt. It also cannot export keying material, which each host's proof signs. So it waits for a version that decrypts in place.
 
+## Against 0.3.0, on a quiet machine
+
+`DURATION=5s bench/everyday` ran on 32 cores, with f5124ea0 and e252016a in turns. Both had 16 codegen units and no link-time optimisation. The host was short of cores for the second pair, and a little for the newer build's first run. No request failed, and no answer was wrong.
+
+| | 0.3.0 | e252016a |
+|---|---|---|
+| CPU for a request at a fixed rate, µs | 1,384 / 1,496 / 1,302 | 1,386 / 1,565 / 1,303 |
+| p99 at that rate, ms | 7.3 / 10.8 / 7.3 | 9.5 / 21.5 / 6.7 |
+| Peak GETs of 4 KiB, thousands a second | 31.4 / 21.2 / 30.6 | 28.6 / 25.4 / 29.3 |
+| CPU for each, µs | 314 / 429 / 321 | 346 / 386 / 337 |
+| Peak PUTs of 4 KiB, thousands a second | 8.4 / 5.6 / 7.6 | 8.2 / 6.1 / 7.9 |
+| CPU for each, µs | 1,306 / 1,632 / 1,305 | 1,305 / 1,575 / 1,394 |
+| Peak of the reference mix, thousands a second | 7.0 / 4.5 / 7.2 | 7.7 / 5.5 / 7.4 |
+| CPU for each, µs | 1,396 / 1,827 / 1,291 | 1,268 / 1,547 / 1,306 |
+| A revocation, ms | 76 / 97 / 63 | 63 / 66 / 64 |
+| A job on 9 GB of copies, which outlasted the load, s | 21.9 / 23.3 / 22.1 | 21.9 / 21.8 / 23.4 |
+| Worst read p99 before it, ms | 11 / 18 / 30 | 14 / 15 / 14 |
+| Worst write p99 before it, ms | 37 / 96 / 55 | 52 / 96 / 50 |
+| Worst read p99 during it, ms | 49 / 201 / 61 | 17 / 78 / 51 |
+| Worst write p99 during it, ms | 90 / 352 / 80 | 147 / 94 / 72 |
+
+**The target was 70% of 0.3.0's CPU, and the result is 100%.** The changes above mostly spare large appends, while this rate is of small objects, four fifths of them reads. Their cost is in sockets, syncs and wake-ups, which stayed. The mix's peak was higher in each pair. Small GETs were 4 and 9% slower in the two calm pairs, for a cause that was not looked for.
+
+No run had the [stall before the job](cost-of-format-7-fixes.md) that two of seven earlier ones had. Three runs cannot rule it out. `bench/side-by-side` was not run, but with level peaks its goal of twice the better peer is surely still missed.
+
 ## What is left
 
 A profile with call graphs has no part of Keyfall's own above a few percent. Of a small GET, the lookup's client has 15%, writes to sockets 13%, and threads that wake each other 4%. Of a small PUT, syncs have 9%, sockets 13%, openraft's core 7% and applying 5%.

@@ -51,6 +51,41 @@ All with unoptimised builds, nine nodes and a busy machine, one run each. Reads 
 | A lost zone at 69% full | The job never ended | It ended 1 s after `evict_after`, with 36 of 90 groups short and no write refused |
 | Reads of 400 ms on one disk and 60 ms on the others, a third of the data the tenant's | Not run | 28 s, of which relief waits 15. 55 MB were sent, for a share of 54 |
 
+## On disks of limited speed
+
+`MB_PER_S=4 MB_PER_NODE=80 bench/jobs` ran on 30 nodes, where other tenants held nine tenths. f5124ea0 and 862effc9 took turns, as release builds without link-time optimisation. Two clusters of one build ran at once, on 16 cores each: `plain dead`, and `slow`, with `tiny` before it in the newer build.
+
+| Seconds | 0.3.0 | With deputies | Target |
+|---|---|---|---|
+| The fullest disk's share, at its limit | 22.8 / 21.8 / 21.8 | 22.3 / 22.3 / 21.8 | |
+| No fault | 27.2 / 25.7 / 25.7 | 26.2 / 26.3 / 26.0 | 1.15 times that: **missed,** at 1.18 to 1.20 |
+| One node dead, and evicted at once | 46.6 / 44.3 / 89.8 | 46.4 / 44.4 / 50.0 | 1.5 times no fault: **missed,** at 1.7 to 1.9 |
+| One disk five times slower | 99.8 / 90.4 / 80.0 | 41.1 / 29.6 / 29.6 | Twice: met, at 1.1 to 1.6 |
+| A tiny job alone | Not run | 0.1 / 0.2 / 0.2 | |
+| Beside a mass job | Not run | 6.8 / 7.0 / 7.5 | Three times alone: **missed** |
+| The same, with a deadline | Not run | 4.7 / 5.4 / 4.6 | |
+
+The third run of 0.3.0 was short of cores, and its time ran out before it had read back the cluster with the dead node. All others read every object back.
+
+**The script's plain copy was wrong.** It read and wrote in turn, while each has a limit of its own. So it took 41 to 43 s, and the job seemed to beat it. The first row is therefore bytes over the limit. The mended copy took 5.0 s for 20 MB, in one run on three nodes. The job there took 7.1 s, so about 2 s of a job do not depend on its size.
+
+**Deputies gained nothing beside a dead node here.** The likely cause comes from reading, and was not traced. The scheduler gives a rebuild and a sweep equal shares, and once the deputies have the tenant's share, the rebuild of other tenants goes on at full pace. That is 800 MB over about 15 partners, or 13 s of each one's disk if spread evenly, and the sweep ends that much later. So the job still pays for other tenants' data, though it does not wait for it. The next thing to try is to let that rebuild yield to a sweep. It would leave other tenants on two copies for longer.
+
+**The tiny job** probably waits at the disk, behind blocks of the mass job that were let through already. A megabyte takes a quarter of a second there, and a job has several steps that each read or sync. That was not traced either.
+
+### At 150 nodes of 8 TB
+
+This is arithmetic, not a measurement. It applies the median ratios to a share of 800 GB. A node has about 15 partners in a cluster of any size, so more nodes would not thin the rebuild out.
+
+| Minutes, if a node reads and writes | 500 MB/s | 1 GB/s |
+|---|---|---|
+| A plain copy | 27 | 13 |
+| No fault, at 1.18 times that | 31 | 16 |
+| A dead node, at 1.77 times no fault | 56 | 28 |
+| A slow disk, at 1.14 times, or 1.57 in the worst run | 36 or 49 | 18 or 25 |
+
+The aim is a certificate at most 20 minutes later with a dead node. That needs about 610 MB/s a node. A tiny job's wait should follow the time of a block, not the size of a node.
+
 ## What failed
 
 - **The first order of fetches.** A share queued behind 48 fetches of whole groups that had already been let through. They now queue in a line of their own.

@@ -2,7 +2,7 @@
 
 **Problem.** Under bursts of overwrites and deletes on a few keys, during jobs, write p99 was 73, 284 and 130 ms in 0.3.0, against 23 and 48 in 0.2.0 (b3f03b15). The host was short of cores for some of those runs.
 
-**Answer so far.** Such writes do cost more, mostly in syncs, but no threefold tail showed. The machine had a load average of over 100, which could hide one of 50 ms. So this is not yet ruled out on a quiet machine.
+**Answer so far.** Such writes do cost more, mostly in syncs, but no threefold tail showed. The machine had a load average of over 100, which could hide one of 50 ms. On [a quiet machine](#on-a-quiet-machine), p99 beside jobs was 18 to 27 ms.
 
 ## The load
 
@@ -32,3 +32,17 @@ The later build took 18 to 40% more CPU. But 0.2.0's profile has one codegen uni
 | The job itself | It adds as many syncs and switches to either build |
 
 With [the cheaper appends](cheaper-requests.md), two more runs beside jobs had p99 of 48 to 164 ms, against 43 to 117 for 0.2.0, and still 13% more syncs.
+
+## On a quiet machine
+
+f5124ea0 and e252016a took turns, with 16 codegen units each and 3,200 requests a step. Another benchmark ran on other cores. The p99 is that of the worst of the four steps, and every listing was right.
+
+| | 0.3.0 | e252016a |
+|---|---|---|
+| p99 alone, ms | 13 / 15 / 12 | 26 / 13 / 13 |
+| p99 beside jobs, ms | 18 / 25 / 19 | 27 / 21 / 20 |
+| The slowest request beside jobs, ms | 46 / 65 / 70 | 109 / 39 / 68 |
+| CPU for a request alone, µs | 1,822 / 1,985 / 1,743 | 2,158 / 1,726 / 1,883 |
+| Beside jobs, with theirs | 4,387 / 4,455 / 3,980 | 4,781 / 4,061 / 4,263 |
+
+The two are level, within the spread of their runs. Neither came near the 73 to 284 ms that raised the question, and both are as low as 0.2.0's 23 and 48. This load is not the one that gave those figures, and 0.2.0 was not run here.

@@ -58,6 +58,41 @@ One run each, of an unoptimised build, with eight storage nodes as processes on 
 | Median GET of 1 MiB, ms | 19.9 | 18.1 | 36.1 |
 | The same with two nodes killed | 15.0 | 20.7 | 28.4 |
 
+## Measured in release builds
+
+`bench/coding` ran three times on f3ca9c4c, without link-time optimisation, on 32 quiet cores and one disk that nine nodes shared. Slashes separate runs, and times are in ms. No request failed, and no answer was wrong.
+
+| 1,500 objects of 1 MiB | Copies | 3+3 | 4+2 | Target |
+|---|---|---|---|---|
+| Space, in times the data | 3.00 | 2.00 | 1.50 | 2.05 and 1.55: met |
+| An idle job | 4,088 / 4,429 / 4,893 | 3,193 / 3,560 / 3,775 | 2,789 / 2,978 / 2,855 | |
+| Its median, against copies | | 0.80 | 0.64 | 0.72 and 0.55: **missed** |
+| One large PUT | 885 / 836 / 885 | 819 / 852 / 786 | 786 / 786 / 754 | No slower: met by the medians |
+| One large GET | 385 / 426 / 451 | 344 / 377 / 369 | 369 / 344 / 344 | No slower: met |
+| Median read | 6.4 / 6.3 / 6.8 | 6.0 / 6.3 / 6.1 | 6.0 / 5.9 / 5.8 | |
+| With two nodes dead | 6.5 / 6.1 / 6.1 | 7.9 / 7.6 / 7.6 | 7.8 / 7.4 / 7.0 | Under twice: met |
+| Read p99 | 12 / 13 / 12 | 11 / 13 / 12 | 12 / 11 / 11 | |
+| Write p99 | 15 / 20 / 20 | 23 / 19 / 19 | 20 / 18 / 17 | Up by under a tenth: met in two runs |
+| Write p99 with two dead | 78 / 19 / 18 | 27 / 19 / 20 | 22 / 27 / 20 | |
+
+| 12,000 objects of the reference mix | Copies | 3+3 | 4+2 |
+|---|---|---|---|
+| Space, in times the data | 3.02 | 2.14 | 1.90 |
+| An idle job | 3,989 / 4,633 / 4,954 | 3,482 / 3,782 / 3,783 | 3,296 / 3,492 / 3,417 |
+| Its median, against copies | | 0.82 | 0.74 |
+| One large PUT | 885 / 852 / 852 | 852 / 868 / 786 | 737 / 770 / 754 |
+| One large GET | 442 / 442 / 426 | 360 / 385 / 369 | 344 / 352 / 344 |
+| Median read | 3.1 / 3.1 / 3.1 | 3.3 / 3.6 / 3.1 | 3.1 / 3.1 / 3.1 |
+| With two nodes dead | 3.1 / 3.5 / 2.8 | 3.3 / 3.4 / 3.1 | 2.9 / 2.9 / 3.0 |
+| Read p99 | 14 / 10 / 10 | 15 / 41 / 13 | 14 / 24 / 14 |
+| Write p99 | 19 / 17 / 16 | 23 / 42 / 19 | 17 / 35 / 20 |
+| Write p99 with two dead | 82 / 117 / 13 | 17 / 16 / 15 | 14 / 15 / 16 |
+
+- **The job's miss.** The three medians lie near a line: 1.4 s, plus 1.0 s for each copy's worth of bytes. So a cost that no code shrinks is a third of so short a job. It was not timed apart, and a longer job was not run.
+- **The mix saves less,** since chunks under the thresholds stay copies.
+- **In the mix, 3+3 raised write p99 by 15% or more in every run.** A default needs under a tenth. The loads lasted only 6 s, and no other threshold was tried.
+- The two dead nodes are of nine, so only some reads lacked two members.
+
 ## What is left
 
 - A shard whose writer computed it wrongly is listed, but can never be rebuilt. Under 4+2 its loss blocks a proof until the object is written again.

@@ -60,9 +60,31 @@ Three nodes share two cores, and a quiet tenant sends 50 small requests a second
 | | The same, at a raised priority | 17, 279 | 75, 934 |
 | | With the bound too, at the usual priority | 9, **164** | 31, 754 |
 
-**The goal of three times the quiet p99 is nearly met for downloads (1.2 and 3.3 times), and missed for listings (8) and uploads (24).** Unoptimised, one chunk's write is a long stretch of a core, and three gateways keep three at work. That may explain the uploads, but was not shown. An optimised build on idle cores has yet to be run.
+**The goal of three times the quiet p99 is nearly met for downloads (1.2 and 3.3 times), and missed for listings (8) and uploads (24).** Unoptimised, one chunk's write is a long stretch of a core, and three gateways keep three at work. That may explain the uploads, but was not shown. Only the downloads were run again with an optimised build.
 
 With 512 small PUTs on twelve nodes and four cores, the machine was too busy to tell the two apart. The quiet median was 401 ms with curbs, and 418 and 270 with an earlier form of the window. In the first of those, ten of the quiet tenant's requests were refused. Since then a tenant with nothing queued waits the full 2 s while another's window is narrow. A last run, at a raised priority, had a median of 242 ms, a p99 of 1,343 and no refusal. At 588 PUTs a second the backlog itself is nearly a second long, so the floor under the window probably set its size.
+
+## In release builds
+
+Each build took turns with f5124ea0, which has curbs. None had link-time optimisation. Each cluster had its cores to itself, while other benchmarks used the rest of the machine. No request of the quiet tenant failed, and times are in ms.
+
+| The quiet tenant, beside the downloads | 0.3.0 | f3ca9c4c |
+|---|---|---|
+| Median read, alone | 2.4 / 2.3 / 2.2 | 2.1 / 2.4 / 2.6 |
+| Beside them | 606 / 639 / 639 | 21.5 / 22.5 / 22.0 |
+| A usual second's read p99, alone | 3 / 3 / 3 | 3 / 3 / 4 |
+| Beside them | 983 / 1,081 / 999 | 50 / 52 / 56 |
+| Its write p99 beside them | 1,868 / 1,540 / 1,835 | 72 / 72 / 82 |
+
+That is a gain of 28 times at the median. **The goal of three times the quiet p99 is missed, at about 16.** A lesser one, ten times the median, was met in two runs of three. Three gateways each keep a chunk at work on two cores, which probably sets that floor.
+
+| Beside 512 small PUTs | 0.3.0 | f3ca9c4c | 0.3.0 again | e252016a, which holds back surges |
+|---|---|---|---|---|
+| The quiet p99 | 47 / 184 / 52 | 209 / 246 / 287 | 39 / 213 / 42 | 111 / 58 / 94 |
+| Its median read | 13 / 61 / 14 | 57 / 60 / 68 | 13 / 55 / 14 | 25 / 15 / 20 |
+| The flood's PUTs a second | 1,601 / 2,647 / 1,500 | 2,933 / 2,929 / 2,553 | 1,545 / 2,259 / 1,599 | 1,272 / 1,898 / 1,785 |
+
+**Here turns were a step back, and the goal of 50 ms is missed in every run.** In f3ca9c4c the flood's rate suggests that nothing held it back. It had about 43 requests at each gateway, which is less than a usual second's work, and so no backlog. The rule for surges won back most of that. Curbs met the goal in three runs of six, and seem to have missed the flood in two.
 
 ## Limits
 

@@ -36,6 +36,8 @@ Three nodes, with reads of 100 ms. The builds were unoptimised, on a machine of 
 | The same, with `--deadline` | | 2.3, 2.4, 2.6 | |
 | Final design, just after the mass order | 1.8, 1.4 | 4.5, 4.4 | 50.9, 51.0 |
 
+On 30 nodes whose disks gave 4 MB/s, a tiny job took 0.2 s alone and 7 s beside a mass job, which misses the aim by far. [Those runs](deputies.md#on-disks-of-limited-speed) were of a release build.
+
 ## What failed
 
 In the first design, an urgent job only got the next free place, everywhere. That gained a larger job nothing. A tenant of 79 MB a node took 31 and 36 s alone. Beside three jobs of 105 MB it took 135 s, and 134 s with a deadline. The likely cause is that a run has up to 768 copies, so each of the three held a place for its whole sweep.
