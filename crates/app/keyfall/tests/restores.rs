@@ -244,7 +244,17 @@ async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
     start(&cluster, &storage);
     cluster.dev("add --role key --count 2");
     insist(&cluster, "key revoke acme --yes");
-    let revoked = cluster.json("key list acme");
+    // The disks' counts change as the sweep goes on, and are no part of control's state.
+    let keys = || {
+        let mut keys = cluster.json("key list acme");
+        for key in keys.as_array_mut().unwrap() {
+            key.as_object_mut()
+                .unwrap()
+                .retain(|name, _| name != "bytes" && name != "disks_unknown");
+        }
+        keys
+    };
+    let revoked = keys();
 
     voters[1..].iter().for_each(|node| cluster.signal(&node.name, Signal::CONT));
     eventually("the old voters to join", || {
@@ -253,7 +263,7 @@ async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
         let nodes = nodes.as_array().filter(|nodes| nodes.len() == 8)?;
         nodes.iter().all(|node| node["settled"] == true).then_some(())
     });
-    assert_eq!(cluster.json("key list acme"), revoked);
+    assert_eq!(keys(), revoked);
     write(&s3[0], "second").await;
     read(&s3[1], "first").await;
 }
