@@ -51,3 +51,31 @@ def test_a_listing_of_the_access_log_does_not_wait_for_a_holder_whose_disk_hangs
     expect(time.monotonic() - began < 10, "it waited out a read from the hung disk")
     expect("/early" in listing, "it lacks the record")
     fault.end()
+
+
+@pytest.mark.time_limit(300)
+def test_a_listing_of_the_access_log_waits_once_for_a_hung_disk_with_the_only_copies(
+    lab: Lab,
+) -> None:
+    fault = failing(lab, "read,sync", lab.data("storage-1") / "*", "hold", -1)
+    lab.plan()
+    lab.up(fault.env)
+    bucket = lab.bucket("acme")
+    for _ in range(3):  # Each stop ends a segment.
+        for node in "storage-2", "storage-3":
+            bucket.through(node).send("HEAD")
+            lab.dev("stop", node)
+            lab.start(node)
+        lab.settle()
+    for node in "storage-2", "storage-3":
+        lab.dev("stop", node)
+    fault.begin()
+    require(within(30, lambda: "lease" in lab.member("storage-1")["troubles"]), "it is not sick")
+
+    began = time.monotonic()
+    listing = lab.attempt("access-log", "acme", "--json")
+
+    # There are at least nine segments, and one read waits 10 s.
+    expect(time.monotonic() - began < 50, "it waited for each segment")
+    expect('"gap"' in listing.stdout, f"it names no gap: {listing}")
+    fault.end()

@@ -4,7 +4,7 @@ mod cursor;
 mod traffic;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::Json;
@@ -18,6 +18,7 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::*;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, TenantId, Timestamp};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -170,6 +171,15 @@ enum Unread {
     TooLarge,
 }
 
+/// The storage nodes from which one listing reads.
+struct Holders<'a> {
+    net: &'a Net,
+    view: &'a ClusterView,
+    /// A holder that has let a read time out is not asked again while it is sick, since its disk hangs.
+    /// Its segments then come from shorter copies, or count as gaps.
+    timed_out: Mutex<BTreeSet<NodeId>>,
+}
+
 /// What `pick` makes of the next records.
 async fn page<T: Send + 'static>(
     caller: &Caller,
@@ -199,6 +209,7 @@ async fn page<T: Send + 'static>(
     let mut filter =
         AccessFilter { tenant, former_keys, window, access_key, bucket, prefix, most_bytes: None };
     let segments = next_segments(net, &view, &cursor, window.searched()).await;
+    let holders = Holders { net, view: &view, timed_out: cursor.timed_out.clone().into() };
     let (mut items, mut gaps, began) = (Vec::new(), Vec::new(), Instant::now());
     let (mut omissions, mut displaced) = (Vec::new(), Vec::new());
     let (mut taken, mut bytes, mut fullest, mut largest) = (0, 0, SEGMENT_RECORDS, 1);
@@ -215,7 +226,7 @@ async fn page<T: Send + 'static>(
         let reads = segments[taken..].iter().take(at_once);
         let reads = reads.map(|it| if cursor.is_past_goal(it[0].0.id) { &[][..] } else { it });
         let found =
-            join_all(Vec::from_iter(reads.map(|it| read_best(net, it, &filter, pick)))).await;
+            join_all(Vec::from_iter(reads.map(|it| read_best(&holders, it, &filter, pick)))).await;
         fullest = found.iter().flatten().map(|it| it.items.len()).fold(1, usize::max);
         largest = found.iter().flatten().map(|it| it.bytes).fold(largest, usize::max);
         for segment in found {
@@ -240,6 +251,7 @@ async fn page<T: Send + 'static>(
             }
         }
     }
+    cursor.timed_out = holders.timed_out.into_inner();
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
     gaps.iter_mut().for_each(|Gap(_, from, to)| *from = view.clocks.start_of_gap(*from, *to));
@@ -305,14 +317,14 @@ async fn next_segments(
 
 /// Holders drop a tenant's records each by its own limit, so another copy may still have them.
 async fn read_best<T: Send + 'static>(
-    net: &Net,
+    holders: &Holders<'_>,
     copies: &[(Extent, NodeId)],
     filter: &AccessFilter,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Found<T>, Unread> {
     let mut thinned = None;
     for &(extent, node) in copies {
-        match read(net, extent, node, filter, pick).await {
+        match read(holders, extent, node, filter, pick).await {
             Ok(found) if found.displaced.is_some() => thinned = thinned.or(Some(found)),
             Err(Unread::Missing) => {}
             outcome => return outcome,
@@ -322,19 +334,27 @@ async fn read_best<T: Send + 'static>(
 }
 
 async fn read<T: Send + 'static>(
-    net: &Net,
+    Holders { net, view, timed_out }: &Holders<'_>,
     extent: Extent,
     node: NodeId,
     filter: &AccessFilter,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Found<T>, Unread> {
     let (extent, bytes) = if filter.window.searched().overlaps(extent.from, extent.to) {
+        if !view.is_fit(node) && timed_out.lock().contains(&node) {
+            return Err(Unread::Missing);
+        }
+        let began = Instant::now();
         match net.call(node, ReadLogSegment(extent.id, filter.clone()), READ_TIMEOUT).await {
             Ok(Ok(found)) => found,
             Ok(Err(why)) if why == TOO_MUCH && filter.most_bytes.is_some() => {
                 return Err(Unread::TooLarge);
             }
-            _ => return Err(Unread::Missing),
+            _ => {
+                // The holder drops the call just before the caller gives up.
+                timed_out.lock().extend((began.elapsed() > READ_TIMEOUT / 2).then_some(node));
+                return Err(Unread::Missing);
+            }
         }
     } else {
         (extent, Bytes::new())

@@ -3,7 +3,7 @@
 //! Gaps follow from the segments that were really read. So a holder that fails in the middle of a
 //! reading can add a gap, but never hide one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -24,6 +24,9 @@ pub struct Cursor {
     /// False only in a cursor that was begun before format 6, when holders listed by date.
     pub in_sequence: bool,
     streams: BTreeMap<NodeId, Progress>,
+    /// The holders that have let a read time out. [`Self::encode`] puts them last, where 0.3.0 ignores them.
+    #[serde(skip)]
+    pub timed_out: BTreeSet<NodeId>,
 }
 
 /// Through one gateway's streams.
@@ -72,7 +75,12 @@ impl Gap {
 
 impl Cursor {
     pub fn new() -> Self {
-        Self { after: None, in_sequence: true, streams: BTreeMap::new() }
+        Self {
+            after: None,
+            in_sequence: true,
+            streams: BTreeMap::new(),
+            timed_out: BTreeSet::new(),
+        }
     }
 
     pub fn add(&mut self, life: GatewayLife, flushed: Option<Extent>, now: Timestamp) {
@@ -135,12 +143,14 @@ impl Cursor {
     }
 
     pub fn encode(&self) -> String {
-        let bytes = postcard::to_stdvec(self).expect("it has only numbers");
+        let bytes = postcard::to_stdvec(&(self, &self.timed_out)).expect("it has only numbers");
         format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     pub fn decode(text: &str) -> Option<Self> {
-        postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?).ok()
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?;
+        let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
+        Some(Self { timed_out: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
     }
 }
 
