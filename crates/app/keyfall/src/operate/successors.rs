@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{RotateAccessKeys, SomeTenants, SuccessorCredentials};
-use keyfall_proto::operator::Successor;
+use keyfall_proto::operator::Overlap;
 
 use super::{Session, TenantsArg};
 use crate::client::Api;
@@ -63,8 +63,8 @@ fn report(all: &[SuccessorCredentials], out: Output) -> Result<()> {
 }
 
 pub async fn overlaps(api: &Api, out: Output) -> Result<()> {
-    let all: Vec<Successor> = api.get("/access-keys/overlaps").await?;
-    let row = |it: &Successor| {
+    let all: Vec<Overlap> = api.get("/access-keys/overlaps").await?;
+    let row = |it: &Overlap| {
         let used = it.last_used_at.filter(|_| it.in_use).map_or("no".into(), |at| at.to_string());
         [
             it.tenant.clone(),

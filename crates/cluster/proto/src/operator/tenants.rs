@@ -73,10 +73,10 @@ pub struct ShowSuccessors {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Successor {
+pub struct Successor<Key = String> {
     pub tenant: String,
     pub replaces: String,
-    pub access_key: String,
+    pub access_key: Key,
     pub label: Option<String>,
     /// The end of the overlap.
     pub ends_at: Timestamp,
@@ -88,7 +88,10 @@ pub struct Successor {
     pub revision: Revision,
 }
 
-/// Replies with the successors of the access keys that still work.
+/// An access key that a rotation ends. An import's key has no successor, and another's may be revoked.
+pub type Overlap = Successor<Option<String>>;
+
+/// Replies with the rotated access keys that still work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListOverlaps(pub Tenants);
 
@@ -197,5 +200,5 @@ requests! {
     ChangeTenants => ControlResult<()>, "operator.change-tenants", Background, [Key];
     RotateAccessKeys => ControlResult<Vec<Successor>>, "operator.rotate-access-keys", Background, [Key];
     ShowSuccessors => ControlResult<Vec<Successor>>, "operator.show-successors", Background, [Key];
-    ListOverlaps => ControlResult<Vec<Successor>>, "operator.overlaps", Background, [Key];
+    ListOverlaps => ControlResult<Vec<Overlap>>, "operator.overlaps", Background, [Key];
 }

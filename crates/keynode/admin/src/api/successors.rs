@@ -5,7 +5,9 @@ use std::time::Duration;
 use axum::Json;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
-use keyfall_proto::operator::{ListOverlaps, RotateAccessKeys, ShowSuccessors, Successor, Tenants};
+use keyfall_proto::operator::{
+    ListOverlaps, Overlap, RotateAccessKeys, ShowSuccessors, Successor, Tenants,
+};
 
 use super::bodies::{self, ApiError, SomeTenants, SuccessorCredentials};
 use super::caller::Caller;
@@ -36,7 +38,7 @@ pub async fn show(
     with_secrets(&caller, caller.control(asked).await?.0).await
 }
 
-pub async fn overlaps(caller: Caller) -> Answer<Vec<Successor>> {
+pub async fn overlaps(caller: Caller) -> Answer<Vec<Overlap>> {
     caller.refuse_during_upgrade()?;
     caller.control(ListOverlaps(caller.own_tenant()?.map_or(Tenants::All, Tenants::one))).await
 }

@@ -43,14 +43,8 @@ impl Service {
         });
         self.handle(|service, _, ListOverlaps(tenants)| async move {
             let state = service.read().await?;
-            let all = tenant_ids(&state, None, &tenants)?
-                .into_iter()
-                .flat_map(|id| report::successors(&state, id));
-            let works = |id: &str| {
-                state.view.access_keys.contains_key(id)
-                    && !state.has_access_key_expired(id, Timestamp::now())
-            };
-            Ok(all.filter(|it| works(&it.replaces)).collect())
+            let (ids, now) = (tenant_ids(&state, None, &tenants)?, Timestamp::now());
+            Ok(ids.into_iter().flat_map(|id| report::overlaps(&state, id, now)).collect())
         });
     }
 

@@ -32,7 +32,7 @@ pub use certificate::{certificate, certificate_summaries};
 pub use lacking::{Hope, Searches};
 pub use lost_keys::find_key;
 pub use notices::JobWatch;
-pub use tenants::{access_keys, key_change, keys, successors};
+pub use tenants::{access_keys, key_change, keys, overlaps, successors};
 pub use timeline::timeline;
 pub use voter_zones::voters_sharing_a_zone;
 

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::control::{SweepProgress, SweepTotals};
-use keyfall_proto::operator::Successor;
 use keyfall_proto::operator::{
     AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
     TenantSummary,
 };
+use keyfall_proto::operator::{Overlap, Successor};
 use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
@@ -64,15 +64,32 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
 
 /// Those that have not been revoked.
 pub fn successors(state: &State, id: TenantId) -> impl Iterator<Item = Successor> {
-    let tenant = &state.view.tenants[&id];
-    tenant.successions.iter().filter_map(|(old, it)| {
-        let access_key = it.successor.clone()?;
-        let terms = state.view.access_keys.get(&access_key)?.rights.terms.as_ref();
+    rotated_keys(state, id, |successor| successor)
+}
+
+/// The rotated keys that still work at `now`.
+pub fn overlaps(state: &State, id: TenantId, now: Timestamp) -> impl Iterator<Item = Overlap> {
+    rotated_keys(state, id, Some).filter(move |it| {
+        state.view.access_keys.contains_key(&it.replaces)
+            && !state.has_access_key_expired(&it.replaces, now)
+    })
+}
+
+/// `pick` gets each key's successor if that exists, and leaves the key out by returning `None`.
+fn rotated_keys<Key>(
+    state: &State,
+    id: TenantId,
+    pick: fn(Option<String>) -> Option<Key>,
+) -> impl Iterator<Item = Successor<Key>> {
+    let (tenant, keys) = (&state.view.tenants[&id], &state.view.access_keys);
+    tenant.successions.iter().filter_map(move |(old, it)| {
+        let successor = it.successor.as_ref().filter(|new| keys.contains_key(*new));
+        let terms = keys.get(successor.unwrap_or(old))?.rights.terms.as_ref();
         let last_used_at = state.key_uses.get(old).copied();
         Some(Successor {
             tenant: tenant.name.clone(),
             replaces: old.clone(),
-            access_key,
+            access_key: pick(successor.cloned())?,
             label: terms.and_then(|terms| terms.label.clone()),
             ends_at: it.ends_at,
             in_use: last_used_at > Some(it.began_at),

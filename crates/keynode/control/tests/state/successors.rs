@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyfall_control::report::{overlaps, successors};
 use keyfall_control::state::{Command, KeyOrder, NewSuccessor, Outcome, Rotation};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
@@ -81,6 +82,9 @@ fn an_imports_key_ends_with_the_others_and_gets_no_successor() {
         })
         .unwrap();
     rotate(&mut world, HOUR).unwrap();
+    let listed = overlaps(&world.state, TENANT, world.now).map(|it| (it.replaces, it.access_key));
+    assert!(listed.eq([("IMPORT".into(), None), ("KEY".into(), Some("KEY+".into()))]));
+    assert!(successors(&world.state, TENANT).map(|it| it.replaces).eq(["KEY"]));
     assert_eq!(keys_after(&mut world, HOUR / 2), ["IMPORT", "KEY", "KEY+"]);
     assert_eq!(keys_after(&mut world, HOUR), ["KEY+"]);
 }
