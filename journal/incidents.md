@@ -12,7 +12,7 @@ A tenant's key most likely leaks with a key node or a backup. Three pages gave t
 | A list of orders in control, each with its own progress | It needs its own rules for repeats and restores |
 | Questions about the state, with each end recorded once | Chosen |
 
-The incident is in the view, so storage nodes bring it back after a restore. A trial on real processes showed one gap: a restore from before the job brings the stolen keys back, revoked, while their step stayed done. The report now shows that step as waiting until they are destroyed again. The record is not reopened, since that would begin another job for every tenant.
+The incident is in the view, so storage nodes bring it back after a restore. A trial on real processes showed one gap: a restore from before the job brings the stolen keys back, revoked, while their step stayed done. `incident show` and `status` have that step as open until they are destroyed again. The record is not reopened, since that would begin another job for every tenant.
 
 **Only the first step blocks others.** We considered refusing `access-key rotate` until the admin tokens and the CA are replaced. That would keep stolen S3 secrets working for the hours that a new CA takes. The list gives the order, and the operator may go ahead.
 

@@ -936,7 +936,7 @@ components:
               properties:
                 tenant: { type: string }
                 replaces: { type: string }
-                access_key: { type: string }
+                access_key: { type: [string, "null"], description: "Null only among the overlaps, for an import's key or one whose successor is gone" }
                 secret_key: { type: string, x-absent-if-unset: true }
                 label: { type: [string, "null"] }
                 ends_at: { $ref: "#/components/schemas/Time", description: The end of the overlap }
@@ -1343,7 +1343,7 @@ components:
         rewritten: { type: object, properties: { bytes: { type: integer }, copies: { type: integer }, key_calls: { type: integer } } }
         verified: { $ref: "#/components/schemas/Counts" }
         exposure_list: { type: array, x-absent-if-unset: true, items: { $ref: "#/components/schemas/ListPart" } }
-        routine: { type: boolean, x-absent-if-unset: true, description: No leak of these versions was reported }
+        routine: { type: boolean, x-absent-if-unset: true, description: No leak of these key versions was reported. An addendum says if a storage disk was stolen }
         ranges_scanned: { type: integer }
         nodes:
           type: array

@@ -2,6 +2,7 @@
 
 use keyfall_proto::certificate::{Certificate, WriteOffRecord};
 use keyfall_proto::operator::{Addendum, DiskOutcome};
+use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 use serde::Deserialize;
 use serde_json::Value;
@@ -71,14 +72,32 @@ pub fn unsigned_notes(c: &Certificate) -> Vec<String> {
     notes.into_iter().filter_map(note).collect()
 }
 
-fn timeline(c: &Certificate) -> Section {
+/// A storage node never has a tenant's key, but it can fetch the data keys of its copies. Its theft may
+/// be reported after the certificate is signed, so only an addendum tells of that.
+fn routine_note(c: &Certificate, addenda: &[Addendum]) -> String {
+    let is_stolen_storage = |it: &Addendum| {
+        it.disk.kind == NodeKind::Storage && matches!(it.outcome, DiskOutcome::Stolen(_))
+    };
+    let caveat = if addenda.iter().any(is_stolen_storage) {
+        ", but a storage disk was reported as stolen. Its node could fetch data keys, so objects that \
+         had a copy on it may be exposed. This job made no list of them"
+    } else if c.disks_outstanding.iter().any(|it| it.kind == NodeKind::Storage) {
+        ". That does not cover the storage disks that are outstanding: if one was stolen, an \
+         addendum says so"
+    } else {
+        ""
+    };
+    format!("No leak of these versions was reported{caveat}")
+}
+
+fn timeline(c: &Certificate, addenda: &[Addendum]) -> Section {
     let began = c.versions.iter().map(|v| v.revoked_at).min().unwrap_or(c.destroyed_at);
     let after = |time: Timestamp| {
         format!("{time} (after {})", keyfall_types::duration::format(time.since(began)))
     };
     let mut steps = Vec::from_iter(c.reason.clone().map(|reason| ("Reason given", reason)));
     steps.extend(c.leaked_at.map(|time| ("Leak, as reported", time.to_string())));
-    steps.extend(c.routine.then(|| ("Routine", "No leak of these versions was reported".into())));
+    steps.extend(c.routine.then(|| ("Routine", routine_note(c, addenda))));
     for v in &c.versions {
         steps.push((
             "Revoked",
@@ -185,10 +204,10 @@ fn summary(
     c: &Certificate,
     addenda: &[Value],
 ) -> serde_json::Result<impl Iterator<Item = Section>> {
-    let row = |signed| Ok(vec![addendum(&Addendum::deserialize(signed)?)]);
-    let rows = addenda.iter().map(row).collect::<serde_json::Result<_>>()?;
+    let addenda: Vec<_> = addenda.iter().map(Addendum::deserialize).collect::<Result<_, _>>()?;
+    let rows = addenda.iter().map(|it| vec![addendum(it)]).collect();
     let later = (!addenda.is_empty()).then_some(Section { title: "Addenda", head: &[], rows });
-    Ok([timeline(c), totals(c)].into_iter().chain(later).chain([not_scanned(c)]))
+    Ok([timeline(c, &addenda), totals(c)].into_iter().chain(later).chain([not_scanned(c)]))
 }
 
 fn not_scanned(c: &Certificate) -> Section {

@@ -18,6 +18,9 @@ use crate::exit;
 use crate::operate::Session;
 use crate::output::{self, Output};
 
+/// This file is in the cluster's folder from a drop of the old CA until control has recorded that step.
+const DROP_UNRECORDED: &str = "ca.drop-unrecorded";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Ask each node which CAs it trusts, and when its certificate expires
@@ -79,10 +82,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         ),
     };
     let trust = Trust::load(&cluster.trust_path())?.fingerprint();
-    let step = PkiStep { step: step.into(), trust };
-    let told = cluster.tell(session, async |api| api.post("/pki-steps", &step).await).await;
+    let body = PkiStep { step: step.into(), trust };
+    let told = cluster.tell(session, async |api| api.post("/pki-steps", &body).await).await;
     if let Some(why) = told.unwrap_or_else(|refusal| Some(format!("{refusal:#}"))) {
         eprintln!("This step is NOT in the audit: {why}");
+    } else if step != "renew" && cluster.path().join(DROP_UNRECORDED).try_exists()? {
+        std::fs::remove_file(cluster.path().join(DROP_UNRECORDED))?;
     }
     let ca_expires = warn_of_expiry(&cluster)?;
     let nodes = cluster.inventory.nodes.len();
@@ -179,8 +184,10 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
         );
     }
     if Trust::load(&cluster.trust_path())?.to_pem() == authority.trust().to_pem() {
-        // This step has run before if some node still trusts more.
-        if survey(&cluster).await?.iter().any(|node| node.up && !node.trust_is_current) {
+        // The operator repeats the step if control has missed it, or a node still trusts the old CA.
+        if cluster.path().join(DROP_UNRECORDED).try_exists()?
+            || survey(&cluster).await?.iter().any(|node| node.up && !node.trust_is_current)
+        {
             return refresh_all(cluster, None);
         }
         let why = "there is only one CA, and what it has issued stays valid; to replace it, begin \
@@ -190,6 +197,7 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
     // Certificates of destruction that were saved earlier verify only against the old CA.
     Trust::load(&cluster.trust_path())?.save(&attestation::new_retired_path(&cluster)?)?;
     attestation::carry_over(&cluster, &authority)?;
+    keyfall_disk::replace(&cluster.path().join(DROP_UNRECORDED), b"")?;
     authority.trust().save(&cluster.trust_path())?;
     refresh_all(cluster, None)
 }

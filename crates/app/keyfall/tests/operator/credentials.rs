@@ -200,6 +200,23 @@ fn a_change_of_ca_that_was_cut_short_or_never_begun_cannot_keep_the_old_one() {
 }
 
 #[test]
+fn a_drop_of_the_old_ca_that_control_has_missed_can_be_repeated() {
+    let cluster = Cluster::up(3);
+    cluster.run("pki new-ca --dir .");
+    reload_until(&cluster, "trust_is_current");
+    cluster.run("pki renew --dir .");
+    reload_until(&cluster, "issued_by_newest_ca");
+    let [config, aside] = ["admin.toml", "aside"].map(|name| cluster.dir().join(name));
+    fs::rename(&config, &aside).unwrap();
+    assert_says(cluster.try_run("pki drop-old-ca --dir ."), 0, &["NOT in the audit"]);
+    fs::rename(&aside, &config).unwrap();
+    reload_until(&cluster, "trust_is_current");
+    cluster.run("pki drop-old-ca --dir .");
+    audited(&cluster, "admin", "pki-drop-old-ca");
+    assert_says(cluster.try_run("pki drop-old-ca --dir ."), 3, &["pki new-ca"]);
+}
+
+#[test]
 fn a_delivery_does_not_bring_back_a_token_that_the_api_removed() {
     let cluster = Cluster::up(3);
     cluster.run("admin-token add dana --dir .");

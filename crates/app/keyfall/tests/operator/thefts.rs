@@ -91,8 +91,9 @@ async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
     cluster.run("incident open --storage-node storage-4 --yes");
     let waive = "incident waive s3-ca ca access-keys sealing-keys --reason Drill --yes";
     assert_eq!(cluster.json(waive)["closed"], true);
-    cluster.run("key rekey acme --yes");
-    assert_says(cluster.try_run("certificate show acme"), 0, &["STOLEN: incident 1"]);
+    assert_says(cluster.try_run("key rekey acme --yes"), 0, &["does not cover the storage disks"]);
+    let shown = cluster.try_run("certificate show acme");
+    assert_says(shown, 0, &["STOLEN: incident 1", "had a copy on it may be exposed"]);
     cluster.run("node resume storage-4");
     cluster.run("key rekey acme --yes");
     assert!(!cluster.run("certificate show acme").contains("STOLEN"));

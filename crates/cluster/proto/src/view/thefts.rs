@@ -160,7 +160,7 @@ impl Theft {
     }
 
     pub fn end(&mut self, step: TheftStep, end: StepEnd) {
-        self.ended.entry(step).or_insert(end);
+        self.ended.insert(step, end);
     }
 
     pub fn contain(&mut self, revision: Revision, credential_version: KeyVersion) {
@@ -212,10 +212,10 @@ impl Theft {
         self.backups.contains(place)
     }
 
-    /// A CA that was made before the theft was reported may have issued the thief's identity.
+    /// A new CA counts only once the node is shut out, since a renewal before that covers the node too.
     pub fn note_pki_step(&mut self, step: &str) {
         match (step, self.ca) {
-            ("new-ca", CaStage::Stolen) => self.ca = CaStage::NewOneMade,
+            ("new-ca", CaStage::Stolen) if self.is_contained() => self.ca = CaStage::NewOneMade,
             ("drop-old-ca", CaStage::NewOneMade) => self.ca = CaStage::OldOneDropped,
             _ => {}
         }
@@ -238,7 +238,12 @@ impl Theft {
                 self.suspect_secrets_of(it.credential_version);
                 other.suspect_secrets_of(it.credential_version);
             }
-            other.ended.iter().for_each(|(step, end)| self.end(*step, end.clone()));
+            for (step, end) in other.ended {
+                // An operator may have waived a step that was done, once a restore had undone it.
+                if self.end_of(step).is_none_or(|it| it.waiver.is_none() && end.waiver.is_some()) {
+                    self.end(step, end);
+                }
+            }
             self.containment = self.containment.max(other.containment);
             self.ca = self.ca.max(other.ca);
             self.has_returned |= other.has_returned;

@@ -1,6 +1,7 @@
 //! How far the answer to each theft has come, and what the operator must do for each step.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use keyfall_proto::operator::{
     Blocker, IncidentReport, NodeChange, StepReport, StepState, StolenKind, quoted,
@@ -82,28 +83,29 @@ impl Reporter {
     }
 
     pub(super) fn open_incidents(&self) -> Vec<Blocker> {
-        let problem = |(number, theft): (u64, &Theft)| {
-            let steps = Vec::from_iter(theft.open_steps().map(|step| step.to_string())).join(", ");
+        let problem = |(number, theft): (&u64, &Arc<Theft>)| {
+            let left = self.state.steps_left(theft);
+            let steps = Vec::from_iter(left.iter().map(|step| step.to_string())).join(", ");
             let advice = format!(
                 "Incident {number}, the theft of {}, has steps that are neither done nor waived: {steps}. \
                  `keyfall incident show {number}` says what to do.",
                 self.state.name_of_stolen(theft.stolen())
             );
-            Blocker::new("incident-open", advice)
+            (!left.is_empty()).then(|| Blocker::new("incident-open", advice))
         };
-        self.state.open_thefts().map(problem).collect()
+        self.state.view.thefts.iter().filter_map(problem).collect()
     }
 
     pub fn incident(&self, number: u64, theft: &Theft) -> IncidentReport {
-        let is_undone = self.state.has_stolen_key_again(theft);
+        let left = self.state.steps_left(theft);
         let step = |&step: &TheftStep| {
-            let end = theft.end_of(step).filter(|_| !is_undone || step != TheftStep::TenantKeys);
+            let end = theft.end_of(step).filter(|_| !left.contains(&step));
             let (state, advice) = match end.map(|end| &end.waiver) {
                 Some(Some(reason)) => {
                     (StepState::Waived, format!("{} The reason given: {reason}", risk_of(step)))
                 }
                 Some(None) => (StepState::Done, result_of(theft.stolen(), step).into()),
-                None if is_undone && step == TheftStep::TenantKeys => (
+                None if !theft.awaits(step) && step == TheftStep::TenantKeys => (
                     StepState::Waiting,
                     "A restore has brought back stolen keys that were destroyed. They are still revoked. \
                      `keyfall status` says what their destruction needs."
@@ -133,8 +135,8 @@ impl Reporter {
                 && (!theft.awaits(TheftStep::TenantKeys)
                     || self.state.tenants_to_reprotect(theft).is_empty()
                         && self.state.tenants_with_stolen_keys(theft).iter().all(is_fenced)),
-            closed: !theft.is_open() && !is_undone,
-            closed_at: theft.closed_at().filter(|_| !is_undone),
+            closed: left.is_empty(),
+            closed_at: theft.closed_at().filter(|_| left.is_empty()),
             steps: theft.steps().iter().map(step).collect(),
         }
     }

@@ -105,15 +105,28 @@ impl State {
         self.view.tenants.keys().copied().filter(has_one).collect()
     }
 
-    /// Whether a restore has brought back a stolen key after its step was done. Its job then runs again.
-    pub fn has_stolen_key_again(&self, theft: &Theft) -> bool {
-        let is_back = |(id, tenant): (&TenantId, &Arc<Tenant>)| {
+    /// Whether the step was done, and a restore has brought back the stolen secrets that it replaced.
+    pub fn is_step_undone(&self, theft: &Theft, step: TheftStep) -> bool {
+        let has_stolen_key = |(id, tenant): (&TenantId, &Arc<Tenant>)| {
             let mut live = tenant.live_keys.keys().map(|it| &self.tenants[id].versions[it]);
             live.any(|it| theft.may_have_key_from(it.created_revision))
         };
         self.was_restored()
-            && theft.end_of(TheftStep::TenantKeys).is_some_and(|end| end.waiver.is_none())
-            && self.view.tenants.iter().any(is_back)
+            && theft.end_of(step).is_some_and(|end| end.waiver.is_none())
+            && match step {
+                TheftStep::TenantKeys => self.view.tenants.iter().any(has_stolen_key),
+                TheftStep::Webhook => {
+                    self.webhook_credential().is_some_and(|it| theft.may_have_secrets_of(it))
+                }
+                // The storage nodes' views bring back the results of the other steps.
+                _ => false,
+            }
+    }
+
+    /// The steps that have not ended, and those that a restore has undone.
+    pub fn steps_left(&self, theft: &Theft) -> Vec<TheftStep> {
+        let is_left = |step: &TheftStep| theft.awaits(*step) || self.is_step_undone(theft, *step);
+        theft.steps().iter().copied().filter(is_left).collect()
     }
 
     /// Those for which the leader should begin a job now. A routine job lists no exposure, so it does not do.
@@ -221,7 +234,7 @@ impl State {
         if let Some(step) = steps.iter().find(|step| !theft.steps().contains(step)) {
             return invalid(format!("incident {number} has no step {step}"));
         }
-        for step in theft.open_steps().filter(|step| steps.contains(step)) {
+        for step in self.steps_left(&theft).into_iter().filter(|step| steps.contains(step)) {
             if step == TheftStep::AccessKeys {
                 self.waive_access_keys(order, &Tenants::All, &reason)?;
             }
@@ -241,7 +254,7 @@ impl State {
         if step == self.view.thefts[&number].steps()[0] {
             self.contain(number);
         }
-        if !self.view.thefts[&number].is_open() {
+        if self.steps_left(&self.view.thefts[&number]).is_empty() {
             self.audit(
                 &order.actor,
                 "close-incident",

@@ -7,7 +7,7 @@ use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
 use keyfall_proto::operator::{
     Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepState, StepWaiver,
-    Tenants,
+    Tenants, Webhook, WebhookChange, WebhookSecret,
 };
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
 use keyfall_types::{Fingerprint, NodeId};
@@ -101,6 +101,23 @@ fn the_ca_is_replaced_only_by_a_later_one_that_every_member_trusts_alone() {
 }
 
 #[test]
+fn a_ca_from_before_the_node_was_shut_out_does_not_count() {
+    let mut world = with_stolen_key_node();
+    let pki = |world: &mut World, steps: &[&str]| {
+        for step in steps {
+            administer(world, Administration::PkiStep(((*step).into(), "new".into())));
+        }
+        try_to_finish(world).contains(&TheftStep::Ca)
+    };
+    // The node is still a member, so the renewal gives it an identity from the new CA.
+    pki(&mut world, &["new-ca", "renew"]);
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    assert!(pki(&mut world, &["drop-old-ca"]));
+    assert!(!pki(&mut world, &["new-ca", "renew", "drop-old-ca"]));
+}
+
+#[test]
 fn no_key_is_replaced_while_a_voter_keeps_a_backup_under_a_stolen_key() {
     let mut world = World::new(3);
     let record = |world: &mut World, place: &str, step| {
@@ -142,9 +159,37 @@ fn an_incident_outlasts_a_restore_from_before_or_during_it() {
     }
 }
 
+fn set_webhook(world: &mut World) {
+    let credential_version = world.state.view.credential_version();
+    let (url, secret) =
+        ("https://a.example".into(), WebhookSecret { credential_version, salt: [0; 16] });
+    let webhook = Webhook { url, ca_pem: None, secret, order: None };
+    administer(world, Administration::Webhook(WebhookChange::Set(webhook)));
+}
+
+fn waive(world: &mut World, steps: &[TheftStep]) {
+    let waiver = StepWaiver { incident: 1, steps: steps.into(), reason: "Told".into() };
+    administer(world, Administration::WaiveSteps(waiver));
+}
+
+/// The steps that `status` names as open. `incident show` must agree.
+fn steps_in_status(world: &World) -> String {
+    let reporter = world.reporter();
+    let mut problems = reporter.cluster_status().problems.into_iter();
+    let advice = problems.find(|it| it.kind == "incident-open").map(|it| it.advice);
+    let named = advice.as_ref().map_or("", |it| it.split_once("waived: ").unwrap().1);
+    let named = named.split('.').next().unwrap().to_owned();
+    let incident = reporter.incidents().remove(0);
+    let open = incident.steps.iter().filter(|it| it.ended_at.is_none());
+    assert_eq!(Vec::from_iter(open.map(|it| it.name.to_string())).join(", "), named);
+    assert_eq!(incident.closed, named.is_empty());
+    named
+}
+
 #[test]
-fn a_stolen_key_that_a_restore_brings_back_does_not_pass_for_destroyed() {
+fn a_restore_that_brings_back_stolen_secrets_reopens_the_incident() {
     let mut world = World::new(3);
+    set_webhook(&mut world);
     let backup = world.state.clone();
     administer(&mut world, Administration::OpenIncident(Stolen::Backup("lost".into())));
     try_to_finish(&mut world);
@@ -153,15 +198,23 @@ fn a_stolen_key_that_a_restore_brings_back_does_not_pass_for_destroyed() {
     world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
     world.prove();
     world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
-    try_to_finish(&mut world);
-    let state = |world: &World| world.reporter().incidents()[0].steps[1].state;
-    assert_eq!(state(&world), StepState::Done);
+    set_webhook(&mut world);
+    waive(&mut world, &[TheftStep::AccessKeys, TheftStep::SealingKeys]);
+    assert_eq!(try_to_finish(&mut world), []);
+    assert_eq!(steps_in_status(&world), "");
     let (later, last) = (world.state.clone(), world.state.view.clone());
-    for (backup, expected) in [(backup, StepState::Waiting), (later, StepState::Done)] {
+    for (backup, expected) in [(later, ""), (backup, "tenant-keys, webhook")] {
         world.lose_control(&backup);
         (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
-        assert_eq!(state(&world), expected);
+        assert_eq!(steps_in_status(&world), expected);
     }
+    assert_eq!(world.reporter().incidents()[0].steps[1].state, StepState::Waiting);
+    try_to_finish(&mut world);
+    set_webhook(&mut world);
+    assert_eq!(steps_in_status(&world), "tenant-keys");
+    waive(&mut world, &[TheftStep::TenantKeys]);
+    assert_eq!(steps_in_status(&world), "");
+    assert!(theft(&world).is_waived(TheftStep::TenantKeys));
 }
 
 fn set_token(world: &mut World, name: &str, digit: Option<&str>) {

@@ -1,0 +1,11 @@
+# An incident's step passed for done while the thief still had a way in
+
+**After a restore.** A backup from before an incident brings back its stolen keys, revoked, and the webhook with its stolen secret. `incident show` had `tenant-keys` as waiting, but `status` asked only whether the record was open. Nothing noticed the webhook. Both now go by one list, `steps_left`, and an admin can waive a step that has come back. The record itself stays closed, since reopening it would begin another job for every tenant.
+
+**A new CA from before the node was shut out.** It counted for the step `ca`. While the stolen node is a member, `pki renew` issues it an identity under the new CA, and `pki drop-old-ca` even demands that it has one. A `new-ca` now counts only once the first step has ended. Counting it if no renewal came before then would save one replacement, but a new host's files are issued under the newest CA too, and control does not hear of that.
+
+**A `drop-old-ca` that control missed.** A repeat was refused, as there was only one CA, so the step needed another whole replacement. The folder now has a mark from the drop until control has recorded it. We did not let every repeat tell control: a folder that was restored from before `new-ca` would then end the step with the stolen CA in place.
+
+**A routine certificate beside a stolen storage disk.** It printed "No leak of these versions was reported", which a reader takes for "nothing was exposed". The signed field is true, since a storage node never has a tenant's key, and it cannot change when a theft is reported later. So the printed line now goes by the addenda, and says that objects on that disk may be exposed. Making such a job a real one would list every object of every tenant as exposed.
+
+**Tests.** `a_restore_that_brings_back_stolen_secrets_reopens_the_incident`, `a_ca_from_before_the_node_was_shut_out_does_not_count`, `a_drop_of_the_old_ca_that_control_has_missed_can_be_repeated` and `a_disk_is_recorded_as_stolen_after_its_incident_has_closed`. Each fails without its fix.
