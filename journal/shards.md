@@ -26,6 +26,22 @@ A write needs five of six members under 3+3, and all six under 4+2. On machines,
 
 The next try shuns the late members, and takes copies if no coded group is left. The 100 ms and the thresholds of 64 and 128 KiB come from the model. They have not been tuned on machines.
 
+### Members on trial
+
+In a small cluster, two or three members of poor repute leave no group of 4+2, and copies stay copies.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Ignore the marks | Each write waits 100 ms beside a node that does limp | No |
+| Write shards and copies at once | Three times the bytes, when the cluster is weakest | No |
+| Fall back to 3+3 | A second cohort in every cluster, and it too fails beside two slow nodes | No |
+| Acknowledge five shards | It would not outlast two losses | Breaks P1 |
+| Try such members, with little patience | One write in 2 s waits 10 ms more, or as long again as the others took | Chosen |
+
+Up to three members may be on trial, and never a silent or sick one. One that fails gets no further trial from that gateway for 2 s.
+
+What is left is inherent. A chunk gets copies while every group has a member that is down or truly slow. One such node does that only if it is alone in one of exactly six zones. Seven nodes in seven zones coded every chunk in the simulation, whichever was frozen. Two may do it in any small cluster, since few copysets leave out just that pair.
+
 ## Reads
 
 The reply to a read does not name its shard. The gateway hashes the shard anyway, and finds its number in the list. So the call is unchanged, and a holder with the wrong number cannot mislead anyone.
@@ -96,4 +112,6 @@ One run each, of an unoptimised build, with eight storage nodes as processes on 
 ## What is left
 
 - A shard whose writer computed it wrongly is listed, but can never be rebuilt. Under 4+2 its loss blocks a proof until the object is written again.
+- A slow disk gets no relief under 4+2. Its member could drop a shard only on its deputy's word. Fills count only members, so two further losses would make an acknowledged chunk look like a failed write.
+- A fill that passes over a silent member beside two dead ones ends in doubt with nothing decoded. That loses nothing, and to wait would mark its target as failing and stop that node's other moves.
 - A rebuild unwraps the data key of each source, though the sources mostly share one.

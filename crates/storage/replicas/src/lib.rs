@@ -8,6 +8,7 @@ mod placement;
 mod read;
 mod relay;
 mod search;
+mod trials;
 mod tries;
 mod write;
 
@@ -55,6 +56,7 @@ struct Inner {
     trailing_bytes: Arc<Semaphore>,
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
     counts: counts::Counts,
+    trials: trials::Trials,
     /// One permit for each byte of the shards that reads are asking for beyond their needs.
     spare_bytes: Semaphore,
     chunk_bytes: usize,
@@ -82,6 +84,7 @@ impl Replicas {
             cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
             unused: Mutex::default(),
+            trials: trials::Trials::default(),
             chunk_bytes,
         });
         relay::serve(&inner);

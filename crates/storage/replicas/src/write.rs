@@ -18,7 +18,8 @@ use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::tries::{Tries, code_for};
+use crate::trials;
+use crate::tries::{Tries, Try, code_for};
 use crate::{CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable};
 
 pub const MAX_TRAILING_BYTES: usize = 64 << 20;
@@ -123,9 +124,17 @@ impl Inner {
         let view = self.member.view();
         let preferred = self.locality.preferred_groups(&view, tenant);
         let score = |node| self.score(&view, node);
-        let chosen =
-            write.tries.lock().next_group(&view, key.chunk, &preferred, score, rand::random);
-        let (id, group) = chosen.ok_or_else(|| unavailable("no placement group is open"))?;
+        let is_due = |node| view.is_fit(node) && self.trials.is_due(node);
+        let chosen = write.tries.lock().next_group(
+            &view,
+            key.chunk,
+            &preferred,
+            score,
+            is_due,
+            rand::random,
+        );
+        let Try { id, group, on_trial } =
+            chosen.ok_or_else(|| unavailable("no placement group is open"))?;
         let records =
             seal_shards(&key, id.origin(), write.owner.clone(), write.encoded(group.code()));
         let stored = (records[0].header.chunk, key.version);
@@ -136,13 +145,14 @@ impl Inner {
             revision: view.revision,
             data_key: Some(key.key.clone()),
         };
-        self.replicate(&view, group, write, put).await.map(|()| stored)
+        self.replicate(&view, group, &on_trial, write, put).await.map(|()| stored)
     }
 
     async fn replicate(
         &self,
         view: &ClusterView,
         group: &Group,
+        on_trial: &[NodeId],
         write: &Write<'_>,
         put: impl Fn(ShardId) -> PutCopy,
     ) -> Result<(), ReplicaError> {
@@ -170,6 +180,7 @@ impl Inner {
                 None => Ok(calls.next().await),
             };
             let Ok(next) = next else {
+                self.trials.note_failures(&awaited);
                 write.tries.lock().shun(awaited);
                 return Err(too_late());
             };
@@ -180,9 +191,14 @@ impl Inner {
                 _ if !member.filled => continue,
                 Ok(Ok(())) => {
                     synced.push(member.node);
-                    if synced.len() == code.majority() {
-                        late_at = Some(Instant::now() + LEAST_PATIENCE.max(began.elapsed() * 2));
-                    }
+                    let patience = if awaited.iter().all(|node| on_trial.contains(node)) {
+                        Some(trials::PATIENCE.max(began.elapsed()))
+                    } else {
+                        let usual = LEAST_PATIENCE.max(began.elapsed() * 2);
+                        (synced.len() == code.majority()).then_some(usual)
+                    };
+                    late_at =
+                        patience.map(|it| Instant::now() + it).into_iter().chain(late_at).min();
                     continue;
                 }
                 Ok(Err(error @ (StoreError::Fenced(newer) | StoreError::GroupChanged(newer)))) => {
@@ -194,6 +210,7 @@ impl Inner {
                 Err(error) => unavailable(error),
             };
             self.net.note_refusal(member.node);
+            self.trials.note_failures(&[member.node]);
             write.tries.lock().shun([member.node]);
             if !is_enough(&[&synced[..], &awaited].concat()) {
                 return Err(error);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keyfall_key_client::{FakeKeyService, KeyClient};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
-use keyfall_net::{Net, Role};
+use keyfall_net::{Net, Role, Score};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::FindHolders;
@@ -45,6 +45,7 @@ struct Holder {
 
 struct Rig {
     replicas: Replicas,
+    gateway: Net,
     member: Member,
     control: FakeHandle,
     holders: Vec<Arc<Mutex<Holder>>>,
@@ -115,13 +116,13 @@ impl Rig {
         nets.push(key_net);
         let keys = KeyClient::new(net.clone(), member.clone());
         let replicas = Replicas::new(
-            net,
+            net.clone(),
             member.clone(),
             keys,
             watch::channel(0).1,
             keyfall_proto::chunk::MAX_CHUNK_BYTES,
         );
-        Self { replicas, member, control, holders, network, nets }
+        Self { replicas, gateway: net, member, control, holders, network, nets }
     }
 
     /// With a chunk of which each seat has its shard.
@@ -208,6 +209,32 @@ async fn a_late_member_means_another_coded_group_where_there_is_one() {
         assert!(began.elapsed() < Duration::from_millis(150));
     }
     assert!(!rig.replicas.take_unused().is_empty(), "no write met the late member");
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_are_marked_as_limping_get_their_shards_for_as_long_as_they_are_prompt() {
+    for code in CODED {
+        let rig = Rig::new(code);
+        (0..3).for_each(|seat| rig.gateway.mark(node(seat), Score::Limping));
+        let write_ten = async || {
+            for _ in 0..10 {
+                rig.write(content(LARGE)).await;
+            }
+        };
+        write_ten().await;
+        assert_eq!(rig.counts(), (10, 0));
+
+        (0..2).for_each(|seat| rig.holder(seat).delay = Duration::from_millis(50));
+        let began = Instant::now();
+        write_ten().await;
+        assert_eq!((rig.counts(), rig.replicas.take_unused().len()), ((10, 10), 1));
+        assert!(began.elapsed() < Duration::from_millis(40), "{:?}", began.elapsed());
+
+        (0..2).for_each(|seat| rig.holder(seat).delay = Duration::ZERO);
+        sleep(Duration::from_secs(2)).await;
+        write_ten().await;
+        assert_eq!(rig.counts(), (20, 10));
+    }
 }
 
 #[tokio::test(start_paused = true)]
