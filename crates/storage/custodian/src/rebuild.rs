@@ -88,6 +88,12 @@ impl Opener {
         }
     }
 
+    /// Whether the key nodes say that none of them has the record's key.
+    pub async fn is_key_lost(&self, header: &RecordHeader) -> bool {
+        let keys = self.unwrap_those_at_hand(&[envelope_of(header)]).await;
+        matches!(keys.as_deref(), Ok([Some(Err(KeyError::Lost(())))]))
+    }
+
     async fn rebuild_one(&self, shard: ShardId, sources: &[Source<'_>]) -> Option<Record> {
         let Source { header, key, .. } = template(sources)?;
         let mut decoder = Decoder::new(header.chunk, shard.code());

@@ -43,7 +43,7 @@ impl FetchSize {
 impl Repair {
     /// On success this node has its own shard of each of `wanted` that `peer` has, except those that
     /// are returned: the peer's copies of them are damaged or have another digest, or too few other
-    /// shards were to be had.
+    /// shards were to be had, or their key is lost.
     ///
     /// A record that a revocation overtakes is refused at the door (rule 1). That is an error
     /// here, and the next try gets it sealed again by the peer's custodian.
@@ -54,7 +54,16 @@ impl Repair {
         wanted: &[Content],
         admission: Admission,
     ) -> Result<Vec<ChunkId>, RepairError> {
-        let (mut rest, mut withheld) = (wanted, Vec::new());
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.review_undecodable().await;
+        let needs_decoding =
+            Obtainer::new(self, &self.member.view(), group, admission)?.has_other_seat(peer);
+        let (in_vain, wanted): (Vec<Content>, Vec<Content>) =
+            wanted.iter().partition(|it| needs_decoding && self.undecodable.contains(it.chunk));
+        let (mut rest, mut withheld) =
+            (&wanted[..], Vec::from_iter(in_vain.iter().map(|it| it.chunk)));
         while !rest.is_empty() {
             let (_turn, view) = (self.fetches.acquire().await, self.member.view());
             let obtainer = Obtainer::new(self, &view, group, admission)?;

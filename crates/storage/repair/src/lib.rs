@@ -6,7 +6,7 @@
 //! `shares` fetches for a deputy, and `shed` drops what its member need not sweep.
 //! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
-//! while its key could not be had.
+//! while its key could not be had, and `undecodable` knows what waits for a lost key.
 
 #[cfg(test)]
 extern crate keyfall_replay; // Seeds the tests' randomness.
@@ -26,6 +26,7 @@ mod scrub;
 mod serve;
 mod shares;
 mod shed;
+mod undecodable;
 mod unopened;
 mod unused;
 mod wire;
@@ -92,6 +93,7 @@ pub struct Repair {
     fetches: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
     unopened: Arc<unopened::Unopened>,
+    undecodable: Arc<undecodable::Undecodable>,
     precedence: Arc<shares::Precedence>,
     /// This node's disk may have forgotten writes to these (rule 11).
     groups_at_start: Arc<[GroupId]>,
@@ -108,7 +110,7 @@ impl Repair {
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
         let groups_at_start = kept.map(|(id, _)| *id).collect();
-        let (fetch_size, unopened, precedence, recovered) = Default::default();
+        let (fetch_size, unopened, undecodable, precedence, recovered) = Default::default();
         let repair = Self {
             net,
             member,
@@ -118,6 +120,7 @@ impl Repair {
             fetches,
             fetch_size,
             unopened,
+            undecodable,
             precedence,
             groups_at_start,
             recovered,
@@ -151,10 +154,12 @@ impl Repair {
             || group.lineage().any(|id| self.recovered.lock().contains(&id))
     }
 
-    /// Those of `nodes` that are worth a call.
+    /// Those of `nodes` that are worth a call. The silent come last, since a call to one may hang.
     fn peers_among(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
         let view = self.member.view();
         let is_up = |node: &NodeId| view.nodes.get(node).is_some_and(|node| node.up);
-        nodes.filter(|node| *node != self.net.me()).filter(is_up).collect()
+        let mut peers = Vec::from_iter(nodes.filter(|node| *node != self.net.me()).filter(is_up));
+        peers.sort_by_cached_key(|node| self.net.is_silent(*node));
+        peers
     }
 }

@@ -44,16 +44,20 @@ impl<'a> Obtainer<'a> {
         Ok(Self { repair, view, id, group, shard, admission })
     }
 
-    /// Whether it is in vain to read `peer`'s shards, since too few nodes are up to decode them.
+    /// Whether it is in vain to read `peer`'s shards, since too few nodes answer to decode them.
     pub fn is_hopeless(&self, peer: NodeId) -> bool {
-        let is_other = |node| self.group.shard_of(node).is_some_and(|it| it != self.shard);
-        if !is_other(peer) {
+        if !self.has_other_seat(peer) {
             return false;
         }
-        let up = self.repair.peers_among(self.holders());
+        let mut up = self.repair.peers_among(self.holders());
+        up.retain(|node| *node == peer || !self.repair.net.is_silent(*node));
         // This node may have another seat's shard itself.
         let most = up.len() + usize::from(self.repair.store.has_other_shards(self.id));
-        most < self.shard.code().needed() && up.into_iter().all(is_other)
+        most < self.shard.code().needed() && up.into_iter().all(|it| self.has_other_seat(it))
+    }
+
+    pub fn has_other_seat(&self, node: NodeId) -> bool {
+        self.group.shard_of(node).is_some_and(|shard| shard != self.shard)
     }
 
     /// Begins with what `peer` has answered for each chunk. Returns those that it lists in vain.
@@ -84,6 +88,9 @@ impl<'a> Obtainer<'a> {
             ready.extend(self.take_ready(&mut pending).await?);
         }
         withheld.extend(pending.iter().map(|chunk| chunk.wanted.chunk));
+        let undecoded = pending.iter().filter(|chunk| self.lacking(chunk) == 0);
+        let sources = Vec::from_iter(undecoded.flat_map(|it| &it.records).map(|it| &it.header));
+        self.repair.note_undecoded(sources).await;
         withheld.extend(self.admit(ready).await?);
         failure.map_or(Ok(withheld), |error| Err(error.into()))
     }
@@ -105,15 +112,16 @@ impl<'a> Obtainer<'a> {
     }
 
     /// The nodes to ask for further shards, the best first. A member with this very shard saves the
-    /// most, and one that may hang comes last.
+    /// most, and a slow one comes last. A silent one would hold a fetch's turn until it timed out.
     fn helpers(&self, peer: NodeId, pending: &[Gathered]) -> Vec<NodeId> {
         let net = &self.repair.net;
         let Some(first) = pending.first() else { return Vec::new() };
         let mut helpers = self.repair.peers_among(self.holders().filter(|node| *node != peer));
+        helpers.retain(|node| !net.is_silent(*node));
         let spread = usize::from(first.wanted.chunk.0[15]) % helpers.len().max(1);
         helpers.rotate_left(spread);
         helpers.sort_by_cached_key(|&node| {
-            let is_slow = net.is_silent(node) || !self.view.is_quick_source(node);
+            let is_slow = !self.view.is_quick_source(node);
             let is_filling = !self.group.witnesses().any(|witness| witness == node);
             (is_filling, is_slow, self.group.shard_of(node) != Some(self.shard))
         });

@@ -30,6 +30,7 @@ const FEWEST_DISKS_TO_SPREAD_OVER: usize = 5;
 
 struct Mover<'a> {
     state: &'a State,
+    loads: &'a Loads,
     zones: GroupZones<'a>,
     balance: Balance,
     /// Staying, fit and filled. A node needs no space to give groups away.
@@ -61,7 +62,7 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
 }
 
 impl<'a> Mover<'a> {
-    fn new(state: &'a State, loads: &Loads) -> Self {
+    fn new(state: &'a State, loads: &'a Loads) -> Self {
         let members = state.view.groups.values().flat_map(|group| group.members);
         let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
         let staying = state.staying_disks().map(|(id, _)| id);
@@ -69,6 +70,7 @@ impl<'a> Mover<'a> {
             staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
             state,
+            loads,
             zones: GroupZones::new(state),
             balance: Balance::of(state),
             ready: givers.iter().copied().filter(|id| can_fill(state, *id)).collect(),
@@ -98,6 +100,13 @@ impl<'a> Mover<'a> {
 
     fn room_on(&self, node: NodeId, code: Code) -> u64 {
         self.room.groups_on(node, code).unwrap_or(u64::MAX)
+    }
+
+    /// The group's witnesses that are up, and yet do not answer `node`.
+    fn cut_sources(&self, group: &Group, node: NodeId) -> usize {
+        let silent = self.loads.get(&node).into_iter().flat_map(|it| &it.observations.silent);
+        let is_cut = |source: &NodeId| silent.clone().any(|it| it.node() == source.node());
+        self.state.view.witnesses_up(group).filter(is_cut).count()
     }
 
     fn start(&mut self, id: GroupId, step: Move) {
@@ -218,7 +227,8 @@ impl<'a> Mover<'a> {
             });
             let best = best.filter(|node| deputy.is_none_or(|deputy| deputy == *node));
             let best = best.min_by_key(|node| {
-                (!has_copies(*node), self.balance.next_weight(cohort, *node), shuffle(*node, id.0))
+                let weight = self.balance.next_weight(cohort, *node);
+                (self.cut_sources(group, *node), !has_copies(*node), weight, shuffle(*node, id.0))
             });
             if let Some(to) = best {
                 fitting.take(to, group.code());

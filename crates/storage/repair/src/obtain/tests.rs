@@ -15,7 +15,7 @@ use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{Owner, WriteId};
 use keyfall_proto::control::GroupFilled;
-use keyfall_proto::keys::{DataKey, Purpose};
+use keyfall_proto::keys::{Bulk, DataKey, KeyError, Keys, Purpose, Unwrap};
 use keyfall_proto::view::{Code, GroupMember, Membership, Move, Node, NodeKind, Seats};
 use keyfall_proto::write_off::{Unsearched, WrittenOff};
 use keyfall_store::Store;
@@ -583,4 +583,71 @@ async fn a_record_that_a_peer_cannot_give_holds_up_no_other_of_its_fetch() {
     for record in [&own[0], &own[2]] {
         assert_eq!(rig.held(SPARE, record).await.as_ref(), Some(record));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_lost_key_a_new_member_reads_the_other_shards_once_and_again_when_it_is_back() {
+    for code in CODED {
+        let mut rig = Rig::new(code).await;
+        let (shards, revision) = (rig.write(1, 1000).await, rig.view.revision);
+        let lost = move |unwrap: Unwrap| {
+            let keys = unwrap.envelopes.iter().map(|_| Err(KeyError::Lost(()))).collect();
+            std::future::ready(Ok(Keys { keys, revision }))
+        };
+        rig.key_node.0.handle(move |_, unwrap: Unwrap| lost(unwrap));
+        rig.key_node.0.handle(move |_, Bulk(unwrap): Bulk<Unwrap>| lost(unwrap));
+        assert!(rig.replace_disk(0).await.unwrap(), "the fill is in doubt");
+        let repair = rig.repair(0);
+        let fetches = || repair.net.calls_sent()["repair.fetch"];
+        let in_the_fill = fetches();
+        for _ in 0..5 {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            assert!(!repair.catch_up(rig.id, rig.group()).await.unwrap());
+        }
+        assert_eq!(fetches(), in_the_fill, "{code}");
+
+        FakeKeyService::serve(&rig.key_node.0, repair.member.clone());
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(repair.catch_up(rig.id, rig.group()).await.unwrap());
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+    }
+}
+
+/// As in Hadoop 2585 and HDFS-15759, which stored wrong rebuilds as good. Parity that is listed but
+/// wrong makes a sound decoder give what a faulty one would.
+#[tokio::test(start_paused = true)]
+async fn rule_3_a_shard_that_decodes_wrongly_is_not_stored() {
+    let rig = Rig::new(Code::ThreePlusThree).await;
+    let sound = rig.shards(1, 1000, 1);
+    let mut bodies = Vec::from_iter(sound.iter().map(|it| open(&key_of(it), it).unwrap().to_vec()));
+    bodies.iter_mut().for_each(|body| body.truncate(body.len() - 192));
+    bodies[3][0] ^= 1;
+    let list = Vec::from_iter(bodies.iter().flat_map(|body| keyfall_crypto::digest(body).0));
+    let hashed = [&[3, 3][..], &1000_u32.to_le_bytes(), &list].concat();
+    let shards = Vec::from_iter(sound.iter().zip(bodies).map(|(record, shard)| {
+        resealed(record, |record, body| {
+            record.header.chunk.digest.0 =
+                blake3::derive_key("keyfall 2027-01 shard list", &hashed);
+            *body = [shard, list.clone()].concat();
+        })
+    }));
+    rig.put(&shards[1..4]).await;
+    rig.mend(0, &shards[0]).await;
+    assert_eq!(rig.held(0, &shards[0]).await, None);
+    rig.put(&shards[4..5]).await;
+    rig.mend(0, &shards[0]).await;
+    assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: shards-in-other-seats"]
+async fn members_that_all_hold_other_seats_shards_get_their_own() {
+    let mut rig = Rig::new(Code::ThreePlusThree).await;
+    let shards = rig.write(1, 1000).await;
+    rig.change_group(|group| group.members.rotate_left(1)).await;
+    for number in (0..6).cycle().take(18) {
+        rig.mend(number, &shards[0]).await;
+    }
+    let has_its_own = |number| rig.repair(number).store.has(rig.id, shards[0].header.chunk.id);
+    assert!((0..6).all(has_its_own), "open bug: shards-in-other-seats");
 }

@@ -24,7 +24,8 @@ struct Appointer<'a> {
     swapping: BTreeSet<NodeId>,
 }
 
-/// Gives each seat of these members a deputy, and replaces one that lacks space if another has it.
+/// Gives each seat of these members a deputy, and replaces one that lacks space or links if
+/// another has them.
 pub(in crate::planner) fn appointments(
     state: &State,
     loads: &Loads,
@@ -120,12 +121,23 @@ impl<'a> Appointer<'a> {
             let target = group.moving.filter(|step| step.from == from).map(|step| step.to);
             return self.best(id, group, from, target, |_| true);
         };
+        // A node that two others cannot reach only limps, and a shard may need four of five sources.
+        let reaches_enough = |node| {
+            let up = self.mover.state.view.witnesses_up(group).count();
+            up - self.mover.cut_sources(group, node) >= group.code().needed()
+        };
+        if !reaches_enough(present)
+            && let Some(other) = self.best(id, group, from, None, reaches_enough)
+        {
+            return Some(other);
+        }
         // The least share that does not fit, as far as it is in this group.
         let bytes = self.loads.get(&present)?.shares.too_large.values().min()?;
         let bytes = bytes.div_ceil(self.terms_of(present));
         // The other must have space for as much in each group of its own, or the two would take turns.
         let has_space = |node| {
             !self.swapping.contains(&node)
+                && self.mover.cut_sources(group, node) <= self.mover.cut_sources(group, present)
                 && self.loads.get(&node).is_some_and(|load| load.shares.too_large.is_empty())
                 && self.spare_bytes(node) / (self.terms_of(node) + 1) >= bytes
         };
@@ -158,6 +170,7 @@ impl<'a> Appointer<'a> {
             let bytes = self.spare_bytes(node) / (self.terms_of(node) + 1);
             (
                 Some(node) != target,
+                self.mover.cut_sources(group, node),
                 !zones.fits(group.code(), &staying, node),
                 Reverse(if takes_group { u64::MAX } else { bytes }),
                 !state.view.is_quick_source(node),
