@@ -2,20 +2,18 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use keyfall_member::Member;
-use keyfall_net::{Net, Request};
+use keyfall_net::Net;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{ClusterView, Code, Survey};
 use keyfall_types::{ChunkId, NodeId};
-use tokio::time::sleep;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
+use super::detours::{WitnessCall, call_witness};
+
 /// With more, every node calls every other in the same moment, and clients queue behind that.
 const CALLS_AT_ONCE: usize = 8;
 /// A large cluster's batch would keep a thread from its clients for tens of milliseconds.
@@ -56,20 +54,21 @@ pub async fn find_lacking(
     lacking.map(|index| (index, poll.copies_worth(index))).collect()
 }
 
-/// Whether an open write's chunks are as safe as a committed one's would be.
+/// The indexes of an open write's chunks that are less safe than a committed one's would be.
 ///
 /// `safe` seats synced each of them. One of those that is silent now lacks its shard only if its own
 /// disk has failed, so the write need not wait for it while the rest bear another loss, as two copies do.
-pub async fn may_commit(net: &Net, member: &Member, chunks: &[ChunkRef]) -> bool {
+pub async fn unsafe_to_commit(net: &Net, member: &Member, chunks: &[ChunkRef]) -> Vec<usize> {
     // A job's survey begins only once no member has a copy under its keys. Before that, a copy
     // under a revoked key is as good as any other, and a later survey will see it.
     let copies_needed = Code::Copies.safe() as u8;
     let (view, survey) = (member.view(), Survey::new(Span::everything(), copies_needed, true));
     let poll = Poll::take(net, &view, &survey, chunks).await;
-    poll.short().all(|index| {
+    let may_commit = |index: usize| {
         let Tally { confirmed, denied, .. } = poll.tallies[index];
         denied & !confirmed == 0 && poll.copies_worth(index) >= copies_needed
-    })
+    };
+    poll.short().filter(|index| !may_commit(*index)).collect()
 }
 
 struct Poll<'a> {
@@ -199,7 +198,7 @@ impl<'a> Poll<'a> {
         !mended.is_empty()
     }
 
-    async fn ask<R: Request>(
+    async fn ask<R: WitnessCall>(
         &self,
         questions: &Questions,
         request: impl Fn(Vec<ChunkRef>) -> R,
@@ -207,28 +206,14 @@ impl<'a> Poll<'a> {
         let mut calls = Vec::new();
         for (nth, (node, asked)) in questions.iter().enumerate() {
             let request = request(asked.iter().map(|(index, _)| self.chunks[*index]).collect());
-            calls.push(async move { (nth, call_while_alive(self.net, *node, request).await) });
+            calls.push(
+                async move { (nth, call_witness(self.net, self.view, *node, request).await) },
+            );
         }
         // Each node begins with another peer, and no slow one holds up the calls behind it.
         calls.rotate_left(questions.range(..self.net.me()).count());
         let replies: BTreeMap<_, _> =
             stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect().await;
         replies.into_values().collect()
-    }
-}
-
-/// A busy node gets a long time, a frozen one does not.
-async fn call_while_alive<R: Request>(net: &Net, node: NodeId, request: R) -> Option<R::Reply> {
-    let silent = async {
-        loop {
-            sleep(CHECK_PEER_EVERY).await;
-            if net.is_silent(node) {
-                return;
-            }
-        }
-    };
-    tokio::select! {
-        reply = net.call(node, request, CALL_TIMEOUT) => reply.ok(),
-        () = silent => None,
     }
 }

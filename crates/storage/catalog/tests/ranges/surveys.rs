@@ -102,7 +102,7 @@ async fn rule_4_a_survey_and_an_open_write_need_the_safe_seats_of_a_coded_chunk(
         let named = [("lost".to_owned(), 0), ("short".to_owned(), (safe - needed) as u8)];
         assert_eq!(lacking(&cluster).unwrap(), named);
         assert_eq!(commit("late", open_and_safe).await, Ok(()));
-        assert_eq!(commit("later", open_and_short).await, Err(CatalogError::CopiesLost));
+        assert_eq!(commit("later", open_and_short).await, Err(CatalogError::CopiesLost(vec![0])));
         cluster.stop().await;
     }
 }
@@ -127,7 +127,7 @@ async fn an_open_write_commits_beside_dead_members_while_its_shards_bear_one_mor
         }
         assert_eq!(commit(first).await, Ok(()));
         cluster.kill(NodeId(least)).await;
-        assert_eq!(commit(second).await, Err(CatalogError::CopiesLost));
+        assert_eq!(commit(second).await, Err(CatalogError::CopiesLost(vec![0])));
         cluster.stop().await;
     }
 }
@@ -170,7 +170,7 @@ async fn a_write_that_a_survey_missed_commits_only_with_a_majority_of_copies() {
     let commit = async |(ticket, chunk): &(keyfall_catalog::WriteTicket, _)| {
         catalog.write(put_command("slow", ticket.id(), *chunk)).await
     };
-    assert_eq!(commit(&lost).await, Err(CatalogError::CopiesLost));
+    assert_eq!(commit(&lost).await, Err(CatalogError::CopiesLost(vec![0])));
     commit(&mendable).await.unwrap().unwrap();
     assert!(!cluster.world.lock().absent.contains(&(NodeId(1), mendable.1)));
     cluster.stop().await;

@@ -107,16 +107,25 @@ impl Backend {
         answer_of(uncontained(pin!(self.catalog.write(command))).await)
     }
 
-    /// Writes, first finishing any change of the bucket that is in the way.
+    /// Writes, first finishing any change of the bucket that is in the way, or replacing chunks that
+    /// have lost too many holders.
     async fn write_in<T: TryFrom<Answer>>(
         &self,
         warrant: Warrant,
         bucket: &BucketName,
-        command: Command,
+        mut command: Command,
     ) -> Result<T, Failure> {
+        let mut may_store_again = true;
         for _ in 0..BUCKET_RETRIES {
             let write = self.catalog.write_under(Some(warrant.clone()), command.clone());
-            match answer_of(uncontained(pin!(write)).await) {
+            let reply = uncontained(pin!(write)).await;
+            if let Err(CatalogError::CopiesLost(lacking)) = &reply
+                && std::mem::take(&mut may_store_again)
+                && Box::pin(upload::store_again(self, &mut command, lacking)).await.is_some()
+            {
+                continue;
+            }
+            match answer_of(reply) {
                 Err(Failure::Refused(Refusal::BucketChanging)) => match self.home(bucket).await {
                     Ok(_) | Err(Failure::Refused(_)) => {}
                     Err(unknown) => return Err(unknown),

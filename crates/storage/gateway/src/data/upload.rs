@@ -14,6 +14,7 @@ use keyfall_catalog::{Warrant, WriteTicket};
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_replicas::Demand;
 use keyfall_types::KeyVersion;
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
@@ -91,6 +92,31 @@ impl Staged {
         stored.clear();
         Ok(changed)
     }
+}
+
+/// Replaces those chunks of the command's body by new ones. A chunk that bears no further loss may not
+/// commit, but it can be read, and another group may have all its members. The scrub finds the old ones.
+pub(super) async fn store_again(
+    backend: &Backend,
+    command: &mut Command,
+    indexes: &[usize],
+) -> Option<()> {
+    let Command::Object(
+        object,
+        ObjectChange::Put { body, .. } | ObjectChange::PutPart { body, .. },
+    ) = command
+    else {
+        return None;
+    };
+    let owner = Owner { object: object.clone(), write: body.written.write };
+    for &index in indexes {
+        let chunk = &mut body.written.chunks[index];
+        let content = backend.replicas.read(object.tenant, chunk, Demand::Once).await.ok()?;
+        let (stored, key_version) = backend.replicas.write(&owner, content).await.ok()?;
+        *chunk = stored;
+        body.key_versions.insert(key_version);
+    }
+    (!indexes.is_empty()).then_some(())
 }
 
 impl Chunks {

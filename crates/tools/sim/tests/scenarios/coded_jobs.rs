@@ -8,17 +8,24 @@ use keyfall_control::report;
 use keyfall_control::state::{Stage, Without};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::operator::{DryRun, NodeChange};
+use keyfall_proto::operator::{DryRun, GetClusterStatus, NodeChange};
 use keyfall_proto::view::{Code, Excuse};
-use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape, until};
+use keyfall_sim::cluster::{Cluster, Crash, Node, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::oracle::{self, Copies};
 use keyfall_sim::runbook::{abandon, order_to_abandon};
+use keyfall_sim::world::State;
 use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, first_key, has, lose, name, tenant};
 
 const CODES: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
+
+fn hold_up(cluster: &Cluster, method: &'static str) {
+    cluster
+        .network
+        .watch(move |sent| LONG * 100 * u32::from(!sent.is_reply && sent.method == method));
+}
 
 /// A cluster at rest, with one coded chunk.
 struct Coded {
@@ -136,10 +143,7 @@ fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
             let coded = Coded::shaped(code, Shape { zones: Some(zones), ..Shape::of(9) }).await;
             let (Coded { scene, chunk }, cluster) = (&coded, &coded.scene.cluster);
             // No move ends, as if the other tenants had terabytes.
-            cluster.network.watch(|message| {
-                LONG * 100
-                    * u32::from(!message.is_reply && message.method == "control.group-filled")
-            });
+            hold_up(cluster, "control.group-filled");
             let mut dead = coded.members();
             let zone = cluster.zone_around(dead[0].id);
             dead.retain(|node| zone.iter().any(|it| it.id == node.id));
@@ -179,12 +183,7 @@ fn deputies_also_stand_in_for_members_that_die_after_their_walks() {
         for (code, zones) in CODES.into_iter().zip([3, 6]) {
             let coded = Coded::shaped(code, Shape { zones: Some(zones), ..Shape::of(9) }).await;
             let (Coded { scene, chunk }, cluster) = (&coded, &coded.scene.cluster);
-            let hold_up = |method| {
-                cluster.network.watch(move |message| {
-                    LONG * 100 * u32::from(!message.is_reply && message.method == method)
-                });
-            };
-            hold_up("store.confirm");
+            hold_up(cluster, "store.confirm");
             scene.reprotect().await;
             let has_walks = || cluster.state().jobs[&tenant()].stage != Stage::Sweeping;
             eventually("every walk", has_walks).await;
@@ -193,7 +192,7 @@ fn deputies_also_stand_in_for_members_that_die_after_their_walks() {
             dead.retain(|node| zone.iter().any(|it| it.id == node.id));
             dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
             // No move ends, as if the other tenants had terabytes.
-            hold_up("control.group-filled");
+            hold_up(cluster, "control.group-filled");
             assert!(until(LONG * 2, || scene.is_destroyed()).await, "{code}");
             let (state, copies) = (cluster.state(), Copies::of(cluster));
             let group = state.view.group_of(chunk).unwrap();
@@ -318,10 +317,101 @@ fn under_3_plus_3_a_job_ends_beside_a_cut_link() {
 }
 
 #[test]
-#[should_panic = "open bug: cut-link-holds-a-coded-job"]
 fn under_4_plus_2_a_job_ends_beside_a_cut_link() {
+    simulate(async { assert!(ends_beside_a_cut_link(Code::FourPlusTwo).await) });
+}
+
+#[test]
+fn a_deputy_that_reaches_too_few_sources_is_replaced() {
     simulate(async {
-        let has_ended = ends_beside_a_cut_link(Code::FourPlusTwo).await;
-        assert!(has_ended, "open bug: cut-link-holds-a-coded-job");
+        for nth in 0..2 {
+            let coded = Coded::new(Code::FourPlusTwo).await;
+            let (scene, cluster, members) = (&coded.scene, &coded.scene.cluster, coded.members());
+            // Either of the two other nodes may be the planner's first choice.
+            let others = scene.placement(coded.chunk.group).1;
+            members[1..3].iter().for_each(|it| cluster.network.cut(others[nth].id, it.id));
+            // No move ends, as if the other tenants had terabytes.
+            hold_up(cluster, "control.group-filled");
+            members[0].crash(cluster, Crash::PowerLoss);
+            scene.reprotect().await;
+            assert!(until(3 * LONG, || scene.is_destroyed()).await, "{nth}");
+        }
+    });
+}
+
+#[test]
+fn under_4_plus_2_each_of_seven_nodes_may_freeze_and_chunks_are_still_coded() {
+    simulate(async {
+        let scene = Coded::shaped(Code::FourPlusTwo, Shape::of(7)).await.scene;
+        scene.put_off_evictions().await;
+        for (nth, frozen) in scene.nodes.iter().enumerate() {
+            let gateway = scene.nodes[(nth + 1) % 7].serving().unwrap();
+            let names = Vec::from_iter((0..5).map(|it| name(PLAIN_BUCKET, &format!("{nth}-{it}"))));
+            frozen.freeze(State::Frozen);
+            for name in &names {
+                scene.clients.put(&gateway, name, 2, false).await.unwrap();
+            }
+            frozen.thaw();
+            sleep(LONG / 8).await;
+            for name in &names {
+                let chunk = scene.chunks_of(name).await[0];
+                assert_eq!(Code::of_group(chunk.group), Code::FourPlusTwo, "{name:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_drain_says_that_it_waits_for_two_dead_members_and_ends_once_they_are_abandoned() {
+    simulate(async {
+        for code in CODES {
+            let coded = Coded::shaped(code, Shape::of(9)).await;
+            let (scene, cluster, members) = (&coded.scene, &coded.scene.cluster, coded.members());
+            let (dead, draining) = (&members[..2], members[2].id);
+            scene.put_off_evictions().await;
+            hold_up(cluster, "store.confirm");
+            operator::change_node(cluster, draining, NodeChange::Drain).await.unwrap();
+            eventually("its moves", || cluster.state().groups_kept_on(draining).count() == 0).await;
+            dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+            cluster.network.watch(|_| Duration::ZERO);
+            sleep(LONG).await;
+            let waits = async || {
+                let status = operator::ask(cluster, GetClusterStatus).await.unwrap();
+                status.problems.iter().any(|it| it.kind == "eviction-waits")
+            };
+            assert!(waits().await, "{code}");
+
+            let dead = Vec::from_iter(dead.iter().map(|node| node.id));
+            abandon(cluster, order_to_abandon(cluster, &dead)).await.unwrap();
+            eventually("every departure", || {
+                let state = cluster.state();
+                state.is_safe(Without::Disk(draining))
+                    && state.has_emptied_disk(draining)
+                    && dead.iter().all(|id| state.view.is_evicted(*id))
+            })
+            .await;
+            assert!(!waits().await, "{code}");
+        }
+    });
+}
+
+#[test]
+fn an_upload_that_a_survey_missed_ends_beside_two_dead_members() {
+    simulate(async {
+        let Coded { scene, .. } = Coded::shaped(Code::FourPlusTwo, Shape::of(9)).await;
+        let (cluster, name) = (&scene.cluster, name(PLAIN_BUCKET, "slow"));
+        scene.put_off_evictions().await;
+        let put = scene.clients.begin_put(&scene.gateway(), &name, 2, false);
+        let chunk = scene.chunk_with(put.pieces[0]).await;
+        assert_eq!(Code::of_group(chunk.group), Code::FourPlusTwo);
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        let mut dead = scene.placement(chunk.group).0;
+        dead.retain(|node| node.id != scene.nodes[0].id);
+        dead[..2].iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+        put.finish().await.unwrap();
+        scene.clients.read_everything(&scene.gateway()).await.unwrap();
+        dead[..2].iter().for_each(|node| node.start(cluster));
+        scene.come_to_rest().await;
     });
 }
