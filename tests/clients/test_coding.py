@@ -11,6 +11,8 @@ from typing import TYPE_CHECKING, Any
 import pytest
 
 from cluster import MIB, Cluster, eventually
+from minio import Minio
+from source_buckets import HELD, Source
 
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
@@ -93,4 +95,28 @@ def test_coded_objects_outlast_a_job_a_lost_disk_and_two_dead_nodes(
         check(clients[3], written)
         # Five nodes are left, which is enough for a write only under 3+3.
         eventually(lambda: code == "3+3" or coding()["chunks_fell_back"] > 0)
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("code", ["3+3", "4+2"])
+def test_an_import_is_stored_as_shards_and_outlasts_a_job(tmp_path: Path, code: str) -> None:
+    options = ["--nodes", str(NODES), "--set", f"code={code}"]
+    (tmp_path / "minio").mkdir()
+    with (
+        Minio.running(tmp_path / "minio") as minio,
+        Cluster.running(tmp_path / "cluster", *options, tls=False) as cluster,
+    ):
+        source, tenant = Source(minio, locked=True), cluster.new_tenant()
+        for size in SIZES:
+            source.put("versions", Body=os.urandom(size), **HELD)
+        source.put_parts("parts", [5 * MIB + 1, 133_001])
+        source.delete("parts")
+        eventually(lambda: cluster.admin("status")["coding"]["in_use"] == code)
+
+        counts, problems = minio.run_import(tenant, source.option, "--verify", "--final")
+
+        assert (problems, counts["versions_verified"]) == ([], len(SIZES) + 2)
+        eventually(lambda: cluster.admin("status")["coding"]["chunks_coded"] > 0)
+        cluster.admin("reprotect", tenant.name, "--yes")
+        source.assert_same_in(tenant)
     shutil.rmtree(tmp_path)

@@ -36,8 +36,18 @@ async fn every_promise_holds_through_faults_of_single_disks() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_for_shards() {
-    let faults = "kill,freeze,empty-disk,old-disk --code 3+3 --nodes 8 --large-percent 10";
-    let report = assert_round_passes(faults).await;
+    assert_coded_round_passes("3+3").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_for_shards_of_4_plus_2() {
+    assert_coded_round_passes("4+2").await;
+}
+
+async fn assert_coded_round_passes(code: &str) {
+    let faults =
+        format!("kill,freeze,empty-disk,old-disk --code {code} --nodes 8 --large-percent 10");
+    let report = assert_round_passes(&faults).await;
     assert!(report.covered["coded chunks"] > 0, "{report}");
 }
 
