@@ -6,7 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::{Cluster, Node, eventually};
-use keyfall_audit::certificate::{sign, signature};
+use keyfall_evidence::certificate::{sign, signature};
 use keyfall_net::pki::Identity;
 use serde_json::{Value, json};
 

@@ -15,8 +15,8 @@ use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::library::FOLDER;
 use crate::list;
 use crate::listed::Listings;
-use crate::receipt::exports_in;
 use crate::verify::check_against;
+use keyfall_evidence::receipt::exports_in;
 
 pub struct Archive {
     copies: Vec<Arc<ChainCopy>>,

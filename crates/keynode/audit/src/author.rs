@@ -23,8 +23,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::copy::CANNOT_GROW;
 use crate::entry::{Entry, Event, Filed, Share, own_action};
-use crate::frame::{PIECE_BYTES, Tip};
 use crate::peers::{Append, Starts, Synced, ask};
+use keyfall_evidence::chain::{PIECE_BYTES, Tip};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);

@@ -11,7 +11,7 @@ use keyfall_proto::audit::{AuditProblem, ChainFault, ChainHead};
 use tokio::time::sleep;
 
 use crate::copy::{CHAIN_SUFFIX, ChainCopy, read_piece};
-use crate::frame::{PIECE_BYTES, Tip};
+use keyfall_evidence::chain::{PIECE_BYTES, Tip};
 
 /// Only an archive has it beside its chains.
 pub const ARCHIVE_NAMES_FILE: &str = "names.json";

@@ -15,7 +15,7 @@ use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{PIECE_BYTES, Tip, Walk};
+use keyfall_evidence::chain::{PIECE_BYTES, Tip, Walk};
 
 pub(crate) const CHAIN_SUFFIX: &str = ".chain";
 /// In the refusal of an append, by which its author knows to begin another chain.
@@ -204,7 +204,7 @@ impl ChainCopy {
         let size = file.size()?;
         let mut walk = Walk::new(file.clone(), from, size);
         let fault = loop {
-            match walk.next() {
+            match walk.next_frame() {
                 Ok(Some(_)) => {}
                 end => break end.err(),
             }
@@ -229,7 +229,7 @@ impl ChainCopy {
         let mut index = self.load_marks(size)?;
         let mut walk = Walk::new(file, index.tip(), size);
         loop {
-            match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
+            match walk.next_frame().map(|frame| frame.map(|frame| frame.label.tenant)) {
                 Ok(Some(tenant)) => index.push(walk.tip, tenant),
                 end => return Ok((index, end.err())),
             }
@@ -284,7 +284,7 @@ impl ChainCopy {
         if end.entries != entries {
             let mut walk = Walk::new(file.clone(), Tip::origin(&self.name), end.bytes);
             while walk.tip.entries < entries {
-                walk.next().map_err(io::Error::other)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+                walk.next_frame().map_err(io::Error::other)?.ok_or(io::ErrorKind::UnexpectedEof)?;
             }
             end = walk.tip;
         }

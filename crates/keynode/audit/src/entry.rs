@@ -1,61 +1,16 @@
-//! What an entry says. These types are the disk format: add variants only at the end.
+//! Making the entries of a chain.
 
-use std::collections::BTreeMap;
-
+pub use keyfall_evidence::entry::Share;
+pub(crate) use keyfall_evidence::entry::{Entry, Event, Filed};
 use keyfall_member::Member;
 use keyfall_net::Peer;
-use keyfall_proto::audit::{AuditLine, OperatorAction};
-use keyfall_proto::keys::{Purpose, ReadId};
-use keyfall_proto::operator::Names;
+use keyfall_proto::audit::OperatorAction;
+use keyfall_proto::keys::Purpose;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId, Timestamp};
-use serde::{Deserialize, Serialize};
 
-/// Holds the longest terms of an access key, even if each of their bytes is escaped.
+/// An entry this long can hold the longest terms of an access key, even if each byte is escaped.
 const MAX_TEXT_BYTES: usize = 56 << 10;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub time: Timestamp,
-    pub version: Option<KeyVersion>,
-    pub count: u64,
-    pub event: Event,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Event {
-    Read {
-        custodian: NodeId,
-        chunks: Vec<ChunkId>,
-    },
-    Batch {
-        custodian: NodeId,
-        purpose: Purpose,
-        digest: Digest,
-    },
-    Refusal {
-        caller: Peer,
-        reason: String,
-    },
-    RoutineUnwraps {
-        key_node: NodeId,
-    },
-    Action {
-        actor: String,
-        action: String,
-        detail: String,
-    },
-    /// From format 5. The chains of other voters have the same reads, each in entries of its own.
-    Shares(Vec<Share>),
-}
-
-/// A voter's share of the key for one read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    pub custodian: NodeId,
-    pub chunk: ChunkId,
-    pub read: ReadId,
-}
 
 /// Data keys of one revoked version that are about to leave a key node.
 #[derive(Clone, Debug)]
@@ -65,15 +20,12 @@ pub struct Release {
     pub chunks: Vec<ChunkId>,
 }
 
-/// What is counted for a while and then recorded as a sum, so that a flood cannot fill the disk.
+/// A key node counts these for a while and records only the sum, so that a flood cannot fill its disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Counted {
     Refusal { caller: Peer, key: Option<(TenantId, KeyVersion)>, reason: String },
     RoutineUnwraps { tenant: TenantId, version: KeyVersion },
 }
-
-/// An entry, and the tenant under which it is filed.
-pub(crate) type Filed = (Option<TenantId>, Entry);
 
 impl Release {
     pub(crate) fn file(self, custodian: NodeId, purpose: Purpose) -> Filed {
@@ -127,55 +79,4 @@ pub(crate) fn own_action(member: &Member, action: &str, detail: String) -> Filed
 
 pub(crate) fn node_name(view: &ClusterView, node: NodeId) -> String {
     view.nodes.get(&node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
-}
-
-impl Entry {
-    pub fn shares(&self) -> &[Share] {
-        if let Event::Shares(shares) = &self.event { shares } else { &[] }
-    }
-
-    /// Its lines, but for their tenant and their place in a chain. Shares make one for each custodian.
-    pub fn describe(self, names: &Names) -> Vec<AuditLine> {
-        let Self { time, version, count, event } = self;
-        let by = |role: &str, node| match names.nodes.get(&node) {
-            Some(name) => format!("{role}:{name}"),
-            None => format!("{role}:node-{node}"),
-        };
-        let line = |actor, action: &str| AuditLine {
-            time,
-            actor,
-            action: action.into(),
-            version,
-            count,
-            ..AuditLine::default()
-        };
-        let release = |custodian, purpose| AuditLine {
-            purpose: Some(purpose),
-            ..line(by("custodian", custodian), "custodian-unwrap")
-        };
-        let read = |(custodian, chunks): (NodeId, Vec<ChunkId>)| AuditLine {
-            count: chunks.len() as u64,
-            chunks: chunks.iter().map(ChunkId::to_string).collect(),
-            ..release(custodian, Purpose::Read)
-        };
-        let only = match event {
-            Event::Shares(shares) => {
-                let mut by_custodian = BTreeMap::<_, Vec<_>>::new();
-                for Share { custodian, chunk, .. } in shares {
-                    by_custodian.entry(custodian).or_default().push(chunk);
-                }
-                return by_custodian.into_iter().map(read).collect();
-            }
-            Event::Read { custodian, chunks } => read((custodian, chunks)),
-            Event::Batch { custodian, purpose, digest } => {
-                AuditLine { digest: Some(digest.to_string()), ..release(custodian, purpose) }
-            }
-            Event::Refusal { caller, reason } => {
-                AuditLine { detail: reason, ..line(by(caller.role.name(), caller.node), "refused") }
-            }
-            Event::RoutineUnwraps { key_node } => line(by("key", key_node), "routine-unwrap"),
-            Event::Action { actor, action, detail } => AuditLine { detail, ..line(actor, &action) },
-        };
-        vec![only]
-    }
 }

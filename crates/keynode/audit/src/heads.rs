@@ -16,9 +16,9 @@ use keyfall_proto::view::ClusterView;
 use tokio::time::{Instant, sleep};
 
 use crate::author::Holders;
-use crate::frame::Tip;
 use crate::peers::{Append, ask, gather_tips};
 use crate::recovery::have_all_committed;
+use keyfall_evidence::chain::Tip;
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);

@@ -1,25 +1,21 @@
-//! Evidence: hash chains of who used which key, and signed certificates of destruction.
+//! The audit: hash chains of who used which key. `keyfall-evidence` has their layout and their checks.
 //!
 //! Each start of a key node begins a chain (`author`). Every voter keeps a copy of every chain
 //! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
 //! A voter that may have lost entries (`proof`) counts for nothing until it has them again (`recovery`).
 
 mod archive;
-pub mod attestation;
 mod audit;
 mod author;
 mod backup;
-pub mod certificate;
 mod copy;
 mod entry;
-mod frame;
 mod heads;
 mod library;
 mod list;
 mod listed;
 mod peers;
 mod proof;
-pub mod receipt;
 mod recovery;
 mod reserve;
 mod unlabelled;

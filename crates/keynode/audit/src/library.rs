@@ -18,13 +18,13 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
-use crate::frame::Tip;
 use crate::peers::{
     AllTips, Answer, Append, Holdings, ReadPiece, Starts, Synced, Tips, ask, gather_tips, starts_in,
 };
 use crate::proof::{self, Proof};
 use crate::recovery::{self, Condition};
 use crate::reserve::check_space;
+use keyfall_evidence::chain::Tip;
 
 pub(crate) const FOLDER: &str = "audit";
 const FETCH_EVERY: Duration = Duration::from_secs(10);

@@ -16,8 +16,8 @@ use keyfall_types::{TenantId, Timestamp};
 use crate::author::SHARES_PER_ENTRY;
 use crate::copy::ChainCopy;
 use crate::entry::{Entry, Event, Share};
-use crate::frame::{Label, Walk};
 use crate::listed::{ListedReads, Listings};
+use keyfall_evidence::chain::{Label, Walk};
 
 const MAX_LINES: usize = 10_000;
 const MAX_NEWEST: usize = 500;
@@ -84,7 +84,7 @@ impl<'a> Source<'a> {
                 continue;
             };
             self.offset = walk.tip.bytes;
-            match walk.next().map_err(|_| damaged())? {
+            match walk.next_frame().map_err(|_| damaged())? {
                 None => self.walk = None,
                 Some(frame) if tenant.is_none() || frame.label.tenant == tenant => {
                     return Ok(Some(Found { chain, label: frame.label, entry: frame.entry()? }));
@@ -171,7 +171,8 @@ fn recall(
     while let Some((is_last, _, place)) = next.pop().filter(|_| bytes < RECALLED_BYTES) {
         let Some((start, end)) = unread[place].pop() else { continue };
         let all = read_stretch(&copies[place], tenant, (start, end))?;
-        reads.extend(all.iter().flat_map(|found| found.entry.shares()).map(Share::read_key));
+        reads
+            .extend(all.iter().flat_map(|found| found.entry.shares()).map(crate::listed::read_key));
         next.push((false, all.first().map(|found| found.entry.time), place));
         bytes += if is_last { 0 } else { end - start };
     }

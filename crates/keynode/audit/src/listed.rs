@@ -21,11 +21,9 @@ pub(crate) struct ListedReads {
     older: HashSet<u128>,
 }
 
-impl Share {
-    /// The caller chooses the chunk, but cannot foresee the id, so it cannot make two reads collide.
-    pub(crate) fn read_key(&self) -> u128 {
-        u128::from_le_bytes(self.chunk.0) ^ u128::from(u64::from_le_bytes(self.read.0))
-    }
+/// The caller chooses the chunk, but cannot foresee the id, so it cannot make two reads collide.
+pub(crate) fn read_key(share: &Share) -> u128 {
+    u128::from_le_bytes(share.chunk.0) ^ u128::from(u64::from_le_bytes(share.read.0))
 }
 
 impl ListedReads {
@@ -34,7 +32,7 @@ impl ListedReads {
     }
 
     pub fn has(&self, share: &Share) -> bool {
-        [&self.recent, &self.older].iter().any(|reads| reads.contains(&share.read_key()))
+        [&self.recent, &self.older].iter().any(|reads| reads.contains(&read_key(share)))
     }
 
     /// False if the read has been listed.
@@ -42,7 +40,7 @@ impl ListedReads {
         if self.recent.len() >= READS_REMEMBERED {
             self.older = std::mem::take(&mut self.recent);
         }
-        !self.older.contains(&share.read_key()) && self.recent.insert(share.read_key())
+        !self.older.contains(&read_key(share)) && self.recent.insert(read_key(share))
     }
 }
 

@@ -13,9 +13,10 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Tip;
 use crate::recovery::Condition;
-use crate::verify::{Claim, Finding};
+use crate::verify::Finding;
+use keyfall_evidence::chain::Claim;
+use keyfall_evidence::chain::Tip;
 
 pub(crate) type Answer<T> = Result<T, String>;
 

@@ -14,8 +14,8 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::Start;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Tip;
 use crate::recovery::Condition;
+use keyfall_evidence::chain::Tip;
 
 /// In memory, and in the data directory.
 pub(crate) const FILE: &str = "chain-ends";

@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::entry::{Entry, Event};
-use crate::frame::{Tip, Walk};
 use crate::library::FOLDER;
 use crate::peers::gather_tips;
+use keyfall_evidence::chain::{Tip, Walk};
 
 /// For other key nodes that are starting too.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -121,7 +121,7 @@ impl Contents {
 fn names_archived_chain(copy: &ChainCopy, view: &ClusterView) -> bool {
     let Ok(file) = copy.file() else { return false };
     let mut walk = Walk::new(file, Tip::origin(&copy.name), copy.tip().bytes);
-    while let Ok(Some(frame)) = walk.next() {
+    while let Ok(Some(frame)) = walk.next_frame() {
         if let Ok(Entry { event: Event::Action { detail, .. }, .. }) = frame.entry()
             && detail.split([' ', ',', ':']).any(|word| view.archived_chains.contains_key(word))
         {

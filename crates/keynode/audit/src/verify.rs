@@ -17,11 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::copy::{ChainCopy, Index, SizedFile};
 use crate::entry::node_name;
-use crate::frame::Walk;
 use crate::library::Library;
 use crate::peers::{Answer, CheckCopies, Holdings, ask, gather_tips};
 use crate::recovery::Condition;
 use crate::reserve::check_space;
+use keyfall_evidence::chain::{Claim, Claims, Flaw, Walk};
 
 const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends before the API gives up, so that a voter that hangs is named.
@@ -32,17 +32,6 @@ const REMAINING_TIMEOUT: Duration = Duration::from_secs(90);
 const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(2);
 const CHAINS_AT_ONCE: usize = 4;
-
-/// That a chain's entry number `entries` has this hash.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    entries: u64,
-    hash: String,
-    /// A voter, or else a certificate.
-    by: Option<NodeId>,
-}
-
-type Flaw = (u64, ChainFault);
 
 /// What one voter found in its copy of one chain.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,14 +46,14 @@ pub(crate) struct Finding {
 }
 
 impl Finding {
-    /// Sound as far as it goes, which is not as far as it should.
+    /// Whether the copy's entries are sound, but some claim says that it should have more.
     fn is_only_short(&self) -> bool {
         let is_cut = |(_, (_, fault)): &(_, Flaw)| *fault == ChainFault::Truncated;
         self.damage.is_none() && !self.unmet.is_empty() && self.unmet.iter().all(is_cut)
     }
 }
 
-/// Blocks.
+/// It blocks its thread on the disk.
 fn check_copy(copy: &ChainCopy, claims: Vec<Claim>) -> Finding {
     let (index, file) = copy.snapshot();
     let suspect = copy.suspect().transpose();
@@ -79,9 +68,9 @@ fn check_file(
     chain: &str,
     index: &Index,
     file: std::io::Result<SizedFile>,
-    mut claims: Vec<Claim>,
+    claims: Vec<Claim>,
 ) -> Finding {
-    claims.sort_unstable_by(|a, b| b.cmp(a));
+    let mut claims = Claims::new(claims);
     let (mut rebuilt, mut finding) = (Index::new(chain), Finding::default());
     finding.bytes = match &file {
         Ok((_, size)) => Some(index.tip().bytes.max(*size)),
@@ -91,23 +80,13 @@ fn check_file(
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => Some(ChainFault::Unreadable),
         Err(_) => (index.tip().entries > 0).then_some(ChainFault::Truncated),
         Ok((file, size)) => {
-            let mut walk = Walk::new(file, rebuilt.tip(), size.max(index.tip().bytes));
-            loop {
-                match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
-                    Ok(Some(tenant)) => rebuilt.push(walk.tip, tenant),
-                    end => break end.err(),
-                }
-                while let Some(claim) = claims.pop_if(|claim| claim.entries <= walk.tip.entries) {
-                    if claim.hash != walk.tip.hash.to_string() {
-                        finding.unmet.push((claim.by, (claim.entries, ChainFault::Diverged)));
-                    }
-                }
-            }
+            let walk = Walk::new(file, rebuilt.tip(), size.max(index.tip().bytes));
+            claims.follow(walk, |tip, tenant| rebuilt.push(tip, tenant))
         }
     };
     finding.entries = rebuilt.tip().entries;
     let next = finding.entries + 1;
-    finding.unmet.extend(claims.iter().map(|claim| (claim.by, (next, ChainFault::Truncated))));
+    finding.unmet = claims.unmet(finding.entries);
     finding.damage = match fault {
         Some(fault) => Some((next, fault)),
         None if rebuilt.tip() != index.tip() => Some((finding.entries, ChainFault::Diverged)),

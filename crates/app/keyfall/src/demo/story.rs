@@ -178,7 +178,7 @@ impl Story<'_> {
         ))?;
         let trust = Trust::load(&self.cluster.dir.trust_path())?;
         let verifies = |json: &serde_json::Value| {
-            keyfall_audit::certificate::verify(&json.to_string(), &trust).is_ok()
+            keyfall_evidence::certificate::verify(&json.to_string(), &trust).is_ok()
         };
         self.narrator
             .check(verifies(&signed), "the certificate verifies offline against the CA")?;

@@ -1,16 +1,15 @@
 //! Moving the audit's closed chains off the key nodes, and reading them where they went.
 
-use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{ArchiveAudit, ArchivedChain, ClosedAudit, Done};
 use keyfall_audit::{ARCHIVE_NAMES_FILE, Archive, update_chains};
+use keyfall_evidence::archive::{Unrecorded, absent, is_only_short, misnamed};
 use keyfall_node::backup::place;
-use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
+use keyfall_proto::audit::{AuditLine, AuditReport, ChainHead};
 use keyfall_proto::operator::Names;
-use keyfall_proto::view::disk_name;
 use serde_json::json;
 
 use super::Session;
@@ -41,9 +40,9 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     output::confirm(args.yes, &format!("The audit so far will be kept only in {shown}."))?;
     let _turn = await_turn(&dir).with_context(|| format!("cannot write in {shown}"))?;
     let ClosedAudit { open_chains, mut names } = api.post("/audit/close", &()).await?;
-    // This also has every voter fetch what it lacks.
+    // The check also makes every voter fetch the entries that it lacks.
     let mut problems = super::audit::verify(&api, false).await?.problems;
-    // The start of an open chain would pass for a damaged copy once the whole is archived.
+    // Open chains are left out, since a copy of a chain's start would look damaged once the whole is archived.
     let copied = update_chains(&config.data_dir, &dir, &open_chains)?;
     problems.extend(copied.problems);
     let earlier = load_names(&dir)?;
@@ -57,7 +56,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     }
     let mut heads = archive.heads();
     heads.retain(|ChainHead { chain, .. }| {
-        // Damage is evidence and stays, but must not keep the other chains on a disk that fills.
+        // A damaged chain stays on the key nodes as evidence. The others go, since the disk may be filling.
         let is_sound = problems.iter().all(|problem| problem.chain != *chain);
         is_sound && copied.entries.contains_key(chain)
     });
@@ -69,7 +68,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         let (place, exports) = (place(&config, &dir), exports.into());
         api.post::<Done>("/audit/archived", &ArchiveAudit { place, heads, exports }).await
     };
-    // They stay in the cluster for `pki attest`.
+    // The cluster keeps the hashes of the archived exports, which `pki attest` must still list.
     let exports = Vec::from_iter(archive.exports(&[&recorded[..], &heads].concat())?);
     for exports in exports.chunks(HASHES_PER_CALL) {
         order(&[], exports).await?;
@@ -92,11 +91,11 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     })
 }
 
-/// A run that overlapped another, or a backup to the same folder, would take its writes for damage.
+/// Locks the folder. Otherwise this run would take the unfinished writes of another, or of a backup, for damage.
 fn await_turn(dir: &Path) -> std::io::Result<File> {
     keyfall_disk::create_dir(dir)?;
     let folder = File::open(dir)?;
-    // Some file systems have no locks, which must not keep the audit on a disk that fills.
+    // On a file system without locks this goes on unlocked, since the audit's disk may be filling.
     if matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
         eprintln!("Waiting for another command that is at work in {}.", dir.display());
         folder.lock()?;
@@ -135,7 +134,7 @@ pub fn each_entry(
     for page in archive.lines(&names, tenant.map(id_of).transpose()?) {
         page?.into_iter().try_for_each(&mut visit)?;
     }
-    // Only the cluster knows whether what is cut off had been archived.
+    // Only the cluster knows whether a torn chain's last entries had been archived, so the user is told.
     ensure!(
         archive.torn.is_empty(),
         "the list may lack the last entries of {}, whose copy is cut short; run `keyfall audit \
@@ -145,19 +144,8 @@ pub fn each_entry(
     Ok(())
 }
 
-/// Nothing else in the folder ties entries to tenants and nodes.
 fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
-    let names = load_names(dir)?;
-    let tenants = archive.tenants().into_iter().filter_map(|id| {
-        let real = real.tenants.get(&id)?;
-        let is_right = |name: &String| name == real || Names::once_taken(name, id) == *real;
-        Some(real).filter(|_| !names.tenants.get(&id).is_some_and(is_right))
-    });
-    // A node may have been given further disks since.
-    let nodes = names.nodes.iter().filter_map(|(id, name)| {
-        real.nodes.get(id).filter(|real| *real != name && **real != disk_name(name, 0))
-    });
-    let wrong: Vec<_> = tenants.chain(nodes).collect();
+    let wrong = misnamed(archive.tenants(), &load_names(dir)?, real);
     ensure!(
         wrong.is_empty(),
         "{} lacks or misnames {}; use another copy of it, or run `keyfall audit archive` on it again",
@@ -167,46 +155,31 @@ fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
     Ok(())
 }
 
-/// An earlier release's archive also has the start of chains that were still open. Only the cluster's own entries
-/// vouch for those, and for any past a recorded head.
 async fn check_unrecorded(
     archive: &Archive,
     recorded: &[ChainHead],
     names: &Names,
     api: &Api,
 ) -> Result<()> {
-    let ends: HashMap<_, _> = recorded.iter().map(|head| (&head.chain, head.entries)).collect();
-    let mut unmatched = BTreeMap::<_, Vec<AuditLine>>::new();
+    let mut unrecorded = Unrecorded::beyond(recorded);
     for page in archive.lines(names, None) {
-        for line in page? {
-            if ends.get(&line.chain).is_none_or(|end| line.entry > *end) {
-                unmatched.entry((line.chain.clone(), line.entry)).or_default().push(line);
-            }
-        }
+        page?.into_iter().for_each(|line| unrecorded.add_from_archive(line));
     }
-    if !unmatched.is_empty() {
-        let tick_off = |line: AuditLine| {
-            if let Some(lines) = unmatched.get_mut(&(line.chain.clone(), line.entry)) {
-                lines.retain(|ours| *ours != line);
-            }
+    if !unrecorded.is_empty() {
+        let tick_off = |line| {
+            unrecorded.match_with_cluster(&line);
             Ok(())
         };
         super::audit::each_entry(api, None, tick_off).await?;
     }
-    let Some(AuditLine { chain, entry, .. }) = unmatched.values().flatten().next() else {
-        return Ok(());
-    };
-    bail!(
-        "the cluster neither has entry {entry} of chain {chain}, nor has archived it. Either it was \
-         added to the archive, or control has been restored from an older backup"
-    )
+    unrecorded.finish()
 }
 
 pub struct Verified {
     pub report: AuditReport,
     /// The archived chains that are not in this folder.
     pub absent: Vec<String>,
-    /// Each problem is a chain of which the folder has a sound start. An earlier release copied those.
+    /// See [`is_only_short`].
     pub is_only_short: bool,
 }
 
@@ -217,15 +190,12 @@ pub async fn verify(dir: &Path, session: &Session) -> Result<Verified> {
     let names = session.api()?.get("/audit/names").await?;
     check_names(&archive, dir, &names)?;
     let problems = archive.check(&recorded);
-    let is_only_short = problems.iter().all(|it| {
-        it.fault == ChainFault::Truncated && it.entry > 1 && !archive.torn.contains(&it.chain)
-    });
+    let is_only_short = is_only_short(&problems, &archive.torn);
     if is_only_short {
         check_unrecorded(&archive, &recorded, &names, &session.api()?).await?;
     }
     let heads = archive.heads();
-    let is_absent = |chain: &String| heads.iter().all(|head| head.chain != *chain);
-    let absent = recorded.iter().map(|head| head.chain.clone()).filter(is_absent).collect();
+    let absent = absent(&recorded, &heads);
     let report = AuditReport {
         chains: heads.len() as u64,
         entries: heads.iter().map(|head| head.entries).sum(),

@@ -4,10 +4,9 @@ pub mod addenda;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result};
 use keyfall_admin::printable;
-use keyfall_audit::attestation::{Attestation, Verdict};
-use keyfall_audit::certificate::Verified;
+use keyfall_evidence::saved::{self, check_attested, check_signatures};
 use keyfall_net::pki::Trust;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::operator::{Addendum, CertificateSummary};
@@ -17,7 +16,6 @@ use serde_json::{Value, json};
 use super::{Session, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::output::{self, Output};
-use crate::setup::attestation;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,7 +57,7 @@ pub async fn fetch(api: &Api, tenant: &str, serial: Option<u64>) -> Result<Value
 pub fn report(signed: &Value, out: Output) -> Result<()> {
     let text = text(signed)?;
     if out.json {
-        // Standard output must stay as it was signed.
+        // The notes go to standard error, since the saved output must verify.
         for note in printable::unsigned_notes(&Certificate::deserialize(signed)?) {
             eprintln!("{note}");
         }
@@ -126,37 +124,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     }
 }
 
-pub fn check_signatures(file: &Path, trust: &Trust) -> Result<Verified> {
-    let json =
-        keyfall_disk::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
-    keyfall_audit::certificate::verify(&json, trust).map_err(|cause| {
-        anyhow!(
-            "{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall \
-             certificate show --json` printed it",
-            file.display()
-        )
-    })
-}
-
-/// Whether the attestation lists what `file` holds. Fails if former voters may have made that up.
-pub fn check_attested(file: &Path, verified: &Verified, attestation: &Attestation) -> Result<bool> {
-    match attestation.judge(verified) {
-        Verdict::SignedByFormerVoters(former) => bail!(
-            "{} is NOT a valid certificate: it rests on the signatures of voters that have left (ids {}), \
-             and the CA's attestation of {} does not list it. If it is true, get it again with `keyfall \
-             certificate show`, or have it listed with `keyfall pki attest --also`",
-            file.display(),
-            output::list(former),
-            attestation.attested_at
-        ),
-        verdict => Ok(verdict == Verdict::Listed),
-    }
-}
-
 fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result<()> {
     let trust = Trust::load(ca)?;
     let verified = check_signatures(file, &trust)?;
-    let attestation = attestation::load_for(ca, named.as_deref(), &trust)?;
+    let attestation = saved::load_attestation_for(ca, named.as_deref(), &trust)?;
     let attested_at = attestation.as_ref().map(|it| it.attested_at);
     let is_listed = attestation.map(|it| check_attested(file, &verified, &it)).transpose()?;
     let (attested, further) = match is_listed.zip(attested_at) {
@@ -173,7 +144,7 @@ fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result
             format!(
                 "There is no {}, so this cannot tell whether they were still voters when they signed: former \
                  voters' identities can sign anything. For proof, ask for the file from `keyfall pki attest`.",
-                attestation::path_beside(ca).display()
+                saved::attestation_beside(ca).display()
             ),
         ),
     };

@@ -1,25 +1,25 @@
-//! `keyfall evidence`: all that an incident's report needs, in one folder that verifies offline.
+//! `keyfall evidence`: saving all that an incident's report needs in one folder. `keyfall-evidence` checks it.
 
 mod lists;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{BufWriter, Read, Write};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use aws_lc_rs::digest::{self, SHA256};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use keyfall_admin::bodies::{AuditEntries, ErrorCode, NewReceipt};
 use keyfall_admin::printable;
-use keyfall_audit::attestation::{Attestation, ReceiptVerdict};
-use keyfall_audit::certificate::Verified;
-use keyfall_audit::receipt::Receipt;
+use keyfall_evidence::attestation::Attestation;
+use keyfall_evidence::export::{self, CAVEATS, Folder, RECEIPT, SUMS, sha256, sums_of};
+use keyfall_evidence::receipt::Receipt;
+use keyfall_evidence::saved;
 use keyfall_net::pki::Trust;
 use keyfall_proto::audit::ChainHead;
-use keyfall_proto::certificate::{Certificate, OutstandingDisk};
-use keyfall_proto::operator::{Addendum, CertificateSummary, KeyInfo};
+use keyfall_proto::certificate::Certificate;
+use keyfall_proto::operator::{CertificateSummary, KeyInfo};
 use keyfall_proto::view::KeyState;
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -29,15 +29,9 @@ use super::access_log::{self, Line};
 use super::{Session, audit, certificate, keys, parse_past_time, status, tenant_name};
 use crate::client::{Api, Refused, escaped};
 use crate::output::{self, Output};
-use crate::setup::attestation;
 
-/// A small tenant takes a dozen requests, one after another.
+/// Even a small tenant's export is a dozen requests in a row, so several tenants are exported at once.
 const TENANTS_AT_ONCE: usize = 8;
-/// As `sha256sum` writes it.
-const SUMS: &str = "SHA256SUMS";
-const RECEIPT: &str = "receipt.json";
-/// What the folder lacks, a sentence a line.
-const CAVEATS: &str = "caveats.txt";
 const RESTORED: &str = "The key nodes have been restored to an earlier state. Audit entries, \
                         certificates and addenda from between that state and the restore may be missing.";
 
@@ -71,10 +65,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Export { tenants, out, since } => export(session, tenants, &out, since).await,
         Command::Verify { dir, ca, attestation } => {
             let trust = Trust::load(&ca)?;
-            let attestation = attestation::load_for(&ca, attestation.as_deref(), &trust)?;
-            verify(&dir, &trust, attestation.as_ref(), session.out)
-                .await
-                .with_context(|| format!("{} is NOT valid evidence", dir.display()))
+            let attestation = saved::load_attestation_for(&ca, attestation.as_deref(), &trust)?;
+            let folder = export::verify(&dir, &trust, attestation.as_ref())
+                .with_context(|| format!("{} is NOT valid evidence", dir.display()))?;
+            report(&folder, attestation.as_ref(), session.out)
         }
     }
 }
@@ -170,7 +164,7 @@ async fn export_tenant(
     for summary @ CertificateSummary { serial, .. } in &issued {
         let signed = certificate::fetch(api, tenant, Some(*serial)).await?;
         fs::write(
-            folder.join(format!("certificate-{serial}.json")),
+            folder.join(export::certificate_name(*serial)),
             serde_json::to_vec_pretty(&signed)?,
         )?;
         let addenda = certificate::addenda::fetch(api, summary).await?;
@@ -264,132 +258,25 @@ impl Lines {
     }
 }
 
-fn sha256(mut source: impl Read) -> Result<String> {
-    let (mut hash, mut buffer) = (digest::Context::new(&SHA256), vec![0; 1 << 16]);
-    loop {
-        match source.read(&mut buffer)? {
-            0 => return Ok(hex::encode(hash.finish())),
-            count => hash.update(&buffer[..count]),
-        }
-    }
-}
-
-/// What [`SUMS`] should hold.
-fn sums_of(dir: &Path) -> Result<String> {
-    let mut lines = Vec::new();
-    for entry in walkdir::WalkDir::new(dir).min_depth(1).sort_by_file_name() {
-        let entry = entry?;
-        let name = entry.path().strip_prefix(dir)?.to_string_lossy().escape_debug().to_string();
-        if !entry.file_type().is_dir() && ![SUMS, RECEIPT].contains(&&*name) {
-            ensure!(entry.file_type().is_file(), "{name} is no plain file");
-            lines.push(format!("{}  {name}\n", sha256(File::open(entry.path())?)?));
-        }
-    }
-    Ok(lines.concat())
-}
-
-async fn verify(
-    dir: &Path,
-    trust: &Trust,
-    attestation: Option<&Attestation>,
-    out: Output,
-) -> Result<()> {
-    let read = |name: &str| {
-        keyfall_disk::read_text(&dir.join(name)).with_context(|| format!("cannot read {name}"))
-    };
-    let text = read(RECEIPT)?;
-    let receipt: Receipt =
-        serde_json::from_str(&text).with_context(|| format!("{RECEIPT} was changed"))?;
-    ensure!(serde_json::to_string_pretty(&receipt)? == text, "{RECEIPT} was changed");
-    let signer =
-        receipt.verify(trust).map_err(|cause| anyhow!("{RECEIPT}: {cause}; check --ca"))?;
-    let verdict = attestation.map(|it| it.judge_receipt(signer, &receipt.export));
-    if let Some(attestation) = attestation.filter(|_| verdict == Some(ReceiptVerdict::Void)) {
-        bail!(
-            "{RECEIPT} is signed by a key node that has left (id {signer}), and the CA's attestation \
-             of {} does not list this export. If it is true, export it again, or have the receipt \
-             listed with `keyfall pki attest --also`",
-            attestation.attested_at
-        );
-    }
-    let check = |path: &Path| {
-        let verified = certificate::check_signatures(path, trust)?;
-        attestation.map(|it| certificate::check_attested(path, &verified, it)).transpose()?;
-        anyhow::Ok(verified)
-    };
-    let (signed, found) = (read(SUMS)?, sums_of(dir)?);
-    ensure!(sha256(signed.as_bytes())? == receipt.export.sha256, "{SUMS} was changed");
-    let [signed, found] = [&signed, &found]
-        .map(|text| BTreeSet::from_iter(text.lines().filter_map(|it| it.split_once("  "))));
-    let differing = BTreeSet::from_iter(signed.symmetric_difference(&found).map(|(_, name)| name));
-    if !differing.is_empty() {
-        bail!("these files were changed, removed or added: {}", output::list(differing));
-    }
-    let signed_files = |prefix: &str| {
-        let is_json = |name: &&str| Path::new(name).extension().is_some_and(|it| it == "json");
-        Vec::from_iter(
-            signed.iter().map(|it| it.1).filter(|it| it.contains(prefix)).filter(is_json),
-        )
-    };
-    let (certificates, mut addenda) = (signed_files("/certificate-"), Vec::new());
-    for name in signed_files("/addendum-") {
-        let contents = check(&dir.join(name))?.contents;
-        addenda.push((name, Addendum::deserialize(contents).with_context(|| name.to_owned())?));
-    }
-    let (mut matching, mut unresolved, mut digests) = (0, Vec::new(), BTreeSet::new());
-    for name in &certificates {
-        let path = dir.join(name);
-        let Verified { contents, digest, .. } = check(&path)?;
-        let contents = Certificate::deserialize(contents).with_context(|| name.to_string())?;
-        let own = addenda.iter().map(|(_, it)| it).filter(|it| it.certificate_digest == digest);
-        for disk in &contents.disks_outstanding {
-            let OutstandingDisk { node, reason, .. } = disk;
-            let mut words = own.clone().filter(|addendum| addendum.disk == *disk).peekable();
-            if words.peek().is_none() {
-                unresolved.push(format!("{name} has no addendum for a disk of {node}: {reason}."));
-            } else if words
-                .any(|it| matches!(it.outcome, keyfall_proto::operator::DiskOutcome::Stolen(_)))
-            {
-                unresolved.push(format!("{name} lists a disk of {node} that was STOLEN."));
-            }
-        }
-        digests.insert(digest);
-        match lists::verify(&path, contents).await? {
-            lists::Found::Matching => matching += 1,
-            lists::Found::Absent => {
-                unresolved.push(format!("The list of {name} is not in the folder."))
-            }
-            lists::Found::Unhashed => {}
-        }
-    }
-    for (name, addendum) in &addenda {
-        ensure!(digests.contains(&addendum.certificate_digest), "{name} is of no certificate here");
-    }
-    unresolved.extend((verdict == Some(ReceiptVerdict::Unknown)).then(|| {
-        format!(
-            "{RECEIPT} is NOT ATTESTED: its signer has left, and the attestation is from a release \
-             that lists no exports. Get a new one from `keyfall pki attest`."
-        )
-    }));
-    let (export, caveats) = (&receipt.export, read(CAVEATS)?);
-    let caveats = Vec::from_iter(caveats.lines().chain(unresolved.iter().map(String::as_str)));
+fn report(folder: &Folder, attestation: Option<&Attestation>, out: Output) -> Result<()> {
+    let Folder { export, signer, files, certificates, addenda, exposure_lists, caveats } = folder;
     let attested_at = attestation.map(|it| it.attested_at);
     let report = json!({
-        "valid": true, "export": export, "signer": signer, "files": signed.len(),
-        "certificates": certificates.len(), "addenda": addenda.len(), "exposure_lists": matching,
+        "valid": true, "export": export, "signer": signer, "files": files,
+        "certificates": certificates, "addenda": addenda, "exposure_lists": exposure_lists,
         "caveats": caveats, "attestation_of": attested_at,
     });
     out.report(&report, || {
         let valid = format!(
-            "Valid: the {} files are as {} exported them at {}, says the key node with id {signer}. \
-             The {} certificate(s) and {} addenda have their voters' signatures; `keyfall certificate verify` says \
-             whether each is attested. {matching} exposure list(s) match their certificates.",
-            signed.len(), export.by, export.at, certificates.len(), addenda.len()
+            "Valid: the {files} files are as {} exported them at {}, says the key node with id {signer}. \
+             The {certificates} certificate(s) and {addenda} addenda have their voters' signatures; `keyfall certificate verify` says \
+             whether each is attested. {exposure_lists} exposure list(s) match their certificates.",
+            export.by, export.at
         );
         let signers = match attested_at {
             Some(at) => format!("By the CA's attestation of {at}, no file rests on a former key node's word."),
             None => "Without the file from `keyfall pki attest`, this cannot tell whether a signer had left the cluster.".into(),
         };
-        Vec::from_iter([&*valid, &*signers].iter().chain(&caveats).map(|line| output::plain(line))).join("\n")
+        Vec::from_iter([&valid, &signers].into_iter().chain(caveats).map(|line| output::plain(line))).join("\n")
     })
 }

@@ -1,6 +1,5 @@
 //! `keyfall exposure`.
 
-pub(super) mod check;
 mod late;
 mod lines;
 mod reads;
@@ -11,11 +10,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_admin::bodies::{ExposedVersions, PackedVersions};
+use keyfall_evidence::exposure::{Check, Counted, cores};
 use keyfall_types::{JobId, from_marked};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
-use self::check::{Check, Counted};
 use self::late::Late;
 use self::lines::{Lines, Row};
 use self::reads::Reads;
@@ -43,7 +42,7 @@ impl Args {
 #[derive(Default)]
 pub struct Totals {
     pub versions: u64,
-    /// Those of which the access log cannot say whether they were read.
+    /// The versions that a client may have read during a gap in the access log.
     pub unknown: u64,
 }
 
@@ -77,7 +76,7 @@ pub async fn newest_job(api: &Api, tenant: &str) -> Result<Option<JobId>> {
 }
 
 /// Gives `take` the list's lines, many at a time. If they are not what a certificate has hashed, it
-/// gets them all the same, and this then fails with [`check::Differs`].
+/// gets them all the same, and this then fails with [`keyfall_evidence::exposure::Differs`].
 pub async fn write(
     api: &Api,
     list: &Args,
@@ -87,7 +86,7 @@ pub async fn write(
     /// One long list already keeps all cores busy, and may fill gigabytes of temporary files.
     static LONG_LIST: Mutex<()> = Mutex::const_new(());
     let first: ExposedVersions = api.get(&list.path("")).await?;
-    // The previous release names no sections.
+    // An older key node names no sections, so the whole list is then one.
     let cursors =
         if first.sections.is_empty() { Vec::from_iter(first.next) } else { first.sections };
     let _turn = if cursors.is_empty() { None } else { Some(LONG_LIST.lock().await) };
@@ -102,7 +101,7 @@ pub async fn write(
         async { rendering.await? }
     });
     let first_page = stream::iter([marks.render(&PackedVersions::new(&first.versions))]);
-    let mut pages = std::pin::pin!(first_page.chain(rest.buffered(check::cores())));
+    let mut pages = std::pin::pin!(first_page.chain(rest.buffered(cores())));
     let (mut totals, mut check) = (Totals::default(), first.parts.map(Check::against));
     while let Some(page) = pages.try_next().await? {
         take(&page.lines)?;

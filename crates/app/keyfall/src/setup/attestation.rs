@@ -1,16 +1,16 @@
 //! `keyfall pki attest`: keeping the CA's list of true certificates and former voters beside `ca.pem`.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use keyfall_admin::bodies::AuditEntries;
-use keyfall_audit::attestation::{Attestation, Verdict};
-use keyfall_audit::certificate::{Verified, verify};
-use keyfall_audit::receipt::{self, EXPORT_ACTION, Receipt};
+use keyfall_evidence::attestation::{Attestation, Verdict};
+use keyfall_evidence::certificate::{Verified, verify};
+use keyfall_evidence::receipt::{self, EXPORT_ACTION, Receipt};
+use keyfall_evidence::saved::{self, attestation_beside, load_attestation, load_attestation_for};
 use keyfall_net::pki::{Authority, Trust};
 use keyfall_proto::operator::{CertificateSummary, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
@@ -38,33 +38,10 @@ pub struct Attest {
     also: Vec<PathBuf>,
 }
 
-/// The attestation that goes with a file of CAs: `ca.attestation.json` for `ca.pem`.
-pub fn path_beside(ca: &Path) -> PathBuf {
-    ca.with_extension("attestation.json")
-}
-
-/// `None` if there is no such file.
-pub fn load(path: &Path, trust: &Trust) -> Result<Option<Attestation>> {
-    let json = match keyfall_disk::read_text(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let attestation = Attestation::from_signed_json(&json, trust).with_context(|| {
-        format!("cannot use {}; copy it and the CA's file again from the cluster's folder, or its backup", path.display())
-    })?;
-    Ok(Some(attestation))
-}
-
-/// The one that is `named`, which must exist, or else the one beside `ca`, if any.
-pub fn load_for(ca: &Path, named: Option<&Path>, trust: &Trust) -> Result<Option<Attestation>> {
-    let Some(path) = named else { return load(&path_beside(ca), trust) };
-    load(path, trust)?.with_context(|| format!("there is no file {}", path.display())).map(Some)
-}
-
-/// Those that the folder's attestation names.
+/// The key nodes that have left, as the folder's attestation has them.
 pub(super) fn former_key_nodes(cluster: &ClusterDir) -> Result<BTreeSet<NodeId>> {
     let ca = cluster.trust_path();
-    Ok(load_for(&ca, None, &Trust::load(&ca)?)?.unwrap_or_default().former_key_nodes())
+    Ok(load_attestation_for(&ca, None, &Trust::load(&ca)?)?.unwrap_or_default().former_key_nodes())
 }
 
 fn save(attestation: &Attestation, authority: &Authority, path: &Path) -> Result<()> {
@@ -76,7 +53,7 @@ pub async fn run(args: &Attest, session: &Session) -> Result<()> {
     let cluster = ClusterDir::open_to_change(&args.at.dir)?;
     let attestation = attest(&cluster, &args.also, session).await?;
     let (path, certificates) =
-        (path_beside(&cluster.trust_path()), attestation.certificate_count());
+        (attestation_beside(&cluster.trust_path()), attestation.certificate_count());
     let former = &attestation.former_voters;
     let report = json!({ "file": path, "certificates": certificates, "former_voters": former });
     session.out.report(&report, || {
@@ -94,7 +71,7 @@ pub async fn attest_departure(session: &Session) {
         let folder = session.cluster_folder();
         let folder = folder.context("the admin config is not in the cluster's folder")?;
         let cluster = ClusterDir::open_to_change(&folder)?;
-        attest(&cluster, &[], session).await.map(|_| path_beside(&cluster.trust_path()))
+        attest(&cluster, &[], session).await.map(|_| attestation_beside(&cluster.trust_path()))
     };
     match attested.await {
         Ok(path) => eprintln!(
@@ -133,15 +110,15 @@ fn retired_paths(cluster: &ClusterDir) -> Result<Vec<PathBuf>> {
 
 /// Beside `ca.pem`, and beside each retired file of CAs, which must trust the signer for that.
 fn publish(attestation: &Attestation, authority: &Authority, cluster: &ClusterDir) -> Result<()> {
-    save(attestation, authority, &path_beside(&cluster.trust_path()))?;
+    save(attestation, authority, &attestation_beside(&cluster.trust_path()))?;
     for retired in retired_paths(cluster)? {
         let (mut trust, signer) = (Trust::load(&retired)?, authority.trust().to_pem());
         if !trust.to_pem().contains(&signer) {
             trust = Trust::from_pem(&(trust.to_pem() + &signer))?;
             trust.save(&retired)?;
         }
-        let (path, mut merged) = (path_beside(&retired), attestation.clone());
-        merged.merge(load(&path, &trust)?.unwrap_or_default());
+        let (path, mut merged) = (attestation_beside(&retired), attestation.clone());
+        merged.merge(load_attestation(&path, &trust)?.unwrap_or_default());
         save(&merged, authority, &path)?;
     }
     Ok(())
@@ -149,8 +126,10 @@ fn publish(attestation: &Attestation, authority: &Authority, cluster: &ClusterDi
 
 /// Call this once the old CAs are retired, and before `ca.pem` loses them.
 pub(super) fn carry_over(cluster: &ClusterDir, newest: &Authority) -> Result<()> {
-    let (path, trust) = (path_beside(&cluster.trust_path()), Trust::load(&cluster.trust_path())?);
-    load(&path, &trust)?.map_or(Ok(()), |attestation| publish(&attestation, newest, cluster))
+    let (path, trust) =
+        (attestation_beside(&cluster.trust_path()), Trust::load(&cluster.trust_path())?);
+    load_attestation(&path, &trust)?
+        .map_or(Ok(()), |attestation| publish(&attestation, newest, cluster))
 }
 
 /// Every CA that the cluster has had.
@@ -165,7 +144,8 @@ fn trust_of_all_times(cluster: &ClusterDir) -> Result<Trust> {
 /// Only adds to the earlier attestation, since control drops old certificates, and a restore forgets.
 async fn attest(cluster: &ClusterDir, also: &[PathBuf], session: &Session) -> Result<Attestation> {
     let (authority, trust) = (cluster.newest_authority()?, Trust::load(&cluster.trust_path())?);
-    let mut attestation = load(&path_beside(&cluster.trust_path()), &trust)?.unwrap_or_default();
+    let mut attestation =
+        load_attestation(&attestation_beside(&cluster.trust_path()), &trust)?.unwrap_or_default();
     for file in also {
         add_saved(&mut attestation, file, &trust_of_all_times(cluster)?)?;
     }
@@ -207,7 +187,7 @@ fn add_saved(attestation: &mut Attestation, file: &Path, trust: &Trust) -> Resul
             .with_context(|| format!("{} is NOT a valid receipt", file.display()))?;
         attestation.add_export(&receipt.export.sha256);
     } else {
-        attestation.add(&certificate::check_signatures(file, trust)?);
+        attestation.add(&saved::check_signatures(file, trust)?);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use keyfall_audit::receipt::Receipt;
+use keyfall_evidence::receipt::Receipt;
 use keyfall_testing::files_under;
 use keyfall_types::Timestamp;
 use serde_json::{Value, json};

@@ -8,8 +8,8 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keyfall_audit::certificate::{CertificateError, sign, verify, verify_voters};
-use keyfall_audit::receipt::{self, Export, Receipt};
+use keyfall_evidence::certificate::{CertificateError, sign, verify, verify_voters};
+use keyfall_evidence::receipt::{self, Export, Receipt};
 use keyfall_net::Request;
 use keyfall_net::pki::Signature;
 use keyfall_proto::audit::{

@@ -61,7 +61,7 @@ impl Service {
             };
             timeout(CATCH_UP_WAIT, service.replica.wait_until(is_issued)).await.ok()?;
             let contents = report::certificate(&service.replica.state(), serial)?;
-            Some(keyfall_audit::certificate::signature(&contents, &service.net.identity()?))
+            Some(keyfall_evidence::certificate::signature(&contents, &service.net.identity()?))
         });
         self.handle(|service, _, record: RecordBackup| async move {
             service.commit_keys(KeyCommand::Backup(record)).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_audit::receipt::EXPORT_ACTION;
+use keyfall_evidence::receipt::EXPORT_ACTION;
 use keyfall_net::Peer;
 use keyfall_proto::access_log::access_key_prefix;
 use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};

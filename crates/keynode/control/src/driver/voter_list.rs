@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keyfall_audit::certificate::{CertificateError, sign_voters, verify_voters};
+use keyfall_evidence::certificate::{CertificateError, sign_voters, verify_voters};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{GetVoterList, SignVoters, VoterList};
 use tokio::time::{sleep, timeout};

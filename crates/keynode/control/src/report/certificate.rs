@@ -206,7 +206,7 @@ impl State {
         let Some(original) = all.first().and_then(|_| certificate(self, serial)) else {
             return Vec::new();
         };
-        let digest = keyfall_audit::certificate::digest(&original);
+        let digest = keyfall_evidence::certificate::digest(&original);
         let worded = (1..).zip(all).map(|(addendum, facts)| Addendum {
             addendum,
             cluster: original.cluster.clone(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use keyfall_audit::receipt::EXPORT_ACTION;
+use keyfall_evidence::receipt::EXPORT_ACTION;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::grant::{Grant, Role};
 use keyfall_proto::operator::*;

@@ -1,24 +1,21 @@
-//! The lists of exposed objects in a folder of evidence.
+//! Saving the lists of exposed objects in a folder of evidence.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use keyfall_evidence::export::list_name;
+use keyfall_evidence::exposure::Differs;
 use keyfall_proto::certificate::Certificate;
 use keyfall_types::Timestamp;
 
 use super::exists;
 use crate::client::Api;
-use crate::operate::exposure::check::{self, Differs};
 use crate::operate::exposure::{self, Args};
 use crate::output::Output;
 
 const UNCERTIFIED: &str = "exposure.jsonl";
-
-fn file_name(serial: u64) -> String {
-    format!("exposure-{serial}.jsonl")
-}
 
 /// `certificates` has the newest first. Returns what the lists lack.
 pub async fn export(
@@ -41,12 +38,12 @@ pub async fn export(
         lacks.push(format!("{UNCERTIFIED} is the newest job's list, and has no certificate."));
     }
     for (nth, certificate) in counted.enumerate() {
-        let name = file_name(certificate.serial);
+        let name = list_name(certificate.serial);
         if nth > 0 && Some(certificate.issued_at) < since {
             lacks.push(format!("{name} is left out, since its job had ended before then."));
             continue;
         }
-        // During an upgrade, a list can be had only as the newest.
+        // A key node of an older release serves only the newest job's list, and takes no serial.
         let as_newest = nth == 0 && is_newest_certified && certificate.exposure_list.is_none();
         let list = of((!as_newest).then_some(certificate.serial));
         lacks.extend(save(api, &list, folder, &name).await?);
@@ -65,7 +62,7 @@ pub async fn export(
     Ok(lacks)
 }
 
-/// Returns what is amiss with the list. One that its certificate does not bear out is still worth saving.
+/// Returns a caveat if the list is gone. A list that differs from its certificate is saved under another name.
 async fn save(api: &Api, list: &Args, folder: &Path, name: &str) -> Result<Option<String>> {
     let path = folder.join(name);
     let mut file = File::create_new(&path)?;
@@ -82,24 +79,4 @@ async fn save(api: &Api, list: &Args, folder: &Path, name: &str) -> Result<Optio
         }
         Err(error) => Err(error),
     }
-}
-
-pub enum Found {
-    Matching,
-    Absent,
-    Unhashed,
-}
-
-/// Checks the list beside the certificate that was read from `path`.
-pub async fn verify(path: &Path, certificate: Certificate) -> Result<Found> {
-    let serial = certificate.serial;
-    let is_named_rightly = path.ends_with(format!("certificate-{serial}.json"));
-    ensure!(is_named_rightly, "{} holds certificate {serial}", path.display());
-    let Some(parts) = certificate.exposure_list else { return Ok(Found::Unhashed) };
-    let list = path.with_file_name(file_name(serial));
-    if !list.try_exists()? {
-        return Ok(Found::Absent);
-    }
-    check::file(&list, parts).await.with_context(|| list.display().to_string())?;
-    Ok(Found::Matching)
 }

@@ -28,7 +28,7 @@ impl Service {
             timeout(CATCH_UP_WAIT, is_known).await.ok()?;
             let all = service.replica.state().worded_addenda(serial);
             let contents = all.iter().find(|it| it.addendum == addendum)?;
-            Some(keyfall_audit::certificate::signature(contents, &service.net.identity()?))
+            Some(keyfall_evidence::certificate::signature(contents, &service.net.identity()?))
         });
         self.handle(|service, _, RecordDestroyedDisk(order, word)| async move {
             let listing = service.read().await?.certificates_with(&word)?;

@@ -1,11 +1,11 @@
 //! Checking a list of exposed objects against the hashes in its certificate.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::exposure::{ExposedVersion, LastingFields, ListPart, PartHasher};
 
 const BYTES_PARSED_AT_ONCE: u64 = 1 << 20;
@@ -21,7 +21,8 @@ pub struct Differs {
     sound: u64,
 }
 
-/// The hashed fields of consecutive versions, late ones aside.
+/// The hashed fields of consecutive versions. The upload of a late version ended after the count, so
+/// the certificate's hashes leave it out.
 #[derive(Default)]
 pub struct Counted {
     fields: Vec<u8>,
@@ -37,7 +38,8 @@ impl Counted {
     }
 }
 
-/// Cuts the list where the certificate's counts say, since ranges may have split or merged since.
+/// A certificate has a count and a hash for each range of the catalog. Ranges may have split or merged
+/// since, so this cuts the list into parts by those counts.
 pub struct Check {
     certified: Vec<ListPart>,
     found: Vec<ListPart>,
@@ -84,8 +86,8 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Checks a list that was saved with one JSON object a line.
-pub async fn file(path: &Path, certified: Vec<ListPart>) -> Result<()> {
+/// Checks a list that was saved with one JSON object a line. It parses on every core.
+pub fn check_file(path: &Path, certified: Vec<ListPart>) -> Result<()> {
     let mut file = BufReader::new(File::open(path)?);
     let mut whole_lines = || {
         let mut lines = Vec::with_capacity(BYTES_PARSED_AT_ONCE as usize * 2);
@@ -101,13 +103,18 @@ pub async fn file(path: &Path, certified: Vec<ListPart>) -> Result<()> {
         }
         anyhow::Ok(counted)
     };
-    let mut batches = stream::iter(std::iter::from_fn(|| whole_lines().transpose()))
-        .map(|lines| async move { tokio::task::spawn_blocking(move || parse(lines)).await? })
-        .buffered(cores());
-    let mut check = Check::against(certified);
-    while let Some(counted) = batches.try_next().await? {
-        check.add(&counted);
-    }
+    let (mut check, at_once) = (Check::against(certified), cores());
+    std::thread::scope(|threads| {
+        let batches = std::iter::from_fn(|| whole_lines().transpose());
+        let mut later = batches.map(|lines| threads.spawn(move || parse(lines)));
+        let mut running = VecDeque::from_iter(later.by_ref().take(at_once));
+        while let Some(first) = running.pop_front() {
+            let counted = first.join().expect("parsing does not panic")?;
+            running.extend(later.next());
+            check.add(&counted);
+        }
+        anyhow::Ok(())
+    })?;
     Ok(check.finish()?)
 }
 

@@ -14,9 +14,9 @@ use crate::receipt::Export;
 
 const CONTEXT: &str = "keyfall attestation\n";
 const NO_SERIAL: u64 = 0;
-/// Before the [`Export::sha256`] of a true folder of evidence.
+/// This prefix marks the [`Export::sha256`] of a true folder of evidence.
 const EXPORT: &str = "export:";
-/// Before the id of a former key node whose receipts count only for the exports that are listed.
+/// This prefix marks the id of a former key node whose receipts count only for the exports that are listed.
 const LEFT: &str = "left:";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,8 +60,9 @@ pub enum Verdict {
 pub enum ReceiptVerdict {
     /// Its export is listed, or its signer had not left.
     Stands,
-    /// Its signer has left, says a release that lists no exports.
+    /// Its signer has left, but the release that wrote the attestation listed no exports.
     Unknown,
+    /// Its signer has left, and its export is not listed.
     Void,
 }
 
@@ -96,7 +97,7 @@ impl Attestation {
         self.certificates.entry(NO_SERIAL).or_default().insert(format!("{EXPORT}{sha256}"));
     }
 
-    /// A receipt's date proves nothing, since its signer chooses that.
+    /// This ignores the receipt's date, since a former key node could put an early one.
     pub fn judge_receipt(&self, signer: NodeId, export: &Export) -> ReceiptVerdict {
         let is_listed = self.unnumbered(EXPORT).any(|sha256| sha256 == export.sha256);
         if is_listed || !self.former_key_nodes().contains(&signer) {

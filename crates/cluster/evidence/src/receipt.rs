@@ -10,11 +10,12 @@ use crate::certificate::CertificateError;
 
 const CONTEXT: &str = "keyfall receipt of evidence\n";
 pub const EXPORT_ACTION: &str = "export-evidence";
-/// Keeps the hashes of archived exports in the cluster. A search for [`EXPORT_ACTION`] finds it too.
+/// When exports' entries are archived, an entry with this action keeps their hashes in the cluster.
+/// Its name begins with [`EXPORT_ACTION`], so one search finds both.
 pub const ARCHIVED_EXPORTS_ACTION: &str = "export-evidence-archived";
 const BEFORE_HASHES: &str = "SHA-256 ";
 
-/// How the detail of either action ends.
+/// The text with which the detail of either action ends.
 pub fn name_exports(hashes: &[String]) -> String {
     BEFORE_HASHES.to_owned() + &hashes.join(" ")
 }
@@ -38,7 +39,7 @@ pub struct Receipt {
 pub struct Export {
     pub at: Timestamp,
     pub by: String,
-    /// Of the folder's list of files and their hashes.
+    /// The hash of the folder's `SHA256SUMS`.
     pub sha256: String,
     pub tenants: Vec<String>,
 }

@@ -1,4 +1,4 @@
-//! A chain's bytes. Each entry is one frame, and every copy of a chain has the same bytes:
+//! An audit chain's bytes, and their check. Each entry is one frame, and all copies have the same bytes:
 //!
 //! `length (4) | !length (4) | body: postcard(format, number, tenant, entry) | hash (32)`
 //!
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use keyfall_disk::File;
 use keyfall_proto::audit::{ChainFault, ChainHead};
-use keyfall_types::{Digest, TenantId};
+use keyfall_types::{Digest, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, Filed};
@@ -18,27 +18,27 @@ use crate::entry::{Entry, Filed};
 const FORMAT: u8 = 1;
 const HEAD_BYTES: usize = 8;
 const HASH_BYTES: usize = 32;
-/// No frame is longer, so a piece of this size always brings a copy forward.
-pub(crate) const PIECE_BYTES: usize = 1 << 20;
+/// No frame is longer, so a voter that is sent this many bytes can always add at least one entry.
+pub const PIECE_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 10;
 
 /// The end of a chain, or of some of its first entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tip {
+pub struct Tip {
     pub bytes: u64,
     pub entries: u64,
     pub hash: Digest,
 }
 
-/// The start of a body in every format.
+/// Every format begins a body with these fields, so any release can follow any chain.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Label {
+pub struct Label {
     format: u8,
     pub number: u64,
     pub tenant: Option<TenantId>,
 }
 
-pub(crate) struct Frame<'a> {
+pub struct Frame<'a> {
     pub label: Label,
     entry: &'a [u8],
 }
@@ -108,10 +108,10 @@ fn frame_length(bytes: &[u8]) -> Result<Option<usize>, ChainFault> {
     }
 }
 
-/// Reads and checks a file's frames in order. Blocks.
-pub(crate) struct Walk {
+/// Reads and checks a file's frames in order. It blocks its thread on the disk.
+pub struct Walk {
     file: Arc<dyn File>,
-    /// Of the frames read so far.
+    /// Where the frames that were read so far end.
     pub tip: Tip,
     end: u64,
     buffer: Vec<u8>,
@@ -139,7 +139,7 @@ impl Walk {
     }
 
     /// `None` at the end, and `Truncated` if the file stops short of it or inside a frame.
-    pub fn next(&mut self) -> Result<Option<Frame<'_>>, ChainFault> {
+    pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, ChainFault> {
         if self.tip.bytes >= self.end {
             return Ok(None);
         }
@@ -163,21 +163,74 @@ impl Walk {
     }
 }
 
+/// Somebody's word that the chain's entry number `entries` has this hash. The hashes alone expose a
+/// changed entry, but only a claim exposes a chain that was rewritten or cut short.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub entries: u64,
+    pub hash: String,
+    /// The voter that makes it, or `None` if a certificate or control's record of an archive does.
+    pub by: Option<NodeId>,
+}
+
+/// The number of an entry, and what is wrong there.
+pub type Flaw = (u64, ChainFault);
+
+/// The claims that one copy of a chain must bear out, as it is read from its first entry on.
+pub struct Claims {
+    /// The claim on the earliest entry comes last.
+    ahead: Vec<Claim>,
+    unmet: Vec<(Option<NodeId>, Flaw)>,
+}
+
+impl Claims {
+    pub fn new(mut claims: Vec<Claim>) -> Self {
+        claims.sort_unstable_by(|a, b| b.cmp(a));
+        Self { ahead: claims, unmet: Vec::new() }
+    }
+
+    /// Gives `visit` each sound entry's tip and tenant. Returns the fault that ended the walk, if any.
+    pub fn follow(
+        &mut self,
+        mut walk: Walk,
+        mut visit: impl FnMut(Tip, Option<TenantId>),
+    ) -> Option<ChainFault> {
+        loop {
+            match walk.next_frame().map(|frame| frame.map(|frame| frame.label.tenant)) {
+                Ok(Some(tenant)) => visit(walk.tip, tenant),
+                end => return end.err(),
+            }
+            while let Some(claim) = self.ahead.pop_if(|claim| claim.entries <= walk.tip.entries) {
+                if claim.hash != walk.tip.hash.to_string() {
+                    self.unmet.push((claim.by, (claim.entries, ChainFault::Diverged)));
+                }
+            }
+        }
+    }
+
+    /// The claims that a copy with this many sound entries contradicts or does not reach, by who made them.
+    pub fn unmet(mut self, entries: u64) -> Vec<(Option<NodeId>, Flaw)> {
+        let cut = (entries + 1, ChainFault::Truncated);
+        self.unmet.extend(self.ahead.iter().map(|claim| (claim.by, cut)));
+        self.unmet
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use keyfall_proto::keys::Purpose;
-    use keyfall_types::{ChunkId, KeyVersion, NodeId};
+    use keyfall_types::{ChunkId, Timestamp};
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Release;
+    use crate::entry::Event;
 
     fn chain(sizes: &[usize]) -> (Vec<u8>, Vec<Tip>) {
         let (mut bytes, mut tip) = (Vec::new(), Tip::origin("a"));
         let write = |&size| {
             let chunks = vec![ChunkId::random(); size];
-            let release = Release { tenant: TenantId(1), version: KeyVersion(1), chunks };
-            tip.write(&release.file(NodeId(1), Purpose::Read), &mut bytes);
+            let event = Event::Read { custodian: NodeId(1), chunks };
+            let entry = Entry { time: Timestamp(1), version: None, count: size as u64, event };
+            tip.write(&(Some(TenantId(1)), entry), &mut bytes);
             tip
         };
         let tips = sizes.iter().map(write).collect();

@@ -2,8 +2,10 @@
 //!
 //! The signature covers every field but `signature`, as compact JSON with each object's keys in
 //! order. So a certificate survives being reformatted, and no change to what it says.
-//! Further voters sign the same bytes. How many must is written in each one's identity, and
-//! that many may sign a list of fewer voters, of whom a majority then does.
+//!
+//! Further voters sign the same bytes. The CA writes into each voter's identity how many must sign.
+//! If the cluster has shrunk since, that many voters sign a list of those that remain, and a majority
+//! of that list is then enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -37,7 +39,7 @@ pub enum CertificateError {
 
 #[derive(Debug)]
 pub struct Verified {
-    /// Without the signature.
+    /// Every field but `signature`.
     pub contents: Value,
     /// The key node that served it.
     pub signer: Peer,
@@ -100,7 +102,7 @@ pub fn sign_voters(voters: &BTreeSet<NodeId>, identity: &Identity) -> Signature 
     identity.sign(&voters_message(voters))
 }
 
-/// Returns how many of the list's voters must sign a certificate. It is never one alone.
+/// Returns how many of the list's voters must sign a certificate. That is at least two.
 pub fn verify_voters(list: &VoterList, trust: &Trust) -> Result<usize, CertificateError> {
     Signers::of(&voters_message(&list.voters), &list.signatures, trust)?.if_enough()?;
     Ok((list.voters.len() / 2 + 1).max(2))
