@@ -9,3 +9,9 @@
 **A routine certificate beside a stolen storage disk.** It printed "No leak of these versions was reported", which a reader takes for "nothing was exposed". The signed field is true, since a storage node never has a tenant's key, and it cannot change when a theft is reported later. So the printed line now goes by the addenda, and says that objects on that disk may be exposed. Making such a job a real one would list every object of every tenant as exposed.
 
 **Tests.** `a_restore_that_brings_back_stolen_secrets_reopens_the_incident`, `a_ca_from_before_the_node_was_shut_out_does_not_count`, `a_drop_of_the_old_ca_that_control_has_missed_can_be_repeated` and `a_disk_is_recorded_as_stolen_after_its_incident_has_closed`. Each fails without its fix.
+
+## Found by a reader who followed the runbook
+
+**The renewal gave the stolen node certificates from the new CAs,** and `node token` printed them. One delivery to every host, of which a taken-over one still answered, let the thief pose as the cluster again, beside a closed incident. The cluster's folder now lists stolen nodes, and issues them nothing. `incident open` and `pki renew` bring that list up to date. Asking control each time would have failed open while control is down. `a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed` checks it.
+
+**`status` advised a waiver of the access keys** "if no key node or backup was read", which holds after a storage node's theft. Following that closed the incident. While an incident awaits that step, the advice now names the theft, and no waiver.

@@ -970,6 +970,7 @@ components:
         contained: { type: boolean, description: "The thief gets no new secret, and no new data goes under a stolen key" }
         closed: { type: boolean }
         closed_at: { $ref: "#/components/schemas/TimeOrNull" }
+        missing_node: { type: [integer, "null"], description: "The stolen node's id, until it is resumed or its eviction is waived" }
         steps:
           type: array
           description: In the safe order

@@ -14,6 +14,7 @@ use super::{Session, patiently};
 use crate::client::{Api, Refused};
 use crate::exit;
 use crate::output::{self, Output};
+use crate::setup::ClusterDir;
 
 /// A node that has just stopped may seem to be needed until its lease has run out.
 const WAITING_PATIENCE: Duration = Duration::from_secs(15);
@@ -137,6 +138,13 @@ async fn open(api: &Api, args: OpenArgs, session: &Session) -> Result<()> {
     let mut incident: IncidentReport = session.naming_blockers("the incident", opened)?;
     let (number, began) = (incident.number, Instant::now());
     eprintln!("Incident {number} is open. The cluster goes on with it if you interrupt this.");
+    if let Some(folder) = session.cluster_folder().filter(|_| incident.missing_node.is_some()) {
+        let noted = ClusterDir::open_to_change(&folder)
+            .and_then(|cluster| cluster.note_stolen_nodes(std::slice::from_ref(&incident)));
+        if let Err(why) = noted {
+            eprintln!("The cluster's folder learns of this only with `keyfall pki renew`: {why:#}");
+        }
+    }
     while !incident.contained {
         let is_waiting = incident.steps[0].state == StepState::Waiting;
         if began.elapsed() > if is_waiting { WAITING_PATIENCE } else { RUNNING_PATIENCE } {
@@ -149,6 +157,7 @@ async fn open(api: &Api, args: OpenArgs, session: &Session) -> Result<()> {
         incident = patiently(async || find(api, Some(number)).await).await?;
     }
     if stolen == StolenKind::KeyNode {
+        eprintln!("The theft is contained. The CA now attests the certificates so far.");
         crate::setup::attestation::attest_departure(session).await;
     }
     report(&incident, session.out)?;
@@ -176,14 +185,19 @@ fn report(incident: &IncidentReport, out: Output) -> Result<()> {
     })
 }
 
+/// There are none before format 7, or for a token that is limited to a tenant.
+pub async fn all_known(api: &Api) -> Result<Vec<IncidentReport>> {
+    let is_forbidden = |Refused(error): &Refused| error.code == ErrorCode::Forbidden;
+    match api.get::<ClusterStatus>("/status").await {
+        Err(error) if error.downcast_ref().is_some_and(is_forbidden) => Ok(Vec::new()),
+        Ok(status) if status.format == FormatVersion::V6 => Ok(Vec::new()),
+        status => status.and(list(api).await),
+    }
+}
+
 /// Saves every incident in a folder of evidence, if the token may see them. Returns the caveats.
 pub(super) async fn export(api: &Api, dir: &Path) -> Result<Vec<String>> {
-    let is_forbidden = |Refused(error): &Refused| error.code == ErrorCode::Forbidden;
-    let all = match api.get::<ClusterStatus>("/status").await {
-        Err(error) if error.downcast_ref().is_some_and(is_forbidden) => Vec::new(),
-        Ok(status) if status.format == FormatVersion::V6 => Vec::new(),
-        status => status.and(list(api).await)?,
-    };
+    let all = all_known(api).await?;
     if !all.is_empty() {
         std::fs::write(dir.join("incidents.json"), serde_json::to_vec_pretty(&all)?)?;
     }

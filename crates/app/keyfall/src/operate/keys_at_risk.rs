@@ -42,8 +42,9 @@ pub async fn list(api: &Api, out: Output) -> Result<()> {
 pub async fn waive(api: &Api, args: WaiveArgs, out: Output) -> Result<()> {
     let WaiveArgs { tenants, reason, yes } = args;
     let whose = tenants.describe();
-    let effect =
-        format!("The access keys of {whose} go on working, also for whoever read a key node.");
+    let effect = format!(
+        "The access keys of {whose} go on working, also for whoever read a key node or stole a node."
+    );
     tenants.confirm(api, yes, &effect).await?;
     let order = WaiveAccessKeys { tenants: tenants.which(), reason };
     let done: Done = api.post("/access-keys/waive", &order).await?;

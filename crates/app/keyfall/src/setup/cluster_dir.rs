@@ -8,6 +8,7 @@
 //! s3-ca.pem      what S3 clients should trust
 //! admin.toml     where the admin API is, and a token for it
 //! signers.toml   how many voters sign a certificate, once that has changed
+//! stolen.toml    the nodes that a thief has, if any
 //! nodes/NAME/    one node's config and identity; a root key only if the node runs from here
 //! ```
 
@@ -192,6 +193,7 @@ impl ClusterDir {
     pub fn move_node(&mut self, name: &str, host: &str) -> Result<NodeEntry> {
         check_host(host)?;
         let node = NodeEntry { host: host.into(), ..self.find(name)?.clone() };
+        self.refuse_stolen(&node)?;
         let authority = Authority::load(&self.authority_path())?;
         ensure!(
             self.is_issued_by(&authority, &node)?,
@@ -286,6 +288,10 @@ impl ClusterDir {
         Ok(!existing([self.node_dir(&node.name).join(IDENTITY_DIR).join(LEFT_FILE)])?.is_empty())
     }
 
+    pub fn gets_no_files(&self, node: &NodeEntry) -> Result<bool> {
+        Ok(self.has_left(node)? || self.stolen_nodes()?.contains(&node.id))
+    }
+
     fn identity(&self, node: &NodeEntry, role: Role) -> Result<String> {
         ensure!(!self.has_left(node)?, "{} has left the cluster; add a new node", node.name);
         let path = self.node_dir(&node.name).join(IDENTITY_DIR).join(identity_file(role));
@@ -294,6 +300,7 @@ impl ClusterDir {
 
     /// For a join token: the same, with identities of its own that name their deadline.
     pub fn bundle_to_join_by(&self, node: &NodeEntry, deadline: Timestamp) -> Result<Bundle> {
+        self.refuse_stolen(node)?;
         let (mut bundle, authority) =
             (self.current_bundle(node)?, Authority::load(&self.authority_path())?);
         // Between `pki new-ca` and `pki renew` the nodes do not yet trust the only CA that can issue,
@@ -307,7 +314,7 @@ impl ClusterDir {
 
     /// Brings a node's folder up to date, with new certificates if `authority` is given.
     pub fn refresh(&self, node: &NodeEntry, authority: Option<&Authority>) -> Result<()> {
-        if self.has_left(node)? {
+        if self.gets_no_files(node)? {
             return Ok(());
         }
         let mut bundle = self.current_bundle(node)?;

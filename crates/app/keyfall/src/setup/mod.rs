@@ -6,6 +6,7 @@ mod cluster_dir;
 pub mod hosts;
 mod inventory;
 pub mod pki;
+mod stolen;
 pub mod tokens;
 
 pub use bundle::CONFIG_FILE;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::{ClusterDir, DirArg, NodeEntry, attestation};
 use crate::client::Https;
 use crate::exit;
-use crate::operate::Session;
+use crate::operate::{Session, incident};
 use crate::output::{self, Output};
 
 /// This file is in the cluster's folder from a drop of the old CA until control has recorded that step.
@@ -137,6 +137,14 @@ fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
 async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     let cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
+    let voters = count_voters(&cluster, session).await;
+    // If control does not answer, the folder's own list of stolen nodes must do.
+    if voters.is_ok()
+        && let Ok((api, _)) = cluster.api(session).await
+        && let Ok(incidents) = incident::all_known(&api).await
+    {
+        cluster.note_stolen_nodes(&incidents)?;
+    }
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
         require(
@@ -148,7 +156,7 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
         )
         .await?;
     }
-    match count_voters(&cluster, session).await {
+    match voters {
         // A lone voter may be about to get company.
         Ok(voters) if voters < 2 || voters / 2 + 1 == cluster.signers()? => {}
         Ok(voters) => cluster.set_signers(voters / 2 + 1)?,
@@ -179,7 +187,7 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
     require(&cluster, step, session, |node| node.issued_by_newest_ca, lacking).await?;
     for node in &cluster.inventory.nodes {
         ensure!(
-            cluster.has_left(node)? || cluster.is_issued_by(&authority, node)?,
+            cluster.gets_no_files(node)? || cluster.is_issued_by(&authority, node)?,
             "run `keyfall pki renew` first"
         );
     }
@@ -216,9 +224,11 @@ async fn require(
 ) -> Result<()> {
     // A host in the wrong hands may still answer, and must be brought nothing.
     let members = list_nodes(cluster, session).await.unwrap_or_default();
+    let stolen = cluster.stolen_nodes()?;
     let is_out = |name: &String| {
         let state = members.iter().rfind(|node| node.name == *name).map(|node| node.state);
         matches!(state, Some(NodeState::Evicting | NodeState::Evicted))
+            || cluster.inventory.find(name).is_some_and(|node| stolen.contains(&node.id))
     };
     let counts = |node: &TrustStatus| node.up && (ready(node) || !is_out(&node.name));
     let (up, down): (Vec<_>, Vec<_>) = survey(cluster).await?.into_iter().partition(counts);

@@ -74,6 +74,8 @@ async fn a_stolen_storage_node_stays_out_and_its_disk_is_recorded_as_stolen() {
     assert_says(cluster.try_run("node resume storage-4"), 1, &["reported as stolen"]);
     assert_eq!(cluster.key_states("acme"), ["active"]);
     assert_eq!(cluster.json("access-key at-risk").as_array().unwrap().len(), 1);
+    let advice = cluster.problems("access-keys-at-risk").remove(0);
+    assert!(advice.contains("stole storage-4") && !advice.contains("waive"), "{advice}");
     cluster.run("reprotect acme --yes");
     cluster.run("certificate disk-stolen acme --node storage-4 --statement Again --yes");
     cluster.run("certificate disk-destroyed acme --node storage-4 --statement Found --yes");
@@ -97,6 +99,33 @@ async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
     cluster.run("node resume storage-4");
     cluster.run("key rekey acme --yes");
     assert!(!cluster.run("certificate show acme").contains("STOLEN"));
+}
+
+#[test]
+fn a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed() {
+    let cluster = Cluster::up_with("--nodes 4 --tls");
+    cluster.wait_until_settled();
+    cluster.dev("stop storage-4 --kill");
+    cluster.run("incident open --storage-node storage-4 --yes");
+    let token = || cluster.try_run("node token storage-4 --dir .");
+    assert_says(token(), 1, &["reported as stolen"]);
+    // As if the theft had been reported from a machine that lacks the cluster's folder.
+    std::fs::remove_file(cluster.dir().join("stolen.toml")).unwrap();
+    let identity = cluster.dir().join("nodes/storage-4/identity");
+    let files = || ["node.pem", "s3.pem"].map(|it| std::fs::read(identity.join(it)).unwrap());
+    let stolen = files();
+    replace_ca(&cluster);
+    await_done(&cluster, "ca");
+    cluster.run("incident waive s3-ca access-keys sealing-keys --reason Drill --yes");
+    cluster.run("pki renew --dir .");
+    assert!(files() == stolen);
+    assert_says(token(), 1, &["reported as stolen"]);
+
+    cluster.run("node resume storage-4");
+    cluster.run("pki renew --dir .");
+    assert_says(token(), 0, &[]);
+    cluster.dev("start storage-4");
+    cluster.wait_until_settled();
 }
 
 #[tokio::test(flavor = "multi_thread")]

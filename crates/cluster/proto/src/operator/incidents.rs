@@ -1,7 +1,7 @@
 //! The whole answer to the theft of a node or a backup.
 
 use keyfall_net::requests;
-use keyfall_types::Timestamp;
+use keyfall_types::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::control::ControlResult;
@@ -49,6 +49,8 @@ pub struct IncidentReport {
     pub closed: bool,
     pub closed_at: Option<Timestamp>,
     pub steps: Vec<StepReport>,
+    /// The stolen node's id, until an operator lets it back in or waives its eviction.
+    pub missing_node: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

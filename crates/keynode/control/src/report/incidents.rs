@@ -138,6 +138,7 @@ impl Reporter {
             closed: left.is_empty(),
             closed_at: theft.closed_at().filter(|_| left.is_empty()),
             steps: theft.steps().iter().map(step).collect(),
+            missing_node: theft.missing_node(),
         }
     }
 
