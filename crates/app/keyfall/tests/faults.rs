@@ -51,6 +51,14 @@ async fn assert_coded_round_passes(code: &str) {
     assert!(report.covered["coded chunks"] > 0, "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_thefts_of_nodes() {
+    let report = assert_round_passes("stolen-storage-node,stolen-key-node --reprotect-all").await;
+    for checked in ["thefts of storage nodes", "thefts of key nodes"] {
+        assert!(report.covered[checked] > 0, "{report}");
+    }
+}
+
 async fn assert_round_passes(faults: &str) -> Report {
     let ports = common::eventually("free ports", common::reserve_ports);
     let mut dir = tempfile::TempDir::with_prefix("keyfall-faults-").unwrap();

@@ -63,6 +63,8 @@ pub struct Context<'a> {
     pub absent_disks: Mutex<BTreeMap<PathBuf, String>>,
     /// While set, nodes that are down stay down.
     pub is_restoring: AtomicBool,
+    /// Held for each job. A fault that revokes every tenant's key would otherwise spoil that job's checks.
+    pub turn_of_jobs: tokio::sync::Mutex<()>,
     pub timeline: File,
 }
 

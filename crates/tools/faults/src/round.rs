@@ -104,6 +104,8 @@ impl Options {
             Kind::ZoneDown => self.zones.is_some(),
             Kind::PulledDisk => self.disks > 1,
             Kind::WrongBinary => self.released.is_some(),
+            // It revokes the keys of the tenants that the checks of schedules and garbage need.
+            Kind::StolenKeyNode => self.reprotect_all,
             // These need a tenant that no other job touches.
             Kind::Commands | Kind::FullDisks => !self.reprotect_all,
             _ => true,
@@ -155,6 +157,10 @@ impl Round {
         ensure!(
             self.options.disks > 1 || !self.options.faults.contains(&Kind::PulledDisk),
             "pulled-disk needs nodes with several disks; raise --disks"
+        );
+        ensure!(
+            self.options.reprotect_all || !self.options.faults.contains(&Kind::StolenKeyNode),
+            "stolen-key-node revokes every tenant's key; give --reprotect-all"
         );
         fs::create_dir(&self.dir).with_context(|| {
             format!("cannot create {}; choose another --dir", self.dir.display())
@@ -231,6 +237,7 @@ impl Round {
             destroyed: Mutex::default(),
             absent_disks: Mutex::default(),
             is_restoring: false.into(),
+            turn_of_jobs: tokio::sync::Mutex::default(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };
         tokio::select! {

@@ -101,8 +101,7 @@ impl Certificate {
                 context.tally("outstanding disks with old copies", left.is_some().into());
             // An evicted node that has erased its disk owes no report.
             } else if !(was_hit(Kind::may_evict) && (left.is_none() || was_hit(Kind::swaps_disk))
-                || was_hit(|kind| kind == Kind::Replace)
-                    && self.follows_erasure(context, name).await)
+                || was_hit(Kind::replaces_key_node) && self.follows_erasure(context, name).await)
             {
                 context.find(Problem::BadEvidence, format!("{title} leaves out {name}"));
             }

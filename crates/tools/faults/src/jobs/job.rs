@@ -99,19 +99,29 @@ impl<'a> Job<'a> {
         Self::check_and_count(context, vec![job], elapsed).await
     }
 
-    /// One command for every tenant, which counts as one job.
-    pub async fn run_for_all(context: &'a Context<'a>, rng: &mut SmallRng) -> Result<Destroyed> {
+    /// One command for every tenant, which counts as one job. If there is a `theft`, its report must
+    /// revoke the keys, and the command only follows the jobs.
+    pub async fn run_for_all(
+        context: &'a Context<'a>,
+        theft: Option<impl Future<Output = Result<()>>>,
+        rng: &mut SmallRng,
+    ) -> Result<Destroyed> {
         let mut jobs = Vec::new();
         for tenant in ALL_TENANTS {
             jobs.push(Self::prepare(context, tenant, rng).await?);
         }
         let started = Instant::now();
         context.note("begin job for all tenants");
-        if !context.round.options.backups && rng.random_bool(0.5) {
-            super::incident::report_stolen_backup(context).await?;
+        if let Some(report) = theft {
+            report.await?;
+            for job in &jobs {
+                if job.any_version_is_before(KeyState::Revoked).await? {
+                    let detail = format!("`incident open` left a key of {} in use", job.tenant);
+                    context.find(Problem::FalseSuccess, detail);
+                }
+            }
         }
         Self::reprotect(context, "--all", &jobs).await?;
-        super::incident::close_all(context).await?;
         context.tally("jobs for all tenants", 1);
         Self::check_and_count(context, jobs, started.elapsed()).await
     }

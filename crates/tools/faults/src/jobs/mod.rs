@@ -5,13 +5,14 @@ mod canaries;
 mod certificate;
 mod evidence;
 mod exposure;
-mod incident;
+pub mod incident;
 mod job;
 pub mod key_files;
 mod search;
 
 use std::time::Duration;
 
+use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
@@ -34,9 +35,10 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
         if context.winding_down.run_until_cancelled(pause).await.is_none() {
             break;
         }
+        let _turn = context.turn_of_jobs.lock().await;
         let (whom, outcome) = match turn {
             Some(tenant) => (tenant, Job::run(context, tenant, &mut rng).await),
-            None => ("all tenants", Job::run_for_all(context, &mut rng).await),
+            None => ("all tenants", run_for_all(context, &mut rng).await),
         };
         match outcome {
             Ok(more) => destroyed.extend(more),
@@ -44,6 +46,23 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
         }
     }
     destroyed
+}
+
+/// Half the time, the report of a stolen backup begins the jobs.
+async fn run_for_all(context: &Context<'_>, rng: &mut SmallRng) -> Result<Destroyed> {
+    let is_theft = !context.round.options.backups && rng.random_bool(0.5);
+    let theft = is_theft.then(|| incident::report_stolen_backup(context));
+    let destroyed = Job::run_for_all(context, theft, rng).await?;
+    incident::close(context, "backup").await.map(|()| destroyed)
+}
+
+/// The caller must hold [`Context::turn_of_jobs`].
+pub async fn run_after_theft(
+    context: &Context<'_>,
+    theft: impl Future<Output = Result<()>>,
+    rng: &mut SmallRng,
+) -> Result<Destroyed> {
+    Job::run_for_all(context, Some(theft), rng).await
 }
 
 /// With every node healthy, and no other job under way.

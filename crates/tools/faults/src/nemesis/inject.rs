@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use super::{Kind, commands, outages, refusal, sick, slips};
+use super::{Kind, commands, outages, refusal, sick, slips, thefts};
 use crate::cluster::network::{self, Cut};
 use crate::cluster::{Node, Role, disk};
 use crate::context::Context;
@@ -86,6 +86,8 @@ pub async fn inject(
         Kind::Grow => return cluster.grow("dev add").await,
         Kind::Silence => fall_silent(context, node, rng).await?,
         Kind::Replace => return replace(context, node, rng).await,
+        Kind::StolenStorageNode => thefts::storage_node(context, node, rng).await?,
+        Kind::StolenKeyNode => return thefts::key_node(context, node, rng).await,
         Kind::MissingMount | Kind::MissingMounts => {
             slips::miss_mounts(context, victims, rng).await?
         }
@@ -371,21 +373,26 @@ async fn replace(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Resu
     if dies {
         cluster.kill(node).await?;
     }
-    let (port, role) =
-        (context.round.port, if node.role == Role::Learner { "key-learner" } else { "key" });
-    let added = cluster
-        .grow(&format!("node add 127.0.0.1 --role {role} --port {port} --data-dir data"))
-        .await?;
-    let successor = added.first().context("no node was added")?;
-    context.note(format!("{} replaces {}, which has died: {dies}", successor.name, node.name));
-    super::recover(context, successor, Kind::Replace).await?;
+    context.note(format!("{} has died: {dies}", node.name));
+    let added = add_successor(context, node).await?;
     change_membership(context, node, "evict", "evicted").await?;
     sleep(draw_outage(rng)).await;
     cluster.retire(node).await?;
     Ok(added)
 }
 
-async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
+/// Adds a key node of the same role, and waits until it has caught up.
+pub async fn add_successor(context: &Context<'_>, node: &Node) -> Result<Vec<Node>> {
+    let (port, role) =
+        (context.round.port, if node.role == Role::Learner { "key-learner" } else { "key" });
+    let line = format!("node add 127.0.0.1 --role {role} --port {port} --data-dir data");
+    let added = context.cluster.grow(&line).await?;
+    let successor = added.first().context("no node was added")?;
+    context.note(format!("{} replaces {}", successor.name, node.name));
+    super::recover(context, successor, Kind::Replace).await.map(|()| added.clone())
+}
+
+pub async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
     for _ in 0..KEPT_OUT_SECONDS {
         context.cluster.start(node).await?;
         sleep(Duration::from_secs(1)).await;
@@ -401,7 +408,7 @@ async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
     Ok(())
 }
 
-async fn resume(context: &Context<'_>, node: &Node) -> Result<()> {
+pub async fn resume(context: &Context<'_>, node: &Node) -> Result<()> {
     context.order(&format!("node resume {}", node.full_name())).await
 }
 
@@ -418,7 +425,7 @@ async fn change_membership(
     context.eventually(&format!("the node to be {goal}"), attempt).await
 }
 
-async fn confirm_state(context: &Context<'_>, node: &Node, state: &str) -> Result<()> {
+pub async fn confirm_state(context: &Context<'_>, node: &Node, state: &str) -> Result<()> {
     let member = context.cluster.membership(node).await?;
     ensure!(member.state == state, "it is {member:?}");
     Ok(())

@@ -112,6 +112,10 @@ pub enum Kind {
     ZoneDown,
     /// One storage node is dead that long, and another half works
     LimpBesideDead,
+    /// A storage node, dead or alive, is reported as stolen, and returns once its incident is closed
+    StolenStorageNode,
+    /// A key node, dead or alive, is reported as stolen, and then replaced. Needs --reprotect-all
+    StolenKeyNode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -207,8 +211,9 @@ impl Kind {
             | Self::ZoneDown
             | Self::LimpBesideDead
             | Self::PulledDisk
+            | Self::StolenStorageNode
             | Self::AllClocks => role == Role::Storage,
-            Self::Replace => role != Role::Storage,
+            Self::Replace | Self::StolenKeyNode => role != Role::Storage,
             Self::OldBackup => role == Role::Key,
             Self::FullDisks => role != Role::Learner,
             _ => true,
@@ -275,7 +280,16 @@ impl Kind {
 
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
-        self.outlasts_a_job() || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
+        self.outlasts_a_job()
+            || matches!(
+                self,
+                Self::Evict | Self::Silence | Self::HastyEviction | Self::StolenStorageNode
+            )
+    }
+
+    /// Whether a key node leaves for good, and a new one is added.
+    pub fn replaces_key_node(self) -> bool {
+        matches!(self, Self::Replace | Self::StolenKeyNode)
     }
 
     /// Whether the operator puts other files in the node's data directory.
@@ -299,11 +313,11 @@ impl Kind {
     /// Whether the node may come back with less than it should hold.
     pub fn unsettles(self) -> bool {
         self.brings_back_data()
+            || self.replaces_key_node()
             || matches!(
                 self,
                 Self::EmptyDisk
                     | Self::FlipBits
-                    | Self::Replace
                     | Self::Drain
                     | Self::FullDisk
                     | Self::FullDisks

@@ -14,6 +14,7 @@ mod outages;
 mod refusal;
 mod sick;
 mod slips;
+mod thefts;
 pub mod upgrade;
 
 use std::sync::atomic::Ordering;
@@ -132,7 +133,7 @@ impl Lane<'_> {
             kind.weight()
                 * u32::from(
                     kind.applies_to(role)
-                        && (may_grow || !matches!(kind, Kind::Grow | Kind::Replace)),
+                        && (may_grow || !(*kind == Kind::Grow || kind.replaces_key_node())),
                 )
         };
         self.kinds.choose_weighted(&mut self.rng, weight).ok().copied()
