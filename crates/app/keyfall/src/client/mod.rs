@@ -67,7 +67,8 @@ pub struct Api {
     authorization: header::HeaderValue,
     /// Each as `host:port`, in the order to try them.
     addresses: Mutex<Vec<String>>,
-    idle: Mutex<Option<Connection>>,
+    /// Each concurrent call leaves its connection here, since a handshake costs more than most calls.
+    idle: Mutex<Vec<Connection>>,
     former: Arc<FormerKeyNodes>,
     /// The config is in the cluster's folder, from which each key node is removed as it leaves.
     is_kept_current: bool,
@@ -149,7 +150,9 @@ impl Api {
         self.former.get(&self.https, &addresses).await;
         let found = first_success(addresses, Duration::ZERO, ask).await;
         found
-            .map(|address| (*self.addresses.lock(), *self.idle.lock()) = (vec![address], None))
+            .map(|address| {
+                (*self.addresses.lock(), *self.idle.lock()) = (vec![address], Vec::new())
+            })
             .is_ok()
     }
 
@@ -162,7 +165,7 @@ impl Api {
         let others = Vec::from_iter(others.map(|(address, _)| address));
         if !others.is_empty() {
             self.addresses.lock().retain(|address| others.contains(address));
-            *self.idle.lock() = None;
+            self.idle.lock().clear();
         }
     }
 
@@ -197,7 +200,7 @@ impl Api {
                 break;
             }
             self.addresses.lock().sort_by_key(|known| known != address);
-            *self.idle.lock() = None;
+            self.idle.lock().clear();
             answer = self.post(path, body).await;
         }
         answer
@@ -262,7 +265,10 @@ impl Api {
         loop {
             let mut connection = self.connect(give_up_at).await?;
             let address = connection.address.clone();
-            let pass_over = || self.addresses.lock().sort_by_key(|known| *known == address);
+            let pass_over = || {
+                self.addresses.lock().sort_by_key(|known| *known == address);
+                self.idle.lock().retain(|idle| idle.address != address);
+            };
             // Some answers take minutes, so a frozen key node is told from a busy one by asking it.
             // It may only be slow, so its answer still counts.
             let elsewhere = async {
@@ -298,7 +304,7 @@ impl Api {
                             eprintln!("Warning: {text}");
                             self.was_warned.store(true, Ordering::Relaxed);
                         }
-                        *self.idle.lock() = Some(connection);
+                        self.idle.lock().push(connection);
                         answer.map_err(Refused)?;
                         return Ok(response);
                     }
@@ -320,7 +326,9 @@ impl Api {
     }
 
     async fn connect(&self, give_up_at: Instant) -> Result<Connection> {
-        if let Some(connection) = self.idle.lock().take().filter(Connection::is_open) {
+        if let Some(connection) =
+            std::iter::from_fn(|| self.idle.lock().pop()).find(Connection::is_open)
+        {
             return Ok(connection);
         }
         let addresses = self.addresses.lock().clone();

@@ -16,6 +16,7 @@ use keyfall_proto::operator::{CertificateSummary, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Timestamp};
 use serde_json::json;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{ClusterDir, DirArg};
@@ -24,7 +25,7 @@ use crate::operate::{Session, certificate};
 use crate::output;
 
 const RETIRED_PREFIX: &str = "ca-until-";
-const FETCHES_AT_ONCE: usize = 8;
+const FETCHES_AT_ONCE: usize = 16;
 /// A key node may not have heard yet that a voter has left, and have that one sign.
 const FETCH_TRIES: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -236,8 +237,11 @@ async fn fetch(
     loop {
         let mut signed = certificate::addenda::fetch(api, summary).await?;
         signed.push(certificate::fetch(api, &summary.tenant, Some(summary.serial)).await?);
-        let verified = signed.iter().map(|document| verify(&document.to_string(), trust));
-        let verified = verified.collect::<Result<Vec<_>, _>>()?;
+        // The signatures of thousands of certificates would otherwise all be checked on one core.
+        let trust = trust.clone();
+        let check = move || signed.iter().map(|it| verify(&it.to_string(), &trust)).collect();
+        let verified: Result<Vec<_>, _> = spawn_blocking(check).await?;
+        let verified = verified?;
         let former = verified.iter().find_map(|document| match attestation.judge(document) {
             Verdict::SignedByFormerVoters(former) => Some(former),
             _ => None,
